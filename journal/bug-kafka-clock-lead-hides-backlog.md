@@ -18,6 +18,36 @@ first reads it. An inherited lead only lowers watermarks.
 
 **Cost.** A fast producer sends one more sequence request for each write. A false lead now outlives a reconnect, and ends with a restart of the producer.
 
+## A restart of all nodes
+
+The lead was only in memory. Now each of its three nodes rewrites `ClockLeadFile` after a change, at most once a second, and loads it at its start. Other sequences
+are not stored. No acknowledgment waits for the file, so a change in the last second before all three stop can be lost. If the first read of the lead has no quorum,
+as while nodes start, it is repeated once a quorum has the batch's sequence.
+
+Producers that were 20 s fast lagged by 10 s after a kill of all three nodes. Each figure is one run, and counts the `FRESH` answers with a false bound.
+
+| producer | before | after |
+| --- | --- | --- |
+| librdkafka | 49 of 50 reads | 0 of 30 |
+| Java | 47 of 50 | 0 of 30 |
+| KafkaJS, in its hold for retries | 0 of 50 | 0 of 30 |
+
+Each was fresh again once it had caught up, as were three producers with correct clocks.
+
+**Cost.** One small file, which c74e9a4 ignores. If cluster time was behind and is corrected while the nodes are down, a correct producer keeps its false lead until it restarts.
+
+## A step back of cluster time
+
+**Found by** a review, and reproduced with the nodes under `faketime`. The shared last timestamp is kept as a cluster time, and a position cannot
+decrease. After a step back it was thus too late, so a new connection took its first record for a correction of the producer's clock, and discarded the whole lead.
+The position now includes the lead's version, which such a step raises.
+
+After a step of 8 s and a failover, librdkafka and Java each had a false bound in 24 of 42 reads, from about 12 s after the step. With the fix they had none.
+
+Reads in the first 10 s after the step were false with and without the fix, by all three clients. A watermark from before the step is then still in the future. A producer that
+stores no batch between the step and its reconnect also inherits a lead that is too low by the step. Both need most clocks to have been wrong, which the
+[guarantees](../docs/guarantees.md) exclude for declared sources.
+
 ## What cannot be fixed
 
 Let a producer's clock be `L` fast, and let `d` be the least delay of its records so far. Take a second producer whose clock is `L - d` fast, and whose events
@@ -35,8 +65,6 @@ The argument covers each remaining way to lose the lead, since each has such a p
 | by 1 ms a second | has a drifting clock |
 | if it showed for under a second | dated a few records wrongly |
 
-It does not cover one case: the lead is in memory, so it is also lost if all nodes that have it restart between two batches. Storing it on disk was not tried.
-`ResumedSourceTest.fastClockHidesNoBacklogAfterARestartOfAllNodes` is expected to fail.
-
-**Tests.** `ProduceHandlerTest.fastProducerClockHidesNoBacklog` and `ResumedSourceTest.fastClockHidesNoBacklogAfterAFailover`.
+**Tests.** `ProduceHandlerTest.fastProducerClockHidesNoBacklog` and, in `ResumedSourceTest`, `fastClockHidesNoBacklogAfterAFailover`,
+`fastClockHidesNoBacklogAfterARestartOfAllNodes` and `stepBackOfClusterTimeBeforeAFailoverKeepsTheLead`. `ClockLeadSimulationTest` and `ClockLeadFileTest` cover the file.
 `ProduceHandlerTest.fastProducerClockHidesNoBacklogOfANewConnection` is the expected failure.

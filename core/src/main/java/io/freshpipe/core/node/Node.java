@@ -74,6 +74,7 @@ public final class Node {
   private final RoutingService routing;
   private final SourceGossip sources;
   private final SequenceTable sequences = new SequenceTable();
+  private final ClockLeadFile clockLeadFile;
   private final PeerNetwork.Receiver receiver = new FrameReceiver();
   private final NodeMonitor monitor;
   private final CyclePacer pacer;
@@ -86,6 +87,8 @@ public final class Node {
   public Node(NodeSettings settings, NodeRuntime runtime) throws IOException {
     context = new NodeContext(settings, runtime);
     sources = new SourceGossip(context);
+    clockLeadFile = new ClockLeadFile(sequences, runtime.files(), context.getScheduler());
+    clockLeadFile.loadLeads();
     liveScheduler =
         new LiveScheduler(
             runtime.clock(),
@@ -243,6 +246,7 @@ public final class Node {
     long nowNanos = context.getNowNanos();
     commitPoller.startDuePoll(nowNanos);
     routing.completeConfirmations(nowNanos);
+    clockLeadFile.storeChangedLeads(nowNanos);
     boolean hasTickSteps = ticker.runSlice(nowNanos);
     if (pacer.canStartFlush(nowNanos) && context.hasUnflushedWork()) {
       pacer.startFlush(nowNanos);

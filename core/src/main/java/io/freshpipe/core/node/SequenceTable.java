@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * A node's copies of Kafka producers' sequence positions, in memory only. A producer is evicted
- * whole, so one that still has its registration has lost no position, and starts every other
- * sequence at 0.
+ * A node's copies of Kafka producers' sequence positions, in memory. A producer is evicted whole,
+ * so one that still has its registration has lost no position, and starts every other sequence at
+ * 0.
  */
 public final class SequenceTable {
   private static final int MAX_SEQUENCE_COUNT = 50_000;
@@ -17,14 +17,20 @@ public final class SequenceTable {
   private final LinkedHashMap<Long, Map<ProducerSequence, Integer>> positionsByProducer =
       new LinkedHashMap<>(16, 0.75f, true);
   private int sequenceCount;
+  private long clockLeadChangeCount;
 
   /** Advances {@code sequence} to {@code position} if that is later, and returns its position. */
   public int advanceSequence(ProducerSequence sequence, int position) {
     if (position >= 0) {
       Map<ProducerSequence, Integer> positions =
           positionsByProducer.computeIfAbsent(sequence.producerId(), _ -> new HashMap<>());
-      sequenceCount += positions.containsKey(sequence) ? 0 : 1;
-      positions.merge(sequence, position, ProducerSequence::selectLaterPosition);
+      Integer oldPosition = positions.get(sequence);
+      sequenceCount += oldPosition == null ? 1 : 0;
+      Integer newPosition =
+          positions.merge(sequence, position, ProducerSequence::selectLaterPosition);
+      if (sequence.isClockLead() && !newPosition.equals(oldPosition)) {
+        clockLeadChangeCount++;
+      }
       while (sequenceCount > MAX_SEQUENCE_COUNT) {
         sequenceCount -= positionsByProducer.pollFirstEntry().getValue().size();
       }
@@ -34,5 +40,23 @@ public final class SequenceTable {
     boolean isRegistered =
         positions.containsKey(ProducerSequence.createRegistration(sequence.producerId()));
     return positions.getOrDefault(sequence, isRegistered ? 0 : ProducerSequence.UNKNOWN_POSITION);
+  }
+
+  long getClockLeadChangeCount() {
+    return clockLeadChangeCount;
+  }
+
+  /** Returns the positions that {@link ClockLeadFile} stores, in the order of their eviction. */
+  public Map<ProducerSequence, Integer> listClockLeads() {
+    Map<ProducerSequence, Integer> leads = new LinkedHashMap<>();
+    for (Map<ProducerSequence, Integer> positions : positionsByProducer.values()) {
+      positions.forEach(
+          (sequence, position) -> {
+            if (sequence.isClockLead()) {
+              leads.put(sequence, position);
+            }
+          });
+    }
+    return leads;
   }
 }

@@ -53,6 +53,17 @@ final class ConnectionSources {
     return CompletableFuture.allOf(resumptions.toArray(CompletableFuture<?>[]::new));
   }
 
+  /**
+   * Runs once a quorum has a write's sequences. Those nodes hold the clock leads too, and may have
+   * been unreachable during {@link #resumeSources}.
+   */
+  CompletableFuture<Void> reloadClockLeads() {
+    return CompletableFuture.allOf(
+        sources.values().stream()
+            .map(ProducerSource::reloadClockLead)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   /** Advances the sources past the stored batches of a finished write. */
   void advanceSources(String clientId, List<ProduceBatch> batches) {
     for (ProduceBatch batch : batches) {

@@ -241,7 +241,7 @@ final class ProduceHandler {
           .thenComposeAsync(
               isPublished ->
                   isPublished
-                      ? finish(false)
+                      ? sources.reloadClockLeads().thenComposeAsync(_ -> finish(false), eventLoop)
                       : failWithTimeout("no quorum of nodes confirmed the producer's sequence"),
               eventLoop);
     }

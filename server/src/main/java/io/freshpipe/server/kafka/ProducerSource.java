@@ -32,6 +32,8 @@ final class ProducerSource {
   private final FutureEventFilter futureFilter = new FutureEventFilter();
   private final ProducerClock producerClock = new ProducerClock();
   private @Nullable SharedClockLead sharedLead;
+  // The argument of a loadClockLead whose write has not yet been stored.
+  private SequenceGuard.@Nullable Range resumedRange;
   private long previousTimestamp;
   private long holdEndMillis = NO_WATERMARK;
   private long acceptedHeartbeatTime;
@@ -48,6 +50,7 @@ final class ProducerSource {
 
   /** Prepares for a batch with {@code range} that does not directly follow this connection's. */
   CompletableFuture<Void> loadClockLead(SequenceGuard.Range range) {
+    resumedRange = range;
     return getSharedLead(range)
         .loadLead(
             range,
@@ -58,6 +61,16 @@ final class ProducerSource {
                     lastTimestamp,
                     backend.getClusterTimeMillis(),
                     backend.getMonotonicMillis()));
+  }
+
+  /** Repeats the last {@link #loadClockLead} once, if it had no quorum. */
+  CompletableFuture<Void> reloadClockLead() {
+    CompletableFuture<Void> reload =
+        (resumedRange == null || getSharedLead(resumedRange).hasLoadQuorum())
+            ? CompletableFuture.allOf()
+            : loadClockLead(resumedRange);
+    resumedRange = null;
+    return reload;
   }
 
   /** Starts the longest hold, and shortens it once the source's watermark is known. */

@@ -18,22 +18,28 @@ final class SharedClockLead {
 
   private final KafkaBackend backend;
   private final ProducerSequence sequence;
-  // Its position is the low 31 bits of the last timestamp minus the published lead. A position
-  // cannot decrease, and that difference still increases when the producer's clock steps back.
+  // Its position is the low 31 bits of the last timestamp minus the published lead, plus the lead's
+  // version bits. A position cannot decrease. A step back of either clock changes the lead, and
+  // the next version adds more than any lead.
   private final ProducerSequence timestampSequence;
   private int position;
+  private boolean hasLoadQuorum;
   private CompletableFuture<?> publication = CompletableFuture.completedFuture(0);
 
   SharedClockLead(KafkaBackend backend, long producerId, int streamId) {
     this.backend = backend;
-    // No batch has the stream id 0, and the producer's registration has the topic partition 0.
-    int topicPartition = streamId;
-    sequence = new ProducerSequence(producerId, 0, 0, topicPartition);
-    timestampSequence = new ProducerSequence(producerId, 1, 0, topicPartition);
+    sequence = ProducerSequence.createClockLead(producerId, streamId);
+    // No batch has the stream id 0.
+    timestampSequence = new ProducerSequence(producerId, 1, 0, sequence.topicPartition());
   }
 
   long getProducerId() {
     return sequence.producerId();
+  }
+
+  /** Returns whether a majority of the nodes had a position at the last {@link #loadLead}. */
+  boolean hasLoadQuorum() {
+    return hasLoadQuorum;
   }
 
   /**
@@ -45,6 +51,7 @@ final class SharedClockLead {
     return readPosition(sequence)
         .thenComposeAsync(
             result -> {
+              hasLoadQuorum = result.hasQuorum();
               if (result.position() <= 0
                   || (position != 0 && ProducerSequence.hasReached(position, result.position()))) {
                 return CompletableFuture.allOf();
@@ -73,16 +80,21 @@ final class SharedClockLead {
   }
 
   private long restoreTimestamp(int lowBits) {
-    long limit = backend.getClusterTimeMillis() + MAX_LEAD_MILLIS;
-    long clusterTime = limit - ((limit - lowBits) & Integer.MAX_VALUE);
+    // A position of a later version exceeds the limit, and wraps to a time that is no step back.
+    long limit = backend.getClusterTimeMillis() + RecordTimes.MAX_ORDER_LEAD_MILLIS;
+    long clusterTime = limit - ((limit + getVersionBits() - lowBits) & Integer.MAX_VALUE);
     return lowBits > 0 ? clusterTime + (position & MAX_LEAD_MILLIS) : 0;
+  }
+
+  private int getVersionBits() {
+    return position & ~MAX_LEAD_MILLIS;
   }
 
   private CompletableFuture<SequenceQuorum.Result> readPosition(ProducerSequence key) {
     return backend.advanceSequence(key, ProducerSequence.UNKNOWN_POSITION);
   }
 
-  /** Also repeats an unchanged lead, since a node that restarts loses it. */
+  /** Also repeats an unchanged lead, since a node may have missed or lost it. */
   void publishLead(long leadMillis, long lastTimestamp) {
     int lead = (int) Math.min(leadMillis, MAX_LEAD_MILLIS);
     boolean isChanged =
@@ -101,7 +113,8 @@ final class SharedClockLead {
       publication =
           CompletableFuture.allOf(
               backend.advanceSequence(sequence, position),
-              backend.advanceSequence(timestampSequence, (int) (clusterTime & Integer.MAX_VALUE)));
+              backend.advanceSequence(
+                  timestampSequence, (int) ((clusterTime + getVersionBits()) & Integer.MAX_VALUE)));
     }
   }
 }

@@ -86,7 +86,7 @@ final class FakeBackend implements KafkaBackend {
   /** The result of a command that the node learns of only by a confirmation. */
   volatile Catalog missedCatalog;
 
-  /** Replacing the table simulates a restart of all nodes. */
+  /** Replacing the table simulates a restart of all nodes, without their stored clock leads. */
   volatile SequenceTable sequences = new SequenceTable();
 
   private final RejectedStore rejectedStore = new RejectedStore();

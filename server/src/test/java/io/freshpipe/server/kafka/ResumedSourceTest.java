@@ -204,13 +204,20 @@ class ResumedSourceTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "nodes keep a producer's clock lead only in memory",
-      withExceptions = FalseWatermarkError.class)
-  void fastClockHidesNoBacklogAfterARestartOfAllNodes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fastClockHidesNoBacklogAfterARestartOfAllNodes(boolean startsDuringWrite) {
     long producedTime = writeEventsOfAFastClock();
-    backend.sequences = new SequenceTable();
+    // ClockLeadSimulationTest shows that a node restores these positions.
+    SequenceTable restoredSequences = new SequenceTable();
+    backend.sequences.listClockLeads().forEach(restoredSequences::advanceSequence);
+    backend.sequences = restoredSequences;
+    backend.hasSequenceQuorum = !startsDuringWrite;
+    backend.timedOutWrites =
+        _ -> {
+          backend.hasSequenceQuorum = true;
+          return false;
+        };
     backend.advanceClock(LEAD_MILLIS);
     connectLibrdkafka();
     // A lost sequence resumes at the batch's second copy.
@@ -220,6 +227,26 @@ class ResumedSourceTest {
     writeEvent(producedTime + LEAD_MILLIS + 1);
 
     checkWatermarkBelow(producedTime + 2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 30_000})
+  void stepBackOfClusterTimeBeforeAFailoverKeepsTheLead(long backlogMillis) {
+    backend.clockErrorMillis = -10_000;
+    for (int i = 0; i < 4; i++) {
+      writeEvent(backend.advanceClock(500) + backend.clockErrorMillis + LEAD_MILLIS);
+    }
+    backend.clockErrorMillis = 0;
+    long producedTime = writeEventsOfAFastClock();
+    backend.advanceClock(backlogMillis);
+    connectLibrdkafka();
+    for (int i = 0; i < 4; i++) {
+      backend.advanceClock(500);
+      producedTime += 500;
+      writeEvent(producedTime + LEAD_MILLIS);
+    }
+
+    assertThat(backend.reportedWatermarks.getLast()).isBetween(producedTime, producedTime + 300);
   }
 
   @Test
