@@ -25,3 +25,16 @@ Matching by convolution would bound the worst case, but was estimated at 20 ms a
 
 The tester's script passes. In its variant with the feature in the active version, and 60 such live events in one write, no node stalls any more.
 That view itself is still behind for about 1 s, which refused 2 of its 802 `latest` reads: the burst is above the capacity of three shared cores.
+
+## Cheap uses counted as scans
+
+The estimate counted a field under `substring` or `CASE` as a scan. Hundreds of such uses sent events of 30 KB to workers, where c74e9a4 had evaluated
+them at once, and reads could be refused.
+
+Each use now has a limit in bytes. A `substring` with literal bounds reads at most 4 bytes for each character up to its end. A limit passes to the
+results of `CASE`, which copies nothing. `BETWEEN` and `CASE field WHEN` with literals are comparisons. A negative or computed position, a computed
+length, `nullif`, `least`, `greatest` and `IS DISTINCT FROM` still count as scans. The estimate of computed patterns is unchanged.
+
+Like that of `LIKE 'a_'`, the limit assumes valid UTF-8. A run of continuation bytes is one character, and costs a linear scan.
+
+Tests: `WildcardPatternCostTest#shortSubstringIsNoScan` and `onlyUsesThatMayScanAStringCount`.

@@ -10,7 +10,7 @@ needed about 2,300 a second.
 congested link, hold at most that much more than before. The unfinished tasks keep their position.
 
 Rejected: a tighter estimate alone, since some expression will always be overestimated. A second tester found that the script still failed with batches alone.
-It passes since the estimate also looks through `coalesce`. A use under `substring` or `CASE` still counts as a scan, which is an expected failure of `WildcardPatternCostTest`.
+It passes since the estimate also looks through `coalesce`. It now [looks through `substring` and `CASE`](bug-long-like-pattern-stalls-nodes.md#cheap-uses-counted-as-scans) too.
 
 In one run of five nodes on three shared cores, the tester's script passed. That view's refusals in four periods of 6 s were 12 of 18, 21 of 39, 1 of 183 and
 0 of 297, so the start of the load is still worse than in c74e9a4. Cost: a finished result waits for the later tasks of its batch.

@@ -11,6 +11,7 @@ import static io.freshpipe.protocol.catalog.FieldType.DOUBLE;
 import static io.freshpipe.protocol.catalog.FieldType.LONG;
 import static io.freshpipe.protocol.catalog.FieldType.STRING;
 
+import io.freshpipe.core.expression.CompiledExpression.InputUse;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,7 +44,6 @@ import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
 import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 import net.sf.jsqlparser.schema.Column;
-import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of one syntax tree and checks its types, which gives a {@link Term}. */
 final class Binder {
@@ -51,12 +51,17 @@ final class Binder {
 
   private static final Pattern PLACEHOLDER = Pattern.compile("\\bx?\\d+\\b");
 
+  /** A substring within this many code points costs no more than a prefix test with LIKE. */
+  private static final int MAX_UNCOUNTED_CODE_POINTS = 64;
+
+  private static final int MAX_CODE_POINT_BYTES = 4;
+
   private final SqlSyntax syntax;
   private final Scope scope;
   private final Terms terms = new Terms();
   private final ScalarFunctions functions = new ScalarFunctions(terms);
   private final BitSet inputIndexes = new BitSet();
-  private final List<Integer> inputUses = new ArrayList<>();
+  private final List<InputUse> inputUses = new ArrayList<>();
   private int computedPatternCount;
 
   Binder(SqlSyntax syntax, Scope scope) {
@@ -68,8 +73,8 @@ final class Binder {
     return inputIndexes.stream().toArray();
   }
 
-  int[] getInputUses() {
-    return inputUses.stream().mapToInt(Integer::intValue).toArray();
+  List<InputUse> getInputUses() {
+    return List.copyOf(inputUses);
   }
 
   int getComputedPatternCount() {
@@ -116,9 +121,8 @@ final class Binder {
       case BinaryExpression binary -> bindBinary(binary);
       case CaseExpression cases ->
           cases.getSwitchExpression() == null
-              ? bindCase(cases, null)
-              : terms.shareValue(
-                  bindExpression(cases.getSwitchExpression()), subject -> bindCase(cases, subject));
+              ? bindCase(cases, bindWhenExpressions(cases))
+              : bindSimpleCase(cases);
       case CastExpression cast when !cast.isImplicitCast() -> bindCast(cast);
       case TrimFunction trim
           when trim.getExpression() != null || trim.getFromExpression() != null ->
@@ -153,7 +157,7 @@ final class Binder {
               quoteText(name) + " is a last_n list, which an expression cannot read");
         }
         inputIndexes.set(names.size());
-        inputUses.add(names.size());
+        inputUses.add(InputUse.createScan(names.size()));
         return new Term.Input(type, names.size());
       }
       names.add(variable.name());
@@ -168,14 +172,44 @@ final class Binder {
    * those are literals, the use of a variable is not counted.
    */
   private Term removeBoundedUse(Term text, List<Term> others) {
-    if (text instanceof Term.Input(FieldType type, int index)
-        && type == STRING
-        && others.stream().allMatch(Term.Literal.class::isInstance)) {
-      inputUses.remove(Integer.valueOf(index));
-    } else if (text instanceof Term.Coalesce coalesce) {
-      coalesce.operands().forEach(operand -> removeBoundedUse(operand, others));
+    if (others.stream().allMatch(Term.Literal.class::isInstance)) {
+      limitUses(text, 0);
     }
     return text;
+  }
+
+  /**
+   * Replaces the scan of each variable that {@code text} can return with a use of {@code maxBytes}.
+   * Call it at most once for a term, since uses of one variable are indistinguishable.
+   */
+  private void limitUses(Term text, long maxBytes) {
+    switch (text) {
+      case Term.Input(FieldType type, int index) when type == STRING -> {
+        inputUses.remove(InputUse.createScan(index));
+        if (maxBytes > 0) {
+          inputUses.add(new InputUse(index, maxBytes));
+        }
+      }
+      case Term.Coalesce coalesce ->
+          coalesce.operands().forEach(operand -> limitUses(operand, maxBytes));
+      case Term.Case cases -> cases.results().forEach(result -> limitUses(result, maxBytes));
+      case Term.Let let -> limitUses(let.body(), maxBytes);
+      default -> {}
+    }
+  }
+
+  /** Limits the use by a substring with literal bounds. A negative position needs a scan. */
+  private void limitSubstringUses(List<Term> arguments) {
+    if (arguments.size() == 3
+        && arguments.get(1) instanceof Term.Literal(_, Long position)
+        && arguments.get(2) instanceof Term.Literal(_, Long count)
+        && position >= 0
+        && Math.max(position, count) <= SqlStrings.MAX_POSITION) {
+      long codePointCount = position - 1 + Math.max(count, 0);
+      limitUses(
+          arguments.getFirst(),
+          codePointCount <= MAX_UNCOUNTED_CODE_POINTS ? 0 : codePointCount * MAX_CODE_POINT_BYTES);
+    }
   }
 
   private Term bindIn(Term left, List<Term> candidates) {
@@ -252,7 +286,7 @@ final class Binder {
                 bindOperand(between.getBetweenExpressionStart()),
                 bindOperand(between.getBetweenExpressionEnd())));
     return terms.shareValue(
-        operands.getFirst(),
+        removeBoundedUse(operands.getFirst(), operands.subList(1, 3)),
         value ->
             Terms.createAnd(
                 List.of(
@@ -288,12 +322,29 @@ final class Binder {
     return new Term.Call(BOOLEAN, "SqlStrings.matchesPattern($0, $1, $2)", operands, null);
   }
 
-  private Term bindCase(CaseExpression cases, @Nullable Term subject) {
-    List<Term> conditions = new ArrayList<>();
+  private Term bindSimpleCase(CaseExpression cases) {
+    Term subject = bindExpression(cases.getSwitchExpression());
+    List<Term> candidates = bindWhenExpressions(cases);
+    return terms.shareValue(
+        removeBoundedUse(subject, candidates),
+        value ->
+            bindCase(
+                cases,
+                candidates.stream()
+                    .map(candidate -> createComparison("==", value, candidate))
+                    .toList()));
+  }
+
+  private List<Term> bindWhenExpressions(CaseExpression cases) {
+    return cases.getWhenClauses().stream()
+        .map(WhenClause::getWhenExpression)
+        .map(this::bindExpression)
+        .toList();
+  }
+
+  private Term bindCase(CaseExpression cases, List<Term> conditions) {
     List<Term> results = new ArrayList<>();
     for (WhenClause clause : cases.getWhenClauses()) {
-      Term condition = bindExpression(clause.getWhenExpression());
-      conditions.add(subject == null ? condition : createComparison("==", subject, condition));
       results.add(bindExpression(clause.getThenExpression()));
     }
     results.add(
@@ -366,6 +417,8 @@ final class Binder {
     Term call = functions.createFunctionCall(name, arguments);
     if (name.equalsIgnoreCase("starts_with") || name.equalsIgnoreCase("ends_with")) {
       removeBoundedUse(arguments.getFirst(), List.of(arguments.getLast()));
+    } else if (name.equalsIgnoreCase("substring") || name.equalsIgnoreCase("substr")) {
+      limitSubstringUses(arguments);
     }
     return call;
   }

@@ -2,6 +2,7 @@ package io.freshpipe.core.expression;
 
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.FieldValues;
+import java.util.List;
 
 /** A type-checked SQL scalar expression as bytecode. Immutable and thread-safe. */
 public final class CompiledExpression {
@@ -10,13 +11,20 @@ public final class CompiledExpression {
     void evaluate(FieldValues input, Value result);
   }
 
+  /** A use of the variable at {@code index}, which reads at most {@code maxBytes} of a string. */
+  public record InputUse(int index, long maxBytes) {
+    static InputUse createScan(int index) {
+      return new InputUse(index, Long.MAX_VALUE);
+    }
+  }
+
   public static final int NO_INPUT = -1;
   public static final int TIME_INPUT = -2;
   public static final int MAX_COMPUTED_STRING_BYTES = 8192;
 
   private final FieldType type;
   private final int[] inputIndexes;
-  private final int[] inputUses;
+  private final List<InputUse> inputUses;
   private final int plainInputIndex;
   private final int computedPatternCount;
   private final Evaluator evaluator;
@@ -24,7 +32,7 @@ public final class CompiledExpression {
   CompiledExpression(
       FieldType type,
       int[] inputIndexes,
-      int[] inputUses,
+      List<InputUse> inputUses,
       int plainInputIndex,
       int computedPatternCount,
       Evaluator evaluator) {
@@ -50,9 +58,9 @@ public final class CompiledExpression {
     return inputIndexes.clone();
   }
 
-  /** Returns the variable's index for each use that may read all of its value. */
-  public int[] getInputUses() {
-    return inputUses.clone();
+  /** Returns the uses that may read more of a value than the expression's text has. */
+  public List<InputUse> getInputUses() {
+    return inputUses;
   }
 
   /**

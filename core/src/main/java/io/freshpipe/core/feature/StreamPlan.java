@@ -1,6 +1,7 @@
 package io.freshpipe.core.feature;
 
 import io.freshpipe.core.expression.CompiledExpression;
+import io.freshpipe.core.expression.CompiledExpression.InputUse;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,10 +39,8 @@ final class StreamPlan {
   /** The operands that have such inputs. */
   final int[] storedOperands;
 
-  /**
-   * The field index for each use that may read all of a field, in an operand that is more than it.
-   */
-  final int[] evaluatedFields;
+  /** The uses of fields whose cost depends on their length, in operands that are more than one. */
+  final List<InputUse> evaluatedFields;
 
   /** For each computed LIKE pattern, the field indexes of its operand. */
   final int[][] patternFields;
@@ -60,8 +59,8 @@ final class StreamPlan {
     evaluatedFields =
         operands.stream()
             .filter(operand -> operand.fieldIndex() < 0)
-            .flatMapToInt(operand -> Arrays.stream(operand.expression().getInputUses()))
-            .toArray();
+            .flatMap(operand -> operand.expression().getInputUses().stream())
+            .toList();
     patternFields =
         operands.stream()
             .map(Operand::expression)

@@ -183,19 +183,24 @@ public final class ViewProgram {
       return 0;
     }
     if (record.getRecordLength() <= SMALL_RECORD_BYTES) {
-      return (long) record.getRecordLength() * stream.evaluatedFields.length;
+      return (long) record.getRecordLength() * stream.evaluatedFields.size();
     }
-    return sumStringBytes(record, stream.evaluatedFields)
+    return stream.evaluatedFields.stream()
+            .mapToLong(use -> Math.min(use.maxBytes(), getStringBytes(record, use.index())))
+            .sum()
         + Arrays.stream(stream.patternFields)
             .mapToLong(fields -> SqlStrings.estimateRereadBytes(sumStringBytes(record, fields)))
             .sum();
   }
 
   private static long sumStringBytes(RecordCursor record, int[] fields) {
-    return Arrays.stream(fields)
-        .filter(field -> !record.isNull(field) && record.getTag(field) == ValueTag.STRING)
-        .mapToLong(record::getStringLength)
-        .sum();
+    return Arrays.stream(fields).mapToLong(field -> getStringBytes(record, field)).sum();
+  }
+
+  private static long getStringBytes(RecordCursor record, int field) {
+    return !record.isNull(field) && record.getTag(field) == ValueTag.STRING
+        ? record.getStringLength(field)
+        : 0;
   }
 
   /** Returns whether this process has refused a read because a row of the group was oversized. */

@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WildcardPatternCostTest {
   @Test
@@ -67,6 +66,15 @@ class WildcardPatternCostTest {
           lower(merchant) = 'a' OR merchant = 'b'; 1
           coalesce(merchant, '') LIKE 'a%' OR coalesce(merchant, lower(merchant)) = 'b'; 1
           merchant IN ('a', merchant) OR starts_with(merchant, merchant); 4
+          substring(merchant, 2) = 'a' OR substr(merchant, -3, 3) = 'a'; 2
+          substring(merchant, 1, length(merchant)) = 'a' OR substring(lower(merchant), 1, 3) = 'a'; 3
+          substring(merchant, 1, 20000) = 'a' OR substring(merchant, 20000, -1) = 'a'; 2
+          substring(merchant, 1, 1250) = 'a' OR substring(merchant FROM 1250 FOR 1) = 'a'; 1
+          substring(substring(merchant, 1, 3), 1, 2) = 'a' OR lower(merchant) = 'a'; 1
+          CASE merchant WHEN 'a' THEN merchant ELSE '' END LIKE 'a%'; 0
+          CASE WHEN length(merchant) > 1 THEN merchant ELSE lower(merchant) END = 'a'; 2
+          CASE merchant WHEN merchant THEN merchant END LIKE '%a'; 3
+          merchant BETWEEN 'a' AND 'b' OR merchant BETWEEN 'a' AND merchant; 2
           """)
   void onlyUsesThatMayScanAStringCount(String expression, int expectedScanCount) {
     ViewProgram program =
@@ -83,9 +91,6 @@ class WildcardPatternCostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a use under substring or CASE counts as a scan",
-      withExceptions = AssertionError.class)
   void shortSubstringIsNoScan() {
     onlyUsesThatMayScanAStringCount("substring(merchant, 1, 3) = 'abc'", 0);
   }
