@@ -59,6 +59,9 @@ would refuse all reads. Cost: on a full heap, more filters are read from disk, a
 They add up to 473 MiB before unsent answers and the indexes of chains, and nearly all are documented. So no further yielding above the minimums makes
 them fit. A fix must let one kind's only piece wait for another kind's, which makes live requests wait for throttled work. That was not tried.
 
+One permit for both a merge and a load of a maximal row was rejected by calculation. It saves 25 MiB, which would satisfy the expected failure's sum of
+about 415 MiB. But that sum omits some of the table's rows, and the table would still add up to 448 MiB, while reads would wait for throttled merges.
+
 **Tests.** `EndedCallHeapTest`, `HeapShareSumTest`, `ResidentHeapTest`, `RequestMemoryTest#residentDataRefusesOnlyARequestThatNeedsItsMemory` and
 `HttpListenerTest#onlyOneMaximalBodyFitsWhileOtherSharesHoldTheHeap`. `allSharesFitInTheHeapTogether` added the shares' maximums, which shares that yield
 never reach together. It moved to `HeapShareSumTest`, and adds the same terms after tasks have reserved all that they can.

@@ -18,8 +18,8 @@ That left the bases' indexes unbounded, so `BaseIndex` now keeps them in the off
 replay adds bases too.
 
 **Cost.** A read of a key with a long common prefix copies up to 32 KiB. A node with a small heap and a large `memory_limit` merges more often.
-Each step of a block search copies a key prefix; that was not timed. A block's entry has 20 bytes instead of 16. Indexes are never evicted, so bases of
-about 125 times `memory_limit` (17 times with the longest keys) exceed that limit.
+Each step of a block search copies a key prefix; that was not timed. A block's entry has 20 bytes instead of 16. The indexes could still
+[exceed `memory_limit`](bug-base-indexes-exceed-memory-limit.md).
 
 **Tests.** `RowIndexHeapTest`. The heap's account no longer has the bases' indexes, so its assertion alone could not fail. The test now also measures what
 opening a base allocates, and takes the index's size from the base.

@@ -52,7 +52,7 @@ final class BaseFileReader implements BlockSource {
       throw discardFile("is truncated");
     }
     ByteReader trailer = new ByteReader(new byte[BaseIndex.TRAILER_BYTES]);
-    readBytes(indexEnd, trailer.getArray(), BaseIndex.TRAILER_BYTES);
+    readBytes(indexEnd, trailer.getArray(), 0, BaseIndex.TRAILER_BYTES);
     long indexStart = trailer.readLong();
     // The position has a checksum of its own, since it decides the size of an allocation.
     long checksums = trailer.readLong();
@@ -76,7 +76,7 @@ final class BaseFileReader implements BlockSource {
   public void readBlocks(BaseIndex index, int firstBlock, int endBlock, byte[] destination)
       throws IOException {
     long position = index.getPosition(firstBlock);
-    readBytes(position, destination, (int) (index.getPosition(endBlock) - position));
+    readBytes(position, destination, 0, (int) (index.getPosition(endBlock) - position));
     for (int block = firstBlock; block < endBlock; block++) {
       int start = (int) (index.getPosition(block) - position);
       if (BaseIndex.computeChecksum(destination, start, index.getLength(block))
@@ -93,32 +93,81 @@ final class BaseFileReader implements BlockSource {
 
   private BaseIndex decodeIndex(long start, long end, int expectedChecksum, RowMemory memory)
       throws IOException {
-    PagedBuffer encoding = new PagedBuffer(memory);
+    IndexWindow window = new IndexWindow(start, end);
+    BaseIndex index;
     try {
-      CRC32C checksum = new CRC32C();
-      byte[] chunk = new byte[(int) Math.min(end - start, BaseIndex.CHUNK_BYTES)];
-      for (long position = start; position < end; position += chunk.length) {
-        int length = (int) Math.min(end - position, chunk.length);
-        readBytes(position, chunk, length);
-        checksum.update(chunk, 0, length);
-        encoding.appendBytes(chunk, 0, length);
+      index = BaseIndex.decodeIndex(window, memory);
+    } catch (MalformedDataException e) {
+      if (window.isReading) {
+        throw e;
+      }
+      window.verifyChecksum(expectedChecksum);
+      throw discardFile("cannot be decoded: " + e.getMessage());
+    }
+    try {
+      window.verifyChecksum(expectedChecksum);
+      return index;
+    } catch (IOException | RuntimeException e) {
+      index.release();
+      throw e;
+    }
+  }
+
+  /** Reads an encoded index through one buffer, since all of it may exceed {@code memory_limit}. */
+  private final class IndexWindow implements BaseIndex.Encoding {
+    private final CRC32C checksum = new CRC32C();
+    private final byte[] buffer;
+    private final ByteReader input;
+    private final long endPosition;
+    private long position;
+    private int bufferedBytes;
+
+    /** Stays true after a failed read, whose exception is no decoding error. */
+    private boolean isReading;
+
+    IndexWindow(long startPosition, long endPosition) {
+      this.endPosition = endPosition;
+      position = startPosition;
+      buffer = new byte[(int) Math.min(endPosition - startPosition, BaseIndex.CHUNK_BYTES)];
+      input = new ByteReader(buffer, 0, 0);
+    }
+
+    @Override
+    public ByteReader loadNextEntry() throws IOException {
+      int unreadBytes = bufferedBytes - input.getPosition();
+      if (position < endPosition && unreadBytes <= buffer.length / 4) {
+        fillBuffer(unreadBytes);
+      }
+      return input;
+    }
+
+    void verifyChecksum(int expectedChecksum) throws IOException {
+      while (position < endPosition) {
+        fillBuffer(0);
       }
       if ((int) checksum.getValue() != expectedChecksum) {
         throw discardFile("fails the checksum of its index");
       }
-      try {
-        return BaseIndex.decodeIndex(encoding, memory);
-      } catch (MalformedDataException e) {
-        throw discardFile("cannot be decoded: " + e.getMessage());
-      }
-    } finally {
-      encoding.release();
+    }
+
+    /** Moves the last {@code keptBytes} to the start of the buffer, and reads further bytes. */
+    private void fillBuffer(int keptBytes) throws IOException {
+      System.arraycopy(buffer, bufferedBytes - keptBytes, buffer, 0, keptBytes);
+      int length = (int) Math.min(endPosition - position, buffer.length - keptBytes);
+      isReading = true;
+      readBytes(position, buffer, keptBytes, length);
+      isReading = false;
+      checksum.update(buffer, keptBytes, length);
+      position += length;
+      bufferedBytes = keptBytes + length;
+      input.reset(buffer, 0, bufferedBytes);
     }
   }
 
-  private void readBytes(long position, byte[] destination, int length) throws IOException {
+  private void readBytes(long position, byte[] destination, int start, int length)
+      throws IOException {
     try {
-      file.readFully(position, destination, 0, length);
+      file.readFully(position, destination, start, length);
     } catch (IOException e) {
       // An interrupt says nothing about the file.
       if (localFiles == null || e instanceof InterruptedIOException) {

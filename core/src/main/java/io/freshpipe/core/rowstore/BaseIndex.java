@@ -30,8 +30,6 @@ final class BaseIndex {
   static final int CHUNK_BYTES = 256 << 10;
 
   private static final int FORMAT_VERSION = 1;
-  private static final int MAX_VARINT_BYTES = 10;
-  private static final int HEADER_FIELD_COUNT = 9;
 
   // The fields of a block's entry in `entries`.
   private static final int KEY_END_OFFSET = 0;
@@ -45,30 +43,53 @@ final class BaseIndex {
   private final int blockCount;
   private final PagedBuffer keys;
   private final PagedBuffer entries;
+  private final RowMemory memory;
 
-  /** Collects the blocks of an index. */
+  /** The sequential bytes of an encoded index. */
+  interface Encoding {
+    /** Returns a reader at the first unread byte, which has the whole header or next entry. */
+    ByteReader loadNextEntry() throws IOException;
+  }
+
+  /**
+   * Collects the blocks of an index. Adjacent blocks become one while they fit in {@link
+   * RowMemory#computeCoalescedBlockBytes}, which needs no access to their rows.
+   */
   static final class Builder implements AutoCloseable {
     private final PagedBuffer keys;
     private final PagedBuffer entries;
+    private final RowMemory memory;
+    private final ByteWriter blockKey = new ByteWriter();
     private long endPosition;
+    private int lastLength;
     private boolean isClosed;
 
     Builder(RowMemory memory) {
+      this.memory = memory;
       keys = new PagedBuffer(memory);
       entries = new PagedBuffer(memory);
     }
 
     /** Starts a block whose keys are at least the given one, which exceeds all earlier keys. */
     void beginBlock(byte[] keyArray, int keyStart, int keyLength) {
-      keys.appendBytes(keyArray, keyStart, keyLength);
+      blockKey.truncate(0);
+      blockKey.writeRaw(keyArray, keyStart, keyLength);
     }
 
     void endBlock(int length, long checksum) {
       endPosition += length;
-      long entry = entries.allocateBytes((int) ENTRY_BYTES);
-      setLong(entry + KEY_END_OFFSET, keys.getSize());
-      setLong(entry + BLOCK_END_OFFSET, endPosition);
-      entries.setInt(entry + CHECKSUM_OFFSET, (int) checksum);
+      if (lastLength > 0 && (long) lastLength + length <= memory.computeCoalescedBlockBytes()) {
+        int lastChecksum = entries.getInt(entries.getSize() - ENTRY_BYTES + CHECKSUM_OFFSET);
+        setLastEntry(Crc32cConcatenation.combineChecksums(lastChecksum, (int) checksum, length));
+        lastLength += length;
+        return;
+      }
+      long previousCapacity = keys.getCapacity() + entries.getCapacity();
+      keys.appendBytes(blockKey.getArray(), 0, blockKey.getSize());
+      entries.allocateBytes((int) ENTRY_BYTES);
+      memory.addBaseIndexBytes(keys.getCapacity() + entries.getCapacity() - previousCapacity);
+      setLastEntry((int) checksum);
+      lastLength = length;
     }
 
     /** Returns an index that outlives this builder. The caller releases it. */
@@ -82,9 +103,16 @@ final class BaseIndex {
     public void close() {
       if (!isClosed) {
         isClosed = true;
-        keys.release();
-        entries.release();
+        releaseBuffer(keys, memory);
+        releaseBuffer(entries, memory);
       }
+    }
+
+    private void setLastEntry(int checksum) {
+      long entry = entries.getSize() - ENTRY_BYTES;
+      setLong(entry + KEY_END_OFFSET, keys.getSize());
+      setLong(entry + BLOCK_END_OFFSET, endPosition);
+      entries.setInt(entry + CHECKSUM_OFFSET, checksum);
     }
 
     /** Writes two ints, since {@code value} can cross a page boundary. */
@@ -100,13 +128,13 @@ final class BaseIndex {
     this.rowCount = rowCount;
     keys = builder.keys;
     entries = builder.entries;
+    memory = builder.memory;
     blockCount = Math.toIntExact(entries.getSize() / ENTRY_BYTES);
   }
 
   /** Decodes an index without its trailer. The caller releases the result. */
-  static BaseIndex decodeIndex(PagedBuffer encoding, RowMemory memory) {
-    ByteReader input = new ByteReader(new byte[0]);
-    loadRange(encoding, 0, HEADER_FIELD_COUNT * MAX_VARINT_BYTES, input);
+  static BaseIndex decodeIndex(Encoding encoding, RowMemory memory) throws IOException {
+    ByteReader input = encoding.loadNextEntry();
     int version = input.readVarInt();
     int rowVersion = input.readVarInt();
     if (version != FORMAT_VERSION || rowVersion != RowState.FORMAT_VERSION) {
@@ -120,16 +148,12 @@ final class BaseIndex {
             input.readVarInt(), input.readVarLong(), input.readVarLong(), input.readLong());
     long rowCount = input.readVarLong();
     int blockCount = input.readVarInt();
-    long position = input.getPosition();
     try (Builder builder = new Builder(memory)) {
       for (int block = 0; block < blockCount; block++) {
-        loadRange(encoding, position, MAX_VARINT_BYTES, input);
+        input = encoding.loadNextEntry();
         int keyLength = input.readVarInt();
-        position += input.getPosition();
-        loadRange(encoding, position, keyLength + 2L * MAX_VARINT_BYTES, input);
         builder.beginBlock(input.getArray(), input.skipBytes(keyLength), keyLength);
         builder.endBlock(input.readVarInt(), input.readVarLong());
-        position += input.getPosition();
       }
       return builder.buildIndex(partition, summary, rowCount);
     }
@@ -184,8 +208,14 @@ final class BaseIndex {
 
   /** Drops a reference. After the last one, an access to a block throws. */
   void release() {
-    keys.release();
-    entries.release();
+    releaseBuffer(keys, memory);
+    releaseBuffer(entries, memory);
+  }
+
+  private static void releaseBuffer(PagedBuffer buffer, RowMemory memory) {
+    if (buffer.release()) {
+      memory.addBaseIndexBytes(-buffer.getCapacity());
+    }
   }
 
   static int computeChecksum(byte[] array, int start, int length) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BaseWriter implements Closeable {
   /** A larger row has a block to itself, so that it slows no other key's reads. */
-  private static final int BLOCK_BYTES = 4 << 10;
+  static final int BLOCK_BYTES = 4 << 10;
 
   /** Keys with a long common prefix get larger blocks, since the index stays in memory. */
   private static final int BLOCK_BYTES_PER_INDEX_KEY_BYTE = 64;

@@ -20,12 +20,18 @@ public final class RowMemory implements AutoCloseable {
   /** Several tasks may each hold a row, its encoding and its source on the heap at once. */
   private static final int HEAP_BYTES_PER_ROW_BYTE = 32;
 
+  /** The indexes of bases may take this fraction of the limit before blocks are coalesced. */
+  private static final double FULL_BASE_INDEX_FRACTION = 0.25;
+
+  private static final double BASE_INDEX_FRACTION_PER_DOUBLING = 1.0 / 32;
+
   private final PagePool pool = new PagePool();
   private final AtomicLong pageBytes = new AtomicLong();
   private final AtomicLong heapBytes = new AtomicLong();
 
   private final AtomicLong chainBytes = new AtomicLong();
   private final AtomicLong chainIndexBytes = new AtomicLong();
+  private final AtomicLong baseIndexBytes = new AtomicLong();
   private final long limitBytes;
   private final long javaHeapBytes;
   private final long heapLimitBytes;
@@ -70,6 +76,21 @@ public final class RowMemory implements AutoCloseable {
   /** Returns the space for further images of bases, which may be negative. */
   long getFreeImageBytes() {
     return (long) (limitBytes * IMAGE_FRACTION) - getUsedBytes();
+  }
+
+  /**
+   * Returns the size up to which a new index coalesces adjacent blocks, or 0. It grows
+   * exponentially with the memory of all indexes of bases, up to the size that one row can give a
+   * block.
+   */
+  long computeCoalescedBlockBytes() {
+    double excess = (double) baseIndexBytes.get() / limitBytes - FULL_BASE_INDEX_FRACTION;
+    if (excess <= 0) {
+      return 0;
+    }
+    int doublingCount = (int) Math.ceil(excess / BASE_INDEX_FRACTION_PER_DOUBLING);
+    return (long)
+        Math.min(Math.scalb((double) BaseWriter.BLOCK_BYTES, doublingCount), (double) maxRowBytes);
   }
 
   /** Returns the size limit of one decoded row; see {@link RowState#isOversized}. */
@@ -188,6 +209,11 @@ public final class RowMemory implements AutoCloseable {
 
   void addPageBytes(long delta) {
     pageBytes.addAndGet(delta);
+  }
+
+  /** Accounts for the pages of an index of a base, which {@link #addPageBytes} also counts. */
+  void addBaseIndexBytes(long delta) {
+    baseIndexBytes.addAndGet(delta);
   }
 
   void addChainBytes(long delta) {

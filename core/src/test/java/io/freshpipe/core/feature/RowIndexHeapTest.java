@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows and the indexes of bases are off the heap, but the indexes of chains are on it. */
 class RowIndexHeapTest {
@@ -81,9 +80,6 @@ class RowIndexHeapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The index of a base is never evicted",
-      withExceptions = AssertionError.class)
   void baseIndexStaysWithinTheMemoryLimit() {
     long limitBytes = 64 << 10;
     try (TestView limitedView =
