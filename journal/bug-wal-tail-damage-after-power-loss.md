@@ -21,5 +21,4 @@ c74e9a4 ignores it, and writes zeros instead. Those pass except at the start of 
 **Tests.** `DiskWalTest.marksDamageToTheLastFragmentAfterAPowerLoss` and `doesNotMarkAnIntactEndInARecycledFile`. They replace
 `doesNotMarkAWriteThatWasTornBeforeItsSync`, which damaged a synced and acknowledged batch, and so required this bug.
 
-An independent tester (a model) showed that SIGKILL during a write of 1 MB tears it too, with the same refusal of `recover`. A stored boot id could tell
-that from a power loss. It was not added, since the refusal is safe and names its remedy.
+SIGKILL tore large writes too, which needed [another fix](bug-sigkill-reported-as-wal-damage.md).

@@ -28,6 +28,7 @@ public final class DiskWal implements WalDevice, Closeable {
 
   private final WalFormat format;
   private final WalDirectory directory;
+  private final WalWriter.ChannelWriter channelWriter;
   private final Executor eventLoop;
   private final Consumer<Throwable> onFailure;
   private final BlockingQueue<PendingBatch> queue = new LinkedBlockingQueue<>();
@@ -49,6 +50,17 @@ public final class DiskWal implements WalDevice, Closeable {
 
   DiskWal(Path directory, int fileBytes, Executor eventLoop, Consumer<Throwable> onFailure)
       throws IOException {
+    this(directory, fileBytes, FileOperations::writeFully, eventLoop, onFailure);
+  }
+
+  DiskWal(
+      Path directory,
+      int fileBytes,
+      WalWriter.ChannelWriter channelWriter,
+      Executor eventLoop,
+      Consumer<Throwable> onFailure)
+      throws IOException {
+    this.channelWriter = channelWriter;
     this.format = new WalFormat(fileBytes);
     this.directory = new WalDirectory(directory, format);
     this.eventLoop = eventLoop;
@@ -64,7 +76,7 @@ public final class DiskWal implements WalDevice, Closeable {
         new WalRecovery(directory, format, consumer, PageCache::evictFile).recoverBatches();
     appendPosition = recovered.endPosition();
     WalFileSupplier supplier = new WalFileSupplier(directory, format, recovered);
-    WalWriter writer = new WalWriter(directory, format, supplier, appendPosition);
+    WalWriter writer = new WalWriter(directory, format, supplier, appendPosition, channelWriter);
     pipeline =
         new Pipeline(
             supplier,
