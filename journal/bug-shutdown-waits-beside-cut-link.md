@@ -19,4 +19,7 @@ At the exit, it is unknown which returns first. If the other two may form a quor
 the pair keeps the paused node as a learner, and a restart skips its report if the other voter has led ever since. That was not built. It changes the rule that prevents losses, also for
 replaced processes and `recover`, to shorten an outage in which two of three nodes were out.
 
+A second review found no smaller rule. An earlier exit only swaps the order that waits. If the stopping node leaves the pair first, the remaining voter must commit the next
+membership alone, so that entry has one copy. If its disk is then restored, it names a pair that the stopped node has left, and the restart rule has no proof for that case.
+
 `StoppedPairVoterTest` is expected to fail.
