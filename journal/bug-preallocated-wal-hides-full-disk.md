@@ -11,14 +11,14 @@ restarts while writes exhaust that WAL. All 200 keys were then unwritable for th
 **Fix.** When `WalFileSupplier` first fails, up to 8 MiB of WAL remain. The node keeps them for votes and membership changes:
 
 - It reports that it accepts no writes, so a leader that needs it for a quorum admits none. The reason appears in the status.
-- No pair forms with a voter that accepts no writes.
+- No pair forms with it.
 - It refuses data entries, except one that is still uncommitted when the leader resends it. A quorum may need that entry, and a membership
   entry cannot pass it.
 
 Each rule only refuses or delays a step that Raft never requires, and no format changes.
 
-**Cost.** Such a node goes stale, and a pair with it refuses writes, up to 8 MiB earlier. A dead voter is not removed while another is at a memory
-limit. A pair still stops if more than the remaining WAL is in flight when the disk fills, until space is freed.
+**Cost.** Such a node goes stale, and a pair with it refuses writes, up to 8 MiB earlier. A dead voter [is not removed](bug-dead-voter-stays-beside-limited-node.md)
+meanwhile. A pair still stops if more than the remaining WAL is in flight when the disk fills, until space is freed.
 
 **Tests.** `FullDiskInPairTest` and `RestartWithSecondFaultTest.partitionResumesBesideAFullDiskWithPreallocatedWal`. The simulator's WAL had no
 preallocated size. That test and the random `FULL_DISK` fault now set one.

@@ -114,8 +114,8 @@ final class FollowerProgress {
     isProbing = true;
   }
 
-  boolean acceptsWrites() {
-    return reply != null && reply.acceptsWrites();
+  boolean hasWalSpace() {
+    return reply != null && !reply.isWalLowOnSpace();
   }
 
   boolean hasFasterLink() {

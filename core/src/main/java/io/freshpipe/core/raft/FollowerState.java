@@ -77,6 +77,7 @@ final class FollowerState {
             && (reply.eligibility() != eligibility.get()
                 || reply.archivedOffset() != listener.getArchivedOffset()
                 || reply.acceptsWrites() != listener.acceptsWrites()
+                || reply.isWalLowOnSpace() != storage.isWalLowOnSpace()
                 || reply.acceptsBackfill() != listener.acceptsBackfill()
                 || reply.hasRecentPreVote() != hasRecentPreVote.getAsBoolean());
     hasRepliedSinceTick = false;
@@ -167,7 +168,8 @@ final class FollowerState {
             listener.acceptsWrites(),
             listener.acceptsBackfill(),
             isProofDue,
-            hasRecentPreVote.getAsBoolean());
+            hasRecentPreVote.getAsBoolean(),
+            storage.isWalLowOnSpace());
     lastReply = reply;
     hasRepliedSinceTick = true;
     rejectedAfterIndex = RaftMessage.NOT_REJECTED;

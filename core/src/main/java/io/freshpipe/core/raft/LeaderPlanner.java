@@ -151,13 +151,13 @@ final class LeaderPlanner {
 
   /**
    * A pair with a stalled or full disk could commit nothing, not even the return of its third
-   * voter.
+   * voter. A replica at a memory limit still stores the entries that a quorum needs.
    */
   private boolean isProbeStoredBy(Membership pair, Leadership leader) {
     return leader.getDurableIndex() >= probeIndex
-        && listener.acceptsWrites()
+        && !host.getWal().isLowOnSpace()
         && leader.getFollowers().stream()
             .filter(follower -> pair.isVoter(follower.nodeId))
-            .allMatch(follower -> follower.matchIndex >= probeIndex && follower.acceptsWrites());
+            .allMatch(follower -> follower.matchIndex >= probeIndex && follower.hasWalSpace());
   }
 }

@@ -45,6 +45,7 @@ public sealed interface RaftMessage {
    *     #NOT_REJECTED}
    * @param archivedOffset the offset up to which the follower has all history sealed
    * @param hasRecentPreVote whether another voter, which lacks a leader, is reaching the follower
+   * @param isWalLowOnSpace whether the follower's WAL cannot grow
    */
   record AppendReply(
       long term,
@@ -57,7 +58,8 @@ public sealed interface RaftMessage {
       boolean acceptsWrites,
       boolean acceptsBackfill,
       boolean requestsProof,
-      boolean hasRecentPreVote)
+      boolean hasRecentPreVote,
+      boolean isWalLowOnSpace)
       implements RaftMessage {}
 
   /**

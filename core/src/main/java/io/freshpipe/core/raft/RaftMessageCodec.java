@@ -30,6 +30,7 @@ public final class RaftMessageCodec {
   private static final int REMOVED_VOTER_TAG = 1;
   private static final int REACHES_ALL_FOLLOWERS_TAG = 1;
   private static final int RECENT_PRE_VOTE_TAG = 1;
+  private static final int WAL_LOW_ON_SPACE_TAG = 2;
   private static final LeaderEligibility[] ELIGIBILITY_LEVELS = LeaderEligibility.values();
 
   private RaftMessageCodec() {}
@@ -112,7 +113,8 @@ public final class RaftMessageCodec {
               reader.readBoolean(),
               reader.readBoolean(),
               reader.readBoolean(),
-              reader.seekField(RECENT_PRE_VOTE_TAG));
+              reader.seekField(RECENT_PRE_VOTE_TAG),
+              reader.seekField(WAL_LOW_ON_SPACE_TAG));
       case INSTALL_SNAPSHOT -> readInstallSnapshot(reader);
       case VOTE_REQUEST ->
           new VoteRequest(
@@ -197,6 +199,9 @@ public final class RaftMessageCodec {
     writer.writeBoolean(reply.requestsProof());
     if (reply.hasRecentPreVote()) {
       writer.writeField(RECENT_PRE_VOTE_TAG, () -> {});
+    }
+    if (reply.isWalLowOnSpace()) {
+      writer.writeField(WAL_LOW_ON_SPACE_TAG, () -> {});
     }
   }
 }

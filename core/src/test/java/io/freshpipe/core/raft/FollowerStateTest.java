@@ -15,7 +15,7 @@ class FollowerStateTest {
   @Test
   void replyToTwoAppendsReportsTheConflictOfTheFirst() {
     GroupStorage storage =
-        new SharedWal(null, new ManualClock())
+        new SharedWal(new SharedWalTest.FilePerBatchDevice(), new ManualClock())
             .createGroup(0, LogSnapshot.createFounding(List.of(1, 2, 3), 1, new byte[0]));
     storage.appendEntry(new LogEntry(2, 2, LogEntry.Kind.EMPTY, new byte[0]));
     FollowerState follower =

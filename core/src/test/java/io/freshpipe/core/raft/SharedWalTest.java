@@ -21,7 +21,7 @@ class SharedWalTest {
   private final SharedWal wal = new SharedWal(device, new ManualClock());
 
   /** Puts each batch in a file of its own, and syncs on request. */
-  private static final class FilePerBatchDevice implements WalDevice {
+  static final class FilePerBatchDevice implements WalDevice {
     final NavigableMap<Long, byte[]> files = new TreeMap<>();
     final ArrayDeque<Runnable> pendingCallbacks = new ArrayDeque<>();
     long fileCount;
