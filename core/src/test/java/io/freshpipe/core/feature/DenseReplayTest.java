@@ -93,6 +93,18 @@ class DenseReplayTest {
   }
 
   @Test
+  void usesExactTimesForTheLastValueOfAWholeSegment() throws IOException {
+    for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
+      // The replay covers the final segment only in part, and so reads its times in any case.
+      String key = formatKey(segment < SEGMENT_COUNT / 2 ? 0 : 1);
+      long time = START_TIME + segment * MINUTE + 30_000;
+      sealSegment(10, i -> TestEvent.createLive(key, time + 1000L * (i * 3 % 10), i));
+    }
+
+    replayAndCompare(List.of(createFeature(FeatureFunction.LAST, "amount", null)), 4L << 30);
+  }
+
+  @Test
   void foldsABlockWithoutAColumnAfterASmallerBlockWithIt() throws IOException {
     for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
       long time = segment % 3 == 2 ? NOW - HOUR : NOW - MINUTE;
