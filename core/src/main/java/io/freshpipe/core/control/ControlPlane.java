@@ -123,7 +123,7 @@ public final class ControlPlane {
     store = new MetadataStore(cached);
     store.setStoredEpoch(storedEpoch);
     skipper = new VersionSkipper(runtime.clock().getMonotonicNanos(), store.getVersion() == 1);
-    peerGate = new PeerGate(self, storedEpoch);
+    peerGate = new PeerGate(self, storedEpoch, cache.loadPreviousEpochs());
     addresses = new AddressPublisher(self.address(), runtime.transport(), cached);
     firstMetadataRule =
         new FirstMetadataRule(self.id(), seedIds, runtime.transport()::isSeedAddress);
@@ -184,6 +184,7 @@ public final class ControlPlane {
                   MetadataVersions.findRestoreTime(metadata.version()).orElse(Instant.EPOCH),
                   restoreTime));
     }
+    RestoreMarkers.writeMarker(files, epoch, MetadataVersions.getRestoreEpoch(metadata.version()));
     MetadataCache.writeFile(files, metadata.withRestoreEpoch(epoch));
   }
 

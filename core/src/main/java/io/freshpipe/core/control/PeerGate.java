@@ -21,6 +21,7 @@ public final class PeerGate {
   private static final Logger LOG = LoggerFactory.getLogger(PeerGate.class);
 
   private final NodeInfo self;
+  private final Map<Integer, Integer> previousEpochs;
   private final Map<Integer, String> refusalsByPeer = new ConcurrentSkipListMap<>();
   // A refused process can share its node id with an admitted one, whose frames clear the refusal.
   private final Map<Integer, String> loggedRefusals = new ConcurrentHashMap<>();
@@ -28,7 +29,8 @@ public final class PeerGate {
   private volatile @Nullable ClusterMetadata ownMetadata;
 
   /** {@code storedEpoch} is the restore epoch of the node's disk, or {@code UNKNOWN_EPOCH}. */
-  PeerGate(NodeInfo self, int storedEpoch) {
+  PeerGate(NodeInfo self, int storedEpoch, Map<Integer, Integer> previousEpochs) {
+    this.previousEpochs = previousEpochs;
     this.self = self;
     ownEpoch = storedEpoch;
   }
@@ -41,8 +43,13 @@ public final class PeerGate {
   public PeerIdentity createIdentity(long incarnation) {
     ClusterMetadata metadata = ownMetadata;
     return metadata == null
-        ? new PeerIdentity(incarnation, ownEpoch, 0, 0)
-        : new PeerIdentity(incarnation, ownEpoch, metadata.getPartitionCount(), metadata.version());
+        ? new PeerIdentity(incarnation, ownEpoch, 0, 0, previousEpochs)
+        : new PeerIdentity(
+            incarnation,
+            ownEpoch,
+            metadata.getPartitionCount(),
+            metadata.version(),
+            previousEpochs);
   }
 
   /** Returns why a connection is refused, or null. With no identity, the latest frame decides. */
@@ -52,6 +59,9 @@ public final class PeerGate {
     }
     String refusal =
         findHistoryMismatch(peerId, identity.restoreEpoch(), identity.metadataVersion());
+    if (refusal == null) {
+      refusal = findPreviousEpochMismatch(peerId, identity.previousEpochs());
+    }
     if (refusal == null) {
       refusal = findPartitionMismatch(peerId, identity.partitionCount());
     }
@@ -110,6 +120,23 @@ public final class PeerGate {
     }
     return "node %d was %s, but node %d was %s; restore both from the same backup with the same --time, or empty the outdated node's data_dir"
         .formatted(peerId, describeRestore(peerEpoch), self.id(), describeRestore(epoch));
+  }
+
+  /** Compares the restores that both disks have recorded. An emptied disk has recorded none. */
+  private @Nullable String findPreviousEpochMismatch(int peerId, Map<Integer, Integer> peerEpochs) {
+    for (Map.Entry<Integer, Integer> restore : previousEpochs.entrySet()) {
+      int peerEpoch = peerEpochs.getOrDefault(restore.getKey(), restore.getValue());
+      if (peerEpoch != restore.getValue()) {
+        return "before both were %s, the data of node %d was %s, but that of node %d was %s; empty the data_dir of the node that missed a restore, or restore both from a backup of one history"
+            .formatted(
+                describeRestore(restore.getKey()),
+                peerId,
+                describeRestore(peerEpoch),
+                self.id(),
+                describeRestore(restore.getValue()));
+      }
+    }
+    return null;
   }
 
   private @Nullable String findPartitionMismatch(int peerId, int peerCount) {

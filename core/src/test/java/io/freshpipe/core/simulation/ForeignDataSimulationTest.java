@@ -12,6 +12,8 @@ import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.Request;
@@ -19,7 +21,9 @@ import io.freshpipe.protocol.message.Response;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +91,32 @@ class ForeignDataSimulationTest {
   }
 
   @Test
+  void nodeThatMissedARestoreIsRefusedAfterLaterRestores() throws IOException {
+    markRestored(machines.subList(0, 2));
+    for (int minuteCount = 1; minuteCount <= 2; minuteCount++) {
+      markRestored(machines, RESTORE_TIME.plusSeconds(60L * minuteCount));
+      machines.forEach(SimulatedMachine::startProcess);
+
+      assertThat(findRefusal(1, 3)).contains("node 3 was never restored");
+      assertThat(findRefusal(3, 1)).contains("node 3 was never restored");
+      assertThat(findRefusal(1, 2)).isNull();
+    }
+  }
+
+  @Test
+  void nodeThatWasEmptiedBetweenTwoRestoresIsAdmitted() throws IOException {
+    markRestored(machines.subList(0, 2));
+    machines.getLast().replaceDisk(new SimulatedDisk());
+    startMachines();
+    assertThat(findRefusal(1, 3)).isNull();
+    markRestored(machines, RESTORE_TIME.plusSeconds(60));
+    startMachines();
+
+    assertThat(findRefusal(1, 3)).isNull();
+    assertThat(findRefusal(3, 1)).isNull();
+  }
+
+  @Test
   void emptiedNodeDoesNotAdoptTheEpochOfANodeThatMissedTheRestore() throws IOException {
     test.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
     markRestored(machines.subList(0, 1));
@@ -120,7 +150,7 @@ class ForeignDataSimulationTest {
     startEmptiedNodeBesideSecondNode();
 
     assertThat(getNode(3).getMetadata().getPartitionCount()).isEqualTo(PARTITION_COUNT);
-    assertThat(getNode(3).getPeerAdmission().findRefusal(2, new PeerIdentity(1, 0, 1, 1)))
+    assertThat(getNode(3).getPeerAdmission().findRefusal(2, new PeerIdentity(1, 0, 1, 1, Map.of())))
         .contains("node 2 was formatted for 1 partitions");
   }
 
@@ -182,6 +212,15 @@ class ForeignDataSimulationTest {
     return test.cluster.findProcess(nodeId).getNode();
   }
 
+  /** Returns why {@code nodeId} refuses the hello of {@code peerId}, or null. */
+  private @Nullable String findRefusal(int nodeId, int peerId) {
+    ByteWriter hello = new ByteWriter();
+    getNode(peerId).getPeerAdmission().getIdentity().writeTo(hello);
+    return getNode(nodeId)
+        .getPeerAdmission()
+        .findRefusal(peerId, PeerIdentity.readFrom(new ByteReader(hello.toByteArray())));
+  }
+
   private Response.Failure sendWrite(long metadataVersion) {
     Response.Failure failure =
         (Response.Failure)
@@ -191,9 +230,14 @@ class ForeignDataSimulationTest {
   }
 
   private void markRestored(List<SimulatedMachine> restoredMachines) throws IOException {
+    markRestored(restoredMachines, RESTORE_TIME);
+  }
+
+  private void markRestored(List<SimulatedMachine> restoredMachines, Instant restoreTime)
+      throws IOException {
     machines.forEach(SimulatedMachine::killProcess);
     for (SimulatedMachine machine : restoredMachines) {
-      ControlPlane.markRestored(machine.getDisk().getFiles(), RESTORE_TIME);
+      ControlPlane.markRestored(machine.getDisk().getFiles(), restoreTime);
     }
   }
 

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -158,7 +159,7 @@ class PeerAdmissionTest {
         new PeerAdmission() {
           @Override
           public PeerIdentity getIdentity() {
-            return new PeerIdentity(ownIncarnation, 0, 1, metadataVersion);
+            return new PeerIdentity(ownIncarnation, 0, 1, metadataVersion, Map.of());
           }
 
           @Override
