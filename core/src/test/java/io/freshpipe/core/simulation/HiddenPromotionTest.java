@@ -1,0 +1,63 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The leader of a pair promotes a learner and commits with it, unknown to the other voter. */
+class HiddenPromotionTest {
+  @AutoClose private final DirectedCluster nodes = new DirectedCluster(3, 1);
+
+  @Test
+  void leaderWithAnOlderDiskWaitsForTheLearner() {
+    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    nodes.waitUntilReady("card", 1);
+    SimulatedClient client = nodes.connectClient();
+    int leaderId = findGroup(1).getLeaderId();
+    int voterId = nodes.listNodesExcept(List.of(leaderId)).getFirst();
+    int learnerId = nodes.listNodesExcept(List.of(leaderId)).getLast();
+    getMachine(learnerId).killProcess();
+    nodes.waitUntil(() -> findGroup(voterId).getMembership().voters().size() == 2);
+    nodes.timeline.runFor(SECOND);
+    SimulatedDisk olderDisk = getMachine(leaderId).getDisk().copy();
+    getMachine(learnerId).startProcess();
+    nodes.timeline.runUntil(
+        () -> findGroup(leaderId).getMembership().voters().size() == 3,
+        5 * SECOND,
+        MILLISECOND / 100);
+    Link link = new Link(leaderId, voterId);
+    nodes.cluster.getNetwork().cutLink(link);
+    nodes.cutLinks(List.of(voterId), List.of(learnerId));
+    Map<String, ?> event =
+        Map.of("event_id", 1, "event_time", nodes.timeline.getWallMillis(), "card", "c");
+    assertThat(nodes.writeEvents(client, SimulatedPipeline.PAYMENTS, List.of(event)))
+        .allMatch(WriteResult::isAcknowledged);
+    assertThat(findGroup(voterId).getMembership().learners()).containsExactly(learnerId);
+
+    getMachine(learnerId).getProcess().pause();
+    getMachine(leaderId).killProcess();
+    getMachine(leaderId).replaceDisk(olderDisk);
+    getMachine(leaderId).startProcess();
+    nodes.cluster.getNetwork().restoreLink(link);
+    nodes.timeline.runFor(3 * SECOND);
+
+    assertThat(List.of(leaderId, voterId)).noneMatch(id -> findGroup(id).isLeader());
+  }
+
+  private RaftGroup findGroup(int nodeId) {
+    return NodeInspector.findGroup(nodes.cluster.findProcess(nodeId).getNode(), 0);
+  }
+
+  private SimulatedMachine getMachine(int nodeId) {
+    return nodes.cluster.getMachines().get(nodeId - 1);
+  }
+}
