@@ -258,6 +258,8 @@ final class ViewLoad implements LiveRows.Owner {
 
   private void startJoin(ViewProgram program, RowBase base) {
     state = new Joining(new LayeredRows(program, base), base.getOffset());
+    // The offer's count includes the records after the base, which the catch-up counts again.
+    foldedCount = base.getSummary().foldedCount();
     onBaseWritten(base.getOffset());
     onLoaded.run();
   }

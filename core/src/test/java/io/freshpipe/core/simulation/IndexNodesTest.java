@@ -36,13 +36,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 
 /** Nodes 1 to 3 hold one partition's replicas, 4 and 5 its index copies, and 6 is a spare. */
 class IndexNodesTest {
   private static final int EVENT_COUNT = 2000;
   private static final long REPLACEMENT_DELAY_MILLIS = 30_000;
   private static final String CARD = "c";
+  private static final String EMPTY_LOG_TAG = "empty-log";
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(
@@ -61,10 +64,13 @@ class IndexNodesTest {
   private long writtenCount;
 
   @BeforeEach
-  void loadEvents() {
+  void loadEvents(TestInfo test) {
     runCommand(new AdminCommand.Apply(SimulatedPipeline.createFile("card", 1), 0));
     waitUntil(() -> getViewState(1) == ViewState.READY);
     readCard(Consistency.LATEST);
+    if (test.getTags().contains(EMPTY_LOG_TAG)) {
+      return;
+    }
     while (writtenCount < EVENT_COUNT) {
       writeEvents(100);
     }
@@ -148,6 +154,19 @@ class IndexNodesTest {
     ClusterStatus.View view = statuses.getFirst().views().getLast();
     assertThat(view.replayedEventCount()).isLessThan(EVENT_COUNT);
     assertThat(view.totalEventCount()).isEqualTo(EVENT_COUNT);
+  }
+
+  @Test
+  @Tag(EMPTY_LOG_TAG)
+  void replayCountsTheRecordsAfterTheOfferedBaseOnce() {
+    // The log is short enough that the feeder offers its empty base.
+    writeEvents(10);
+    runCommand(new AdminCommand.Apply(SimulatedPipeline.createFile("card", 2), 0, true, false));
+    waitUntil(() -> getViewState(2) == ViewState.READY);
+
+    int viewId = cluster.getNewestMetadata().catalog().findView("card", 2).definition().id();
+    assertThat(cluster.getNewestMetadata().replayedEventCounts())
+        .containsEntry(viewId, writtenCount);
   }
 
   @Test
