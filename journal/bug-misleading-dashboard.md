@@ -17,3 +17,6 @@
 **Cost.** Many problems push the figures down the page.
 
 **Test.** `DashboardDisplayIntegrationTest` has one test for each row.
+
+Another tester (a model) saw a feature named `constructor` show a function's source when another feature had an error. The look-up read
+`feature_errors` through its prototype, and now uses `Object.hasOwn`. The same class tests it.

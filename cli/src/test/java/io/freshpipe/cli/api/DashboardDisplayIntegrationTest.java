@@ -101,6 +101,14 @@ class DashboardDisplayIntegrationTest {
   }
 
   @Test
+  void featureNamedAfterAnInheritedPropertyShowsItsValue() {
+    lookUpKey("{features: {constructor: 4711, total: null}, feature_errors: {total: 'overflow'}}");
+
+    waitForText("lookup-result", "4711");
+    waitForText("lookup-result", "overflow");
+  }
+
+  @Test
   void staleBadgeAges() {
     lookUpKey("{status: 'STALE', staleness_bound_ms: 20000, features: {total: 1}}");
 

@@ -42,7 +42,7 @@ function describeLookup({ read, sentTime, sentDate, answer }) {
   const bound = formatDuration(result.staleness_bound_ms);
   const rows = Object.entries(result.features).map(([name, value]) => [
     result.incomplete_features?.includes(name) ? `${name} (incomplete)` : name,
-    result.feature_errors?.[name] ?? createValue(value),
+    Object.hasOwn(result.feature_errors ?? {}, name) ? result.feature_errors[name] : createValue(value),
   ]);
   return [
     createElement("p", { ariaLive: "off" }, createAgeBadge(result, sentTime), key),
