@@ -24,6 +24,7 @@ final class CellParser {
   private static final Pattern POINT_EVIDENCE =
       Pattern.compile("(?m)(^|;)-?\\d++\\.(\\d{1,2}|\\d{4,})(;|$)");
   private static final Pattern NUMBER_AFFIXES = Pattern.compile("^[^\\d,]++|\\D++$");
+  private static final Pattern COMMON_UNITS = Pattern.compile("[\\p{Sc}%]|^[A-Z]{3}|[A-Z]{3}$");
   private static final Pattern COMMA_EVIDENCE = Pattern.compile("\\d,\\d");
   private static final Set<String> NULL_MARKERS =
       Set.of("NULL", "null", "\\N", "N/A", "#N/A", "NA", "<NA>", "nan", "NaN", "None");
@@ -68,6 +69,16 @@ final class CellParser {
     // An undeclared unit or an accounting sign rejects the row, but leaves the evidence.
     String number = NUMBER_AFFIXES.matcher(removeUnit(stripSpaces(cell))).replaceAll("");
     return isNumber(number, COMMA_NUMBER) && !isNumber(number, POINT_NUMBER);
+  }
+
+  /** Returns whether {@code cell} is a number only if the decimal mark is a point. */
+  boolean requiresDecimalPoint(String cell) {
+    return cell.indexOf('.') >= 0 && isNumber(cell, POINT_NUMBER) && !isNumber(cell, COMMA_NUMBER);
+  }
+
+  /** Returns whether {@code cell} has only a number in the comma notation and a common unit. */
+  boolean isCommaNumber(String cell) {
+    return isNumber(COMMON_UNITS.matcher(stripSpaces(cell)).replaceAll(""), COMMA_NUMBER);
   }
 
   /** Returns whether the point in {@code cell} can be a decimal mark or a group separator. */

@@ -4,6 +4,9 @@ import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,16 +54,75 @@ final class CsvColumns {
         : null;
   }
 
+  boolean hasExtraCells(List<? extends @Nullable String> cells) {
+    return cells.size() > headings.size();
+  }
+
+  boolean isIgnored(int cellIndex) {
+    return !Arrays.asList(cellIndexes).contains(cellIndex);
+  }
+
   /** Returns the headings if {@code cells} is another header, as in concatenated files, or null. */
-  @Nullable List<String> parseHeader(List<@Nullable String> cells) {
+  @Nullable List<String> parseHeader(List<@Nullable String> cells) throws IOException {
     if (hasTimeCell(cells)) {
+      if (hasExtraCells(cells)) {
+        checkJoinedHeader(parseNames(cells));
+      }
       return null;
     }
-    List<String> names =
-        cells.stream()
-            .map(cell -> Objects.toString(cell, "").replace("\uFEFF", "").replace("\"", "").strip())
-            .toList();
+    List<String> names = parseNames(cells);
     return isHeader(names, mapping) ? names : null;
+  }
+
+  /**
+   * Returns whether {@code cells} has a row's cell count, and a time in the event time's column.
+   */
+  boolean hasRowShape(List<String> cells) {
+    return cells.size() >= namedCellCount
+        && !hasExtraCells(cells)
+        && findCell(cells, mapping.getEventTime()) != null
+        && canBeRow(cells);
+  }
+
+  /** Returns whether {@code cells} converts, and has a value for each role that has a column. */
+  boolean isCompleteRow(List<String> cells) {
+    Map<InputProperty.Role, Boolean> hasValueByRole = new EnumMap<>(InputProperty.Role.class);
+    for (InputProperty property : mapping.getProperties()) {
+      String cell = findCell(cells, property);
+      if (cell != null) {
+        hasValueByRole.merge(property.role(), !cell.isEmpty(), Boolean::logicalOr);
+      }
+    }
+    try {
+      var _ = convertCells(new ArrayList<>(cells), /* isPointConventional= */ true);
+      return !hasValueByRole.containsValue(false);
+    } catch (InvalidInputException _) {
+      return false;
+    }
+  }
+
+  /** Throws if a row ends in a header with other columns, whose first name is in its last cell. */
+  private void checkJoinedHeader(List<String> names) throws IOException {
+    int joinIndex = names.size() - headings.size();
+    if (names.get(joinIndex).endsWith(headings.getFirst())
+        && names
+            .subList(joinIndex + 1, names.size())
+            .equals(headings.subList(1, headings.size()))) {
+      return;
+    }
+    String lastCell = names.get(headings.size() - 1);
+    boolean hasJoinedName =
+        headings.stream().anyMatch(name -> mapping.isKnownName(name) && lastCell.endsWith(name));
+    if (isHeader(names, mapping)
+        || (hasJoinedName && names.stream().skip(headings.size()).anyMatch(mapping::isKnownName))) {
+      throw new IOException("it is joined to the previous row; insert a line ending between them");
+    }
+  }
+
+  private static List<String> parseNames(List<@Nullable String> cells) {
+    return cells.stream()
+        .map(cell -> Objects.toString(cell, "").replace("\uFEFF", "").replace("\"", "").strip())
+        .toList();
   }
 
   static boolean isHeader(List<String> names, InputMapping mapping) {
@@ -68,7 +130,7 @@ final class CsvColumns {
   }
 
   @Nullable Object[] convertCells(List<@Nullable String> cells, boolean isPointConventional) {
-    if (cells.size() < namedCellCount || cells.size() > headings.size()) {
+    if (cells.size() < namedCellCount || hasExtraCells(cells)) {
       throw new InvalidInputException(
           "the row has %d cells, but the header on line %d has %d; add empty cells to the shorter one, or quote a value that contains the delimiter"
               .formatted(cells.size(), headerLine, headings.size()));

@@ -6,9 +6,11 @@ import io.freshpipe.client.InvalidInputException;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -48,6 +50,7 @@ final class CsvSource implements RowSource {
   private final DecimalMarkDetector decimalMarks;
   private final LineEndReader lines;
   private final JsonParser parser;
+  private final Queue<Row> rowsAboveHeader;
   private CsvColumns columns;
   private long rowLine;
 
@@ -58,6 +61,7 @@ final class CsvSource implements RowSource {
     this.file = file;
     this.header = findHeader(prefix, file.mapping());
     this.columns = new CsvColumns(file, header.line(), header.delimiter(), header.headings());
+    this.rowsAboveHeader = findRowsAboveHeader(prefix, header, file);
     // Padding in the header shows that the file pads its cells, so the spaces are not data.
     boolean isPadded =
         header.headings().stream()
@@ -86,10 +90,14 @@ final class CsvSource implements RowSource {
   /** Looks for a decimal comma in all rows of {@code copy}, a second source of the same file. */
   void sampleFile(CsvSource copy) {
     sampleRows(copy.parser);
+    decimalMarks.finishSample();
   }
 
   @Override
   public @Nullable Row readRow() throws IOException {
+    if (!rowsAboveHeader.isEmpty()) {
+      return rowsAboveHeader.remove();
+    }
     try {
       while (parser.nextToken() != null) {
         rowLine = (long) header.line() + parser.currentLocation().getLineNr();
@@ -132,13 +140,9 @@ final class CsvSource implements RowSource {
 
   private Row createRow(List<@Nullable String> cells) throws IOException {
     if (lines.hasEndedWithinLine() && !Files.isRegularFile(file.path())) {
-      return new Row(
+      return createRejectedRow(
           rowLine,
-          0,
-          () -> {
-            throw new InvalidInputException(
-                "the pipe ended with no line ending, so this row may be incomplete; if it is complete, append one, or import a file");
-          });
+          "the pipe ended with no line ending, so this row may be incomplete; if it is complete, append one, or import a file");
     }
     decimalMarks.checkRow(columns, cells, rowLine);
     long characterCount = 0;
@@ -149,6 +153,38 @@ final class CsvSource implements RowSource {
     boolean isPointConventional = decimalMarks.isPointConventional();
     return new Row(
         rowLine, characterCount, () -> rowColumns.convertCells(cells, isPointConventional));
+  }
+
+  private static Row createRejectedRow(long line, String error) {
+    return new Row(
+        line,
+        0,
+        () -> {
+          throw new InvalidInputException(error);
+        });
+  }
+
+  /** Rejects the lines above the header that have a row's shape, if one is a complete row. */
+  private static Queue<Row> findRowsAboveHeader(String prefix, Header header, SourceFile file)
+      throws IOException {
+    CsvColumns silentColumns =
+        new CsvColumns(
+            file.withoutWarnings(), header.line(), header.delimiter(), header.headings());
+    String error =
+        "the row is above the header on line %d, so its columns are unknown; move the header above it"
+            .formatted(header.line());
+    List<String> lines = prefix.lines().limit(header.line() - 1).toList();
+    Queue<Row> rows = new ArrayDeque<>();
+    boolean hasCompleteRow = false;
+    for (int index = 0; index < lines.size(); index++) {
+      List<String> cells =
+          splitLine(lines.get(index), header.delimiter()).stream().map(String::strip).toList();
+      if (silentColumns.hasRowShape(cells)) {
+        rows.add(createRejectedRow(index + 1, error));
+        hasCompleteRow |= silentColumns.isCompleteRow(cells);
+      }
+    }
+    return hasCompleteRow ? rows : new ArrayDeque<>();
   }
 
   /** Returns the columns that {@code cells} names, or null if it is not a header. */
@@ -181,6 +217,7 @@ final class CsvSource implements RowSource {
         hasRow = cells.size() <= MAX_CELL_COUNT && sample.nextToken() != null;
         current = Objects.requireNonNullElse(bindHeader(silentFile, current, cells), current);
         decimalMarks.sampleRow(current, cells);
+        decimalMarks.sampleOtherColumns(current, cells);
       }
     } catch (JacksonException | IOException _) {
       // readRow reports the error at its line.

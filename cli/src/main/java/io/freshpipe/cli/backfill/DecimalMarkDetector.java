@@ -3,7 +3,10 @@ package io.freshpipe.cli.backfill;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  * the file's first number with a decimal comma.
  */
 final class DecimalMarkDetector {
+  private static final Pattern TWO_DECIMALS = Pattern.compile(",\\d\\d(?!\\d)");
+
+  private final Set<String> decimalCommaHeadings = new HashSet<>();
+  private final Set<String> textHeadings = new HashSet<>();
   private final CellParser cellParser;
   private final List<InputProperty> numberProperties;
   private boolean isPointConventional;
+  private boolean hasDecimalPoint;
   private long firstAmbiguousLine;
 
   DecimalMarkDetector(SourceFile file, boolean isPointConventional) {
@@ -47,6 +55,41 @@ final class DecimalMarkDetector {
       if (isPointConventional && cell != null && cellParser.requiresDecimalComma(cell)) {
         isPointConventional = false;
       }
+    }
+  }
+
+  /**
+   * Looks for a decimal comma in the columns that are not number fields. Such a cell can also be a
+   * list, so {@link #finishSample} decides from the whole file.
+   */
+  void sampleOtherColumns(CsvColumns columns, List<@Nullable String> cells) {
+    for (InputProperty property : numberProperties) {
+      String cell = columns.findCell(cells, property);
+      hasDecimalPoint = hasDecimalPoint || (cell != null && cellParser.requiresDecimalPoint(cell));
+    }
+    List<String> headings = columns.getHeadings();
+    if (hasDecimalPoint || columns.hasExtraCells(cells)) {
+      return;
+    }
+    for (int index = 0; index < cells.size(); index++) {
+      String cell = cells.get(index);
+      String heading = headings.get(index);
+      if (cell == null || cell.indexOf(',') < 0 || textHeadings.contains(heading)) {
+        continue;
+      }
+      if (!cellParser.isCommaNumber(cell)) {
+        textHeadings.add(heading);
+      } else if (cellParser.requiresDecimalComma(cell)
+          && (columns.isIgnored(index) || TWO_DECIMALS.matcher(cell).find())) {
+        decimalCommaHeadings.add(heading);
+      }
+    }
+  }
+
+  /** Applies the evidence of the other columns, unless a number field shows a decimal point. */
+  void finishSample() {
+    if (!hasDecimalPoint && !textHeadings.containsAll(decimalCommaHeadings)) {
+      isPointConventional = false;
     }
   }
 

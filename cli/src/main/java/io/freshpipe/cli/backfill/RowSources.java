@@ -34,7 +34,6 @@ final class RowSources {
 
   private static final String GZIP_MAGIC = "\u001f\u008b";
   private static final int BUFFER_SIZE = 1 << 16;
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   private RowSources() {}
 
@@ -177,17 +176,15 @@ final class RowSources {
             && (startsWith(input, "\u00ff\u00fe") || startsWith(input, "\u00fe\u00ff"));
     BufferedReader reader =
         new BufferedReader(
-            new InputStreamReader(
-                input,
-                (isUtf16 ? StandardCharsets.UTF_16 : options.encoding)
-                    .newDecoder()
-                    .replaceWith(UNDECODABLE)
-                    .onMalformedInput(CodingErrorAction.REPLACE)
-                    .onUnmappableCharacter(CodingErrorAction.REPLACE)),
+            new ByteOrderMarkFilter(
+                new InputStreamReader(
+                    input,
+                    (isUtf16 ? StandardCharsets.UTF_16 : options.encoding)
+                        .newDecoder()
+                        .replaceWith(UNDECODABLE)
+                        .onMalformedInput(CodingErrorAction.REPLACE)
+                        .onUnmappableCharacter(CodingErrorAction.REPLACE))),
             BUFFER_SIZE);
-    if (peekText(reader, 1).indexOf(BYTE_ORDER_MARK) == 0) {
-      var _ = reader.skip(1);
-    }
     String prefix = peekText(reader, MAX_ROW_LENGTH);
     if (prefix.substring(0, Math.min(prefix.length(), 4)).contains("\0")) {
       throw new IOException(

@@ -313,6 +313,98 @@ final class AmbiguousTextTest {
     assertThat(ImportFixture.readColumn(file, options, "amount")).containsExactly("-0.0");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"fee|12,50", "fee|-0,5", "fee|1.234,56 \u20ac", "fee|12,50 EUR", "note|12,50"})
+  void decimalCommaInAnotherColumnIsEvidence(String heading, String cell)
+      throws IOException, InterruptedException {
+    String text =
+        TAB_HEADER.replace("note", heading) + "a\tTIME\tc\t1.250\t0\nb\tTIME\tc\t9\t" + cell + "\n";
+    List<String> amounts = readText(text, "amount");
+
+    assertThat(amounts.getFirst()).contains("--decimal-mark");
+    assertThat(amounts.getLast()).isEqualTo("9.0");
+    assertThat(readInputThroughPipe("amount")).isEqualTo(amounts);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "9|10,20|10,20,30",
+        "12.5|10,20|7",
+        "9|Flat 2,30|x",
+        "9|192.168.100.200|x",
+        "9|1,250|1,250.50",
+        "9|52.52,13.40|x"
+      })
+  void textInAnIgnoredColumnIsNoEvidence(String amount, String firstCell, String secondCell)
+      throws IOException {
+    String rows =
+        "a\tTIME\tc\t1.250\t%s\nb\tTIME\tc\t%s\t%s\n".formatted(firstCell, amount, secondCell);
+
+    assertThat(readText(TAB_HEADER.replace("note", "x") + rows, "amount").getFirst())
+        .isEqualTo("1.25");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void byteOrderMarkOfAConcatenatedFileIsSkipped(String lineEnding) throws IOException {
+    String csv = "card_id,event_id,event_time\n\uFEFFc1,a,TIME\n\uFEFF\uFEFF\"c,2\",b,TIME\n\uFEFF";
+    String json = "{\"card_id\": \"c1\"}\n\uFEFF{\"card_id\": \"c\uFEFF2\"}\n\uFEFF";
+
+    assertThat(readText(csv.replace("\n", lineEnding), "card_id")).containsExactly("c1", "c,2");
+    assertThat(readText(json.replace("\n", lineEnding), "card_id"))
+        .containsExactly("c1", "c\uFEFF2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "event_id,event_time,note,amount,card_id",
+        "note,event_time,card_id,amount,event_id",
+        "\uFEFF\"Event ID\",\"EventTime\",\"Note\",\"x\",\"CardId\""
+      })
+  void otherHeaderJoinedToARowEndsTheFile(String header) {
+    assertThatThrownBy(
+            () -> readText(HEADER + "a,TIME,c,1,n" + header + "\nb,TIME,n,1,c\n", "note"))
+        .hasMessageContainingAll("line 2 is another header", "line ending");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {HEADER, "\uFEFF" + HEADER, ", wrong amount, see note\n", ",amount\n"})
+  void extraCellsThatChangeNoColumnRejectOnlyTheirRow(String suffix) throws IOException {
+    assertThat(readText(HEADER + "a,TIME,c,1,n" + suffix + "b,TIME,c,2,n\n", "amount"))
+        .satisfiesExactly(
+            error -> assertThat(error).contains("cells"),
+            amount -> assertThat(amount).isEqualTo("2.0"));
+  }
+
+  @Test
+  void rowsAboveTheHeaderAreRejected() throws IOException {
+    String text = "Title\na,TIME,c,1,\nb,TIME,c,invalid,\n" + HEADER + "f,TIME,c,2,\n";
+
+    assertThat(readText(text, "amount"))
+        .satisfiesExactly(
+            error -> assertThat(error).contains("above the header on line 4"),
+            error -> assertThat(error).contains("above the header on line 4"),
+            amount -> assertThat(amount).isEqualTo("2.0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Exported,2027-01-07T12:00:00Z",
+        "Exported,2027-01-07T12:00:00Z,,,",
+        "Period,2027-01-01T00:00:00Z,2027-01-07T00:00:00Z,,",
+        "From,2027-01-01T00:00:00Z,to,2027-01-07T00:00:00Z,UTC",
+        "Account,4711,Balance,12.50,EUR"
+      })
+  void titleWithATimeIsSkipped(String title) throws IOException {
+    assertThat(readText(title + "\n" + HEADER + "a,TIME,c,1,\n", "amount")).containsExactly("1.0");
+  }
+
   private List<String> readInputThroughPipe(String name) throws IOException, InterruptedException {
     Path pipe = directory.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
