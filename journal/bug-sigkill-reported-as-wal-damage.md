@@ -17,4 +17,4 @@ bytes in ascending order. After any page of either, the WAL is whole fragments a
 
 **Limit.** Damage is still reported if the second step ends within a fragment's first 8 bytes. By arithmetic, they cross a page boundary in 7 fragments of 4,096. A write that a power loss tears also counts as damage.
 
-**Test.** `InterruptedWalWriteTest` ends the writes after each page in turn.
+**Test.** `InterruptedWalWriteTest` ends the writes after each page in turn. Its expected failure has a header that crosses a page.

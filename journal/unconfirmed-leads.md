@@ -6,11 +6,10 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 - A version gap misses metadata sequences that are ahead of the clock, as after a long drain.
 - A client or an empty node that reaches only a copy of its cluster cannot tell it from a restore.
-- At feature level 1, a node that missed a restore, but is in the next backup, may get the others' epoch at the next `restore`, with a divergent log.
-  At level 2, one run on separate processes showed that the version gap refuses it.
 - Seen: an open Java client of c74e9a4 gets no `CLUSTER_RESTORED` after an unmarked restore.
 - Seen: two imports of one event, with and without milliseconds, count twice. No promise covers that.
-- If cluster time steps back, a fast Kafka producer that reconnects before it has caught up may lose its clock lead.
+- Seen: after most clocks step back, a lagging source can be `FRESH` until the time reaches its earlier watermark.
+- Decimal marks are decided for each file, so a dataset's part with `1.250` and no comma may be misread.
 - `addedKeyCount` may be too low if a batch is dissolved after an ambiguous attempt. A Java client of c74e9a4 may report a `sourceTime` up to 100 ms too high.
 
 ## Crash or outage
@@ -19,6 +18,8 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen once each: a staying replica's restart during a drain gave writes of 1.7 s, and an import stalled for 30 s during a rollback.
 - Seen once each: a cut from the clients alone delayed writes by 4.2 s, and a new leader at once transferred its leadership for slow lookups.
 - Seen: one partition that is stalled on all of its replicas fails `/readyz` on all of their nodes.
+- Seen once each: a SIGTERM after finalization stalled Kafka producers for 7 s, and Java writes took 10.5 s after a cut from the clients.
+- Seen once each, on overloaded CPUs: an emptied node, and restored nodes after `recover`, were unready for 60 s.
 - Sarama after 1.22.1 may be taken for KafkaJS by default, so that its source is stale for up to 31 s at its start.
 - Seen: KafkaJS producers stayed blocked during a cut of one node. It refreshes no metadata after a timeout.
 - An erased or rolled-back node can report before it registers. A voter that restarts behind a refusing link is still removed after 1 s.

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** SIGKILL ends a write at a page boundary, and keeps the pages before it. */
 class InterruptedWalWriteTest {
@@ -24,13 +25,32 @@ class InterruptedWalWriteTest {
   private final SplittableRandom random = new SplittableRandom(7);
 
   /** The first batch is synced alone. The others are one group, which spans two files. */
-  private final List<byte[]> batches =
+  private List<byte[]> batches =
       IntStream.of(100, 9000, 10, 5000, 300, 30_000, 20).mapToObj(this::createBatch).toList();
 
   private int remainingPageCount;
 
   @Test
   void killAtAnyPageLeavesAnUndamagedPrefix() throws Exception {
+    checkKillAtEachPage();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "half of a header and half of a terminator look like damage",
+      withExceptions = AssertionError.class)
+  void killWithinAHeaderThatCrossesAPageLeavesAnUndamagedPrefix() throws Exception {
+    // The third fragment starts 4 bytes before the end of the second page.
+    int headerBytes = WalFormat.FILE_HEADER_BYTES + 2 * WalFormat.FRAGMENT_HEADER_BYTES;
+    batches =
+        IntStream.of(100, 2 * PAGE_BYTES - 4 - headerBytes - 100, 10, 20)
+            .mapToObj(this::createBatch)
+            .toList();
+
+    checkKillAtEachPage();
+  }
+
+  private void checkKillAtEachPage() throws Exception {
     boolean isComplete = false;
     for (int pageCount = 1; !isComplete; pageCount++) {
       Path walDirectory = directory.resolve("wal-" + pageCount);
