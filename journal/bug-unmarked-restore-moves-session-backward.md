@@ -55,6 +55,9 @@ A source time beside each offset had been rejected for these reasons:
 **Also found**, by a review. If a write detected an unmarked restore, its token lost that fact, since only a restore epoch selected the token version
 that has the flag. The next read was `FRESH`. The flag now selects that version too.
 
+An independent tester (a model) then showed that a session which had been reset read `FRESH` without its discarded write, until the partition had a new event.
+Its token omits a write's offset and relies on `latest`, and no gap has an end before that event. A `latest` read now also waits for the session's source time.
+
 **Cost.** 8 bytes in each read, write and response. 12 characters of a token for each partition, up to its limit. At most 773 bytes in a log snapshot.
 
 **On separate processes**, all three cases gave `CLUSTER_RESTORED` once, also after the session's own write. Level 1 ran with and without index nodes.

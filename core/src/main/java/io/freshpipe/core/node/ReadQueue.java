@@ -60,6 +60,14 @@ final class ReadQueue implements ReadHandler {
     boolean isSatisfiedBy(Watermark watermark) {
       return watermark.proofNanos() > minProofNanos && watermark.offset() >= request.minOffset();
     }
+
+    /**
+     * Returns whether a {@code latest} read's session has seen a later entry. Its token may omit
+     * the offset, and after a restore no gap covers that entry until the next event.
+     */
+    boolean hasSeenEntryAfter(long sourceTime) {
+      return minProofNanos != Watermark.NO_PROOF && request.sessionSourceTime() > sourceTime;
+    }
   }
 
   /** Retries only one read, so that the cost of a loaded row does not grow with the queue. */
@@ -288,7 +296,9 @@ final class ReadQueue implements ReadHandler {
     for (RowStore rows : groups) {
       hasOneOffset &= getWatermark(rows).offset() == watermark.offset();
     }
-    if (hasOneOffset && read.isSatisfiedBy(watermark)) {
+    if (hasOneOffset
+        && read.isSatisfiedBy(watermark)
+        && !read.hasSeenEntryAfter(stages.index().getMark().getSourceTime())) {
       return tryAnswerFromRows(read, view, groups, watermark, nowNanos);
     }
     if (nowNanos < read.deadlineNanos()) {
@@ -300,6 +310,10 @@ final class ReadQueue implements ReadHandler {
 
   private String describeLag(PendingRead read, ViewDefinition view, long nowNanos) {
     Watermark watermark = stages.index().getMark().watermark();
+    if (read.isSatisfiedBy(watermark) && read.hasSeenEntryAfter(watermark.sourceTime())) {
+      return "partition %d lacks the session's last event; a restore may have discarded it"
+          .formatted(stages.partition());
+    }
     if (read.isSatisfiedBy(watermark)) {
       return "features of version %d of view %s are behind the index of partition %d"
           .formatted(view.version(), view.name(), stages.partition());

@@ -230,6 +230,19 @@ class UnmarkedRestoreTest {
   }
 
   @Test
+  void resetSessionIsRefusedBeforeThePartitionHasANewEvent() {
+    startAtFeatureLevel1(0);
+    session.discardOffsetsOnce(session.getResetCount());
+    assertThat(session.takeUnreportedReset()).isTrue();
+    writeEvents("unread", 1, session);
+    restoreBackup();
+
+    ReadResult result = readKey(test.connectClient(), Session.fromToken(session.toToken()));
+
+    assertThat(result.cause()).isEqualTo(ReadCause.UNAVAILABLE);
+  }
+
+  @Test
   void gapSurvivesCompactionAndARestart() {
     startAtFeatureLevel1(0);
     restoreBackup();

@@ -13,10 +13,11 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** The leader of a pair promotes a learner and commits with it, unknown to the other voter. */
-class HiddenPromotionTest {
+/** A replica loses its disk after a change of membership that one voter has not seen. */
+class HiddenMembershipTest {
   @AutoClose private final DirectedCluster nodes = new DirectedCluster(3, 1);
 
+  /** The leader of a pair promotes a learner, and commits with it alone. */
   @Test
   void leaderWithAnOlderDiskWaitsForTheLearner() {
     nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
@@ -48,6 +49,46 @@ class HiddenPromotionTest {
     getMachine(leaderId).replaceDisk(olderDisk);
     getMachine(leaderId).startProcess();
     nodes.cluster.getNetwork().restoreLink(link);
+    nodes.timeline.runFor(3 * SECOND);
+
+    assertThat(List.of(leaderId, voterId)).noneMatch(id -> findGroup(id).isLeader());
+  }
+
+  /** Only the former leader has the removal, and the other two commit without it. */
+  @Test
+  void replicaWithAnOlderDiskWaitsForTheRemovedVoter() {
+    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    nodes.waitUntilReady("card", 1);
+    SimulatedClient client = nodes.connectClient();
+    int leaderId = findGroup(1).getLeaderId();
+    int voterId = nodes.listNodesExcept(List.of(leaderId)).getFirst();
+    int removedId = nodes.listNodesExcept(List.of(leaderId)).getLast();
+    SimulatedDisk olderDisk = getMachine(voterId).getDisk().copy();
+    nodes
+        .cluster
+        .getObserver()
+        .setTrigger(
+            LogObserver.Milestone.PARTITION_MEMBERSHIP_CHANGE,
+            _ -> nodes.cutLinks(List.of(leaderId), List.of(voterId, removedId)));
+    nodes.cluster.findProcess(removedId).pause();
+    nodes.timeline.runUntil(
+        () -> findGroup(leaderId).getMembership().voters().size() == 2, 20 * SECOND);
+    nodes
+        .cluster
+        .getObserver()
+        .setTrigger(LogObserver.Milestone.PARTITION_MEMBERSHIP_CHANGE, _ -> {});
+    assertThat(findGroup(leaderId).getMembership().voters()).doesNotContain(removedId);
+    nodes.cluster.findProcess(removedId).resume();
+    Map<String, ?> event =
+        Map.of("event_id", 1, "event_time", nodes.timeline.getWallMillis(), "card", "c");
+    assertThat(nodes.writeEvents(client, SimulatedPipeline.PAYMENTS, List.of(event)))
+        .allMatch(WriteResult::isAcknowledged);
+
+    nodes.cluster.findProcess(removedId).pause();
+    getMachine(voterId).killProcess();
+    getMachine(voterId).replaceDisk(olderDisk);
+    getMachine(voterId).startProcess();
+    nodes.restoreLinks();
     nodes.timeline.runFor(3 * SECOND);
 
     assertThat(List.of(leaderId, voterId)).noneMatch(id -> findGroup(id).isLeader());
