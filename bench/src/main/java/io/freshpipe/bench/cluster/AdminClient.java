@@ -205,7 +205,9 @@ public final class AdminClient implements AutoCloseable {
               + response.statusCode()
               + ": "
               + response.body().strip();
-      throw response.statusCode() < 500 ? new RefusedException(message) : new IOException(message);
+      // A promotion gets such a 409 while a restarted node catches up with the version.
+      boolean isTransient = response.statusCode() >= 500 || message.contains("try again later");
+      throw isTransient ? new IOException(message) : new RefusedException(message);
     }
     return response.body();
   }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.freshpipe.client.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,18 +54,41 @@ class AdminClientOfCopyTest {
     assertThatIOException().isThrownBy(this::createClient).withMessageContaining("has moved");
   }
 
+  @Test
+  void repeatsOnlyAPromotionThatWaitsForALaggingVersion() throws Exception {
+    addRoute("/v1/bootstrap", 200, "copy:3");
+    node.removeContext("/v1/status");
+    addRoute("/v1/status", 200, "{}");
+    addRoute("/v1/views/cards/versions/3/promote", 409, "a feature is removed");
+    AtomicInteger requestCount = new AtomicInteger();
+    node.createContext(
+        "/v1/views/cards/versions/2/promote",
+        exchange -> {
+          boolean isBehind = requestCount.incrementAndGet() == 1;
+          sendText(exchange, isBehind ? 409 : 200, isBehind ? "try again later" : "{}");
+        });
+
+    try (AdminClient client = createClient()) {
+      client.promoteVersion("cards", 2);
+      assertThatIOException().isThrownBy(() -> client.promoteVersion("cards", 3));
+    }
+
+    assertThat(requestCount).hasValue(2);
+  }
+
   private AdminClient createClient() throws IOException, InterruptedException {
     return new AdminClient("http://localhost:" + node.getAddress().getPort(), Credentials.NONE);
   }
 
   private void addRoute(String path, int statusCode, String text) {
+    node.createContext(path, exchange -> sendText(exchange, statusCode, text));
+  }
+
+  private static void sendText(HttpExchange exchange, int statusCode, String text)
+      throws IOException {
     byte[] body = text.getBytes(UTF_8);
-    node.createContext(
-        path,
-        exchange -> {
-          exchange.sendResponseHeaders(statusCode, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
+    exchange.sendResponseHeaders(statusCode, body.length);
+    exchange.getResponseBody().write(body);
+    exchange.close();
   }
 }
