@@ -20,8 +20,8 @@ first reads it. An inherited lead only lowers watermarks.
 
 ## A restart of all nodes
 
-The lead was only in memory. Now each of its three nodes rewrites `ClockLeadFile` after a change, at most once a second, and loads it at its start. Other sequences
-are not stored. No acknowledgment waits for the file, so a change in the last second before all three stop can be lost. If the first read of the lead has no quorum,
+The lead was only in memory. Now each of its three nodes rewrites `ClockLeadFile` after a change, at most once a second, and loads it at its start. The file also has
+[what detects a correction](bug-kafka-clock-lead-outlives-correction.md), but no other sequence. No acknowledgment waits for the file, so a change in the last second before all three stop can be lost. If the first read of the lead has no quorum,
 as while nodes start, it is repeated once a quorum has the batch's sequence.
 
 Producers that were 20 s fast lagged by 10 s after a kill of all three nodes. Each figure is one run, and counts the `FRESH` answers with a false bound.

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the clock leads of a {@link SequenceTable} across restarts, since a producer with a backlog
  * does not show its lead again. The file has a CRC-32C as an int64, then the length-prefixed body:
- * a version byte, and the producer id, stream id and position of each lead.
+ * a version byte, and the producer id, epoch, topic partition and position of each sequence.
  */
 final class ClockLeadFile {
   static final String FILE_NAME = "kafka/clock-leads";
@@ -26,7 +26,7 @@ final class ClockLeadFile {
   private static final Logger LOG = LoggerFactory.getLogger(ClockLeadFile.class);
 
   private static final String DIRECTORY = "kafka";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int MAX_FILE_BYTES = 4 << 20;
   private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -51,7 +51,8 @@ final class ClockLeadFile {
         ByteReader body = readBody();
         while (body.hasRemaining()) {
           table.advanceSequence(
-              ProducerSequence.createClockLead(body.readLong(), body.readVarInt()),
+              new ProducerSequence(
+                  body.readLong(), body.readVarInt(), /* streamId= */ 0, body.readVarInt()),
               body.readVarInt());
         }
       }
@@ -97,6 +98,7 @@ final class ClockLeadFile {
     leads.forEach(
         (sequence, position) -> {
           body.writeLong(sequence.producerId());
+          body.writeVarLong(sequence.epoch());
           body.writeVarLong(sequence.topicPartition());
           body.writeVarLong(position);
         });

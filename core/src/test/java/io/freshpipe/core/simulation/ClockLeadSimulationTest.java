@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** What the nodes keep of a Kafka producer across a power loss of all of them. */
 class ClockLeadSimulationTest {
   private static final ProducerSequence LEAD = ProducerSequence.createClockLead(7, 1);
+  private static final ProducerSequence TIMESTAMP = new ProducerSequence(7, 1, 0, 1);
   private static final ProducerSequence REGISTRATION = ProducerSequence.createRegistration(7);
 
   @AutoClose
@@ -32,6 +33,7 @@ class ClockLeadSimulationTest {
     advanceSequence(REGISTRATION, 0);
     advanceSequence(LEAD, 100);
     advanceSequence(LEAD, 200);
+    advanceSequence(TIMESTAMP, Integer.MAX_VALUE);
     nodes.timeline.runFor(2 * SECOND);
 
     nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
@@ -40,6 +42,8 @@ class ClockLeadSimulationTest {
 
     assertThat(advanceSequence(LEAD, UNKNOWN_POSITION))
         .isEqualTo(new SequenceQuorum.Result(200, true));
+    assertThat(advanceSequence(TIMESTAMP, UNKNOWN_POSITION))
+        .isEqualTo(new SequenceQuorum.Result(Integer.MAX_VALUE, true));
     // A restored registration would put the producer's lost sequences at 0.
     assertThat(advanceSequence(REGISTRATION, UNKNOWN_POSITION).position())
         .isEqualTo(UNKNOWN_POSITION);

@@ -21,9 +21,12 @@ public record ProducerSequence(long producerId, int epoch, int streamId, int top
     return new ProducerSequence(producerId, 0, 0, /* topicPartition= */ sourceStreamId);
   }
 
-  /** Returns whether {@link #createClockLead} has created this sequence. */
+  /**
+   * Returns whether this is a clock lead, or one of the values that detect its end. Those differ
+   * from {@link #createClockLead} by a positive {@code epoch}.
+   */
   public boolean isClockLead() {
-    return epoch == 0 && streamId == 0 && topicPartition > 0;
+    return streamId == 0 && topicPartition > 0;
   }
 
   /** Returns whether all records before {@code baseSequence} are stored at {@code position}. */

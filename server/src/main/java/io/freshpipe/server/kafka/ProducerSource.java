@@ -133,7 +133,8 @@ final class ProducerSource {
         .publishLead(
             producerClock.computeLeadMillis(
                 backend.getClusterTimeMillis(), backend.getMonotonicMillis()),
-            previousTimestamp);
+            previousTimestamp,
+            batch.getRange());
     // An event from after the hold entered the client's queue behind all retries.
     if (batchWatermark >= holdEndMillis) {
       holdEndMillis = NO_WATERMARK;

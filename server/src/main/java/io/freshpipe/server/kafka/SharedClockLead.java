@@ -15,6 +15,8 @@ final class SharedClockLead {
   // 17 minutes. An event is at most 5 minutes ahead, so a larger lead is stale in either case.
   private static final int LEAD_BITS = 20;
   private static final int MAX_LEAD_MILLIS = (1 << LEAD_BITS) - 1;
+  private static final int CHECKPOINT_EPOCH = 2;
+  private static final int CHECKSUM_EPOCH = 3;
 
   private final KafkaBackend backend;
   private final ProducerSequence sequence;
@@ -71,12 +73,48 @@ final class SharedClockLead {
     return readPosition(timestampSequence)
         .thenCompose(
             timestamp ->
-                readPosition(range.sequence())
-                    .thenApply(
-                        stored ->
-                            (stored.hasQuorum() && stored.position() == range.baseSequence())
-                                ? restoreTimestamp(timestamp.position())
-                                : 0L));
+                checkFollowsTimestamp(range, timestamp.position())
+                    .thenApply(isLater -> isLater ? restoreTimestamp(timestamp.position()) : 0L));
+  }
+
+  private CompletableFuture<Boolean> checkFollowsTimestamp(
+      SequenceGuard.Range range, int timestampPosition) {
+    return readPosition(range.sequence())
+        .thenCombine(
+            checkFollowsCheckpoint(range, timestampPosition),
+            (stored, followsCheckpoint) ->
+                followsCheckpoint
+                    || (stored.hasQuorum() && stored.position() == range.baseSequence()));
+  }
+
+  /**
+   * The checkpoint is the {@code nextSequence} of the last timestamp's batch. Unlike the producer's
+   * position, it survives a restart of all nodes. The nodes' files differ in age, so a checksum
+   * shows whether the lead, the timestamp and the checkpoint are from one publication.
+   */
+  private CompletableFuture<Boolean> checkFollowsCheckpoint(
+      SequenceGuard.Range range, int timestampPosition) {
+    return readPosition(createBatchKey(range, CHECKPOINT_EPOCH))
+        .thenCombine(
+            readPosition(createBatchKey(range, CHECKSUM_EPOCH)),
+            (checkpoint, checksum) ->
+                checkpoint.position() != ProducerSequence.UNKNOWN_POSITION
+                    && checksum.position()
+                        == computeChecksum(timestampPosition, checkpoint.position())
+                    && ProducerSequence.hasReached(range.baseSequence(), checkpoint.position()));
+  }
+
+  /** Returns a sum, since a position cannot decrease. */
+  private int computeChecksum(int timestampPosition, int checkpoint) {
+    return (position + timestampPosition + checkpoint) & Integer.MAX_VALUE;
+  }
+
+  /** Returns a key for each topic partition and producer epoch, which number their own records. */
+  private static ProducerSequence createBatchKey(SequenceGuard.Range range, int keyEpoch) {
+    ProducerSequence records = range.sequence();
+    int positiveHash =
+        Math.floorMod(records.topicPartition() + records.epoch(), Integer.MAX_VALUE) + 1;
+    return new ProducerSequence(records.producerId(), keyEpoch, 0, positiveHash);
   }
 
   private long restoreTimestamp(int lowBits) {
@@ -95,7 +133,7 @@ final class SharedClockLead {
   }
 
   /** Also repeats an unchanged lead, since a node may have missed or lost it. */
-  void publishLead(long leadMillis, long lastTimestamp) {
+  void publishLead(long leadMillis, long lastTimestamp, SequenceGuard.Range range) {
     int lead = (int) Math.min(leadMillis, MAX_LEAD_MILLIS);
     boolean isChanged =
         Math.abs(lead - (position & MAX_LEAD_MILLIS)) > RecordTimes.MAX_ORDER_LEAD_MILLIS;
@@ -110,11 +148,16 @@ final class SharedClockLead {
               0,
               Math.min(
                   lastTimestamp - (position & MAX_LEAD_MILLIS), backend.getClusterTimeMillis()));
+      int timestampPosition = (int) ((clusterTime + getVersionBits()) & Integer.MAX_VALUE);
       publication =
           CompletableFuture.allOf(
               backend.advanceSequence(sequence, position),
+              backend.advanceSequence(timestampSequence, timestampPosition),
               backend.advanceSequence(
-                  timestampSequence, (int) ((clusterTime + getVersionBits()) & Integer.MAX_VALUE)));
+                  createBatchKey(range, CHECKPOINT_EPOCH), range.nextSequence()),
+              backend.advanceSequence(
+                  createBatchKey(range, CHECKSUM_EPOCH),
+                  computeChecksum(timestampPosition, range.nextSequence())));
     }
   }
 }

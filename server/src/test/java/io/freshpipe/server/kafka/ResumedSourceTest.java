@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.node.SequenceTable;
+import io.freshpipe.protocol.message.ProducerSequence;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -15,6 +17,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -208,9 +211,68 @@ class ResumedSourceTest {
   @ValueSource(booleans = {false, true})
   void fastClockHidesNoBacklogAfterARestartOfAllNodes(boolean startsDuringWrite) {
     long producedTime = writeEventsOfAFastClock();
-    // ClockLeadSimulationTest shows that a node restores these positions.
+    restartNodes(backend.sequences.listClockLeads(), startsDuringWrite);
+    backend.advanceClock(LEAD_MILLIS);
+    resumeWithEvent(producedTime + LEAD_MILLIS + 1);
+
+    checkWatermarkBelow(producedTime + 2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void correctionOfTheClockDuringARestartOfAllNodesEndsTheLead(
+      boolean startsDuringWrite, boolean isFileOutdated) {
+    writeEventsOfAFastClock();
+    Map<ProducerSequence, Integer> storedPositions = backend.sequences.listClockLeads();
+    if (isFileOutdated) {
+      writeEvent(backend.advanceClock(500) + LEAD_MILLIS);
+    }
+    restartNodes(storedPositions, startsDuringWrite);
+    long correctTime = backend.advanceClock(10_000);
+    resumeWithEvent(correctTime);
+
+    assertThat(backend.reportedWatermarks).endsWith(correctTime - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendAfterARestartOfAllNodesKeepsTheLead(boolean isCheckpointOutdated) {
+    long resentTime = writeEventsOfAFastClock() + 500;
+    int resentSequence = nextSequence;
+    Map<ProducerSequence, Integer> earlierPositions = backend.sequences.listClockLeads();
+    long producedTime = writeEventsOfAFastClock();
+    Map<ProducerSequence, Integer> storedPositions = backend.sequences.listClockLeads();
+    if (isCheckpointOutdated) {
+      // The node with the newest file answers only the reads of the lead and the timestamp.
+      earlierPositions.keySet().removeIf(key -> key.epoch() <= 1);
+      storedPositions.putAll(earlierPositions);
+    }
+    restartNodes(storedPositions, /* startsDuringWrite= */ false);
+    backend.advanceClock(LEAD_MILLIS);
+    nextSequence = resentSequence;
+    resumeWithEvent(resentTime + LEAD_MILLIS);
+
+    checkWatermarkBelow(producedTime + 300);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a correction without a step back of timestamps looks like a backlog",
+      withExceptions = AssertionError.class)
+  void correctionOfTheClockDuringALongerSilenceEndsTheLead() {
+    writeEventsOfAFastClock();
+    restartNodes(backend.sequences.listClockLeads(), /* startsDuringWrite= */ false);
+    long correctTime = backend.advanceClock(LEAD_MILLIS) + 1;
+    resumeWithEvent(correctTime);
+
+    assertThat(backend.reportedWatermarks).endsWith(correctTime - 1);
+  }
+
+  /** ClockLeadSimulationTest shows that a node restores {@code storedPositions}. */
+  private void restartNodes(
+      Map<ProducerSequence, Integer> storedPositions, boolean startsDuringWrite) {
     SequenceTable restoredSequences = new SequenceTable();
-    backend.sequences.listClockLeads().forEach(restoredSequences::advanceSequence);
+    storedPositions.forEach(restoredSequences::advanceSequence);
     backend.sequences = restoredSequences;
     backend.hasSequenceQuorum = !startsDuringWrite;
     backend.timedOutWrites =
@@ -218,15 +280,14 @@ class ResumedSourceTest {
           backend.hasSequenceQuorum = true;
           return false;
         };
-    backend.advanceClock(LEAD_MILLIS);
+  }
+
+  private void resumeWithEvent(long eventTime) {
     connectLibrdkafka();
     // A lost sequence resumes at the batch's second copy.
     connection.sendRequest(
-        TestRequests.createRequest(createBatch(producedTime + LEAD_MILLIS + 1)),
-        KAFKAJS_PRODUCE_VERSION);
-    writeEvent(producedTime + LEAD_MILLIS + 1);
-
-    checkWatermarkBelow(producedTime + 2000);
+        TestRequests.createRequest(createBatch(eventTime)), KAFKAJS_PRODUCE_VERSION);
+    writeEvent(eventTime);
   }
 
   @ParameterizedTest
