@@ -7,3 +7,4 @@ A run of all mutations showed that later fixes had made some detectors miss thei
 | `equivalent-times-without-order` | `first` now reads exact times for another reason, and the test's `last` came from a segment that is read exactly in any case. | `DenseReplayTest.usesExactTimesForTheLastValueOfAWholeSegment` |
 | `learner-report` | None of 2,000 seeds of `HIDDEN_PROMOTION` failed. The likely cause is that promotions have a further step, which its fixed delays miss. | `HiddenMembershipTest`, which waits for the promotion itself |
 | `committed-removal` | None of 2,000 seeds of `UNCOMMITTED_REMOVAL` failed. The likely cause is that a voter which still campaigns is no longer removed after 1 s. | `HiddenMembershipTest`, which pauses that voter |
+| `tasks-wait-for-heap` | `FoldHeapTest` had at most 27 open sections with and without the rule, below its limit of 80. | `HeapReservationsTest.tasksTakeTurnsBetweenTheirSteps` |
