@@ -1,6 +1,7 @@
 package io.freshpipe.client.routing;
 
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.Session;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ final class DeliveredAnswers {
     private final KeyRead read;
     private int readCount;
     private @Nullable Answer answer;
+    private @Nullable Session answerSession;
 
     private Entry(KeyRead read) {
       this.read = read;
@@ -23,12 +25,17 @@ final class DeliveredAnswers {
       return answer;
     }
 
+    boolean isAnswerOf(Session session) {
+      return session.equals(answerSession);
+    }
+
     /** Ends one read. {@code deliveredAnswer} is null if it was refused. */
-    void endRead(@Nullable Answer deliveredAnswer) {
+    void endRead(Session session, @Nullable Answer deliveredAnswer) {
       if (--readCount == 0) {
         entries.remove(read);
       } else if (deliveredAnswer != null) {
         answer = deliveredAnswer;
+        answerSession = session;
       }
     }
   }

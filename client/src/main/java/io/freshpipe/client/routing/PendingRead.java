@@ -293,14 +293,14 @@ final class PendingRead {
       session.recordSourceTime(partition, answer.committedSourceTime(), SourceTimeGaps.NONE);
     }
     floor.release();
-    equalReads.endRead(result.status() == ReadStatus.REFUSED ? null : bestAnswer);
+    equalReads.endRead(session, result.status() == ReadStatus.REFUSED ? null : bestAnswer);
     return result;
   }
 
   /** Ends the read without a result. */
   void cancel() {
     floor.release();
-    equalReads.endRead(null);
+    equalReads.endRead(session, null);
     releaseFeatures();
   }
 
@@ -463,11 +463,13 @@ final class PendingRead {
       return;
     }
     // A higher offset covers all that the read's own answer did. Without one, only a request that
-    // was sent no earlier shows the active version, and none shows the latest writes.
+    // was sent no earlier shows the active version, and none shows the latest writes. It must
+    // also be of this session, since a replica checks only the request's session for a restore.
     boolean isUsable =
         bestAnswer == null
             ? !isLatest
                 && isSent()
+                && equalReads.isAnswerOf(session)
                 && other.sentAt() >= firstAttemptAt
                 && other.view().entityId() == entityId
             : bestAnswer.context().offset() < getMinOffset()
