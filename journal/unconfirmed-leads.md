@@ -25,12 +25,17 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - An erased or rolled-back node can report before it registers. A voter that restarts behind a refusing link is still removed after 1 s.
 - A renamed directory that cannot be listed may block the deletion of its partition. A drain whose receiver fills up may wait for `replacement_delay_seconds`.
 - A follower's allowance above its memory limit has no bound for the whole node, and an idle partition does not renew it within a term.
+- `nullif`, and `substring` with a negative start, count as scans of the whole string, so a view with many of them may have reads refused.
 - Small Kafka requests may starve a frame that needs nearly all permits. A costly inactive group may make another repeat its work.
 - A scrape of `/metrics`, and eviction at `memory_limit`, visit every group of every partition on the event loop.
 - A replay with a low `--max-rate` keeps its segments. At `disk_reserve`, a large segment may not fit its rewrite or truncation.
+- During an upgrade, a pair may form with a node of c74e9a4 whose disk is full, since that node does not report it.
+- A large row in the middle of a coalesced block is not preloaded, so its first read may be slow.
+- Seen once, on shared CPUs: writes waited 39 s after SIGKILL of all five nodes.
 - The clock requests of `session` reads are unmeasured on a large cluster. Beside two peers of c74e9a4, a node evaluates each such read twice.
 
 ## Misleading reports
 
 - Seen: an emptied node with no space above `disk_reserve` says only that it is building its views.
+- Seen: the retry of a `drop` that answered 503 says that the view does not exist, which does not show that every node has received the drop.
 - `init add-node` puts the new `data_dir` beside the first node's, even if that was edited.
