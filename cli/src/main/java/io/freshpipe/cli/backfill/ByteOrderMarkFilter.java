@@ -5,7 +5,7 @@ import java.io.Reader;
 
 /** Removes byte-order marks at the start of each line, where concatenated files have them. */
 final class ByteOrderMarkFilter extends Reader {
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
+  static final char BYTE_ORDER_MARK = '\uFEFF';
 
   private final Reader input;
   private boolean isAtLineStart = true;

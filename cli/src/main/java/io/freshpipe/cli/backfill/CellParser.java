@@ -24,7 +24,6 @@ final class CellParser {
   private static final Pattern POINT_EVIDENCE =
       Pattern.compile("(?m)(^|;)-?\\d++\\.(\\d{1,2}|\\d{4,})(;|$)");
   private static final Pattern NUMBER_AFFIXES = Pattern.compile("^[^\\d,]++|\\D++$");
-  private static final Pattern COMMON_UNITS = Pattern.compile("[\\p{Sc}%]|^[A-Z]{3}|[A-Z]{3}$");
   private static final Pattern COMMA_EVIDENCE = Pattern.compile("\\d,\\d");
   private static final Set<String> NULL_MARKERS =
       Set.of("NULL", "null", "\\N", "N/A", "#N/A", "NA", "<NA>", "nan", "NaN", "None");
@@ -67,7 +66,7 @@ final class CellParser {
       return false;
     }
     // An undeclared unit or an accounting sign rejects the row, but leaves the evidence.
-    String number = NUMBER_AFFIXES.matcher(removeUnit(stripSpaces(cell))).replaceAll("");
+    String number = removeAffixes(cell);
     return isNumber(number, COMMA_NUMBER) && !isNumber(number, POINT_NUMBER);
   }
 
@@ -76,9 +75,13 @@ final class CellParser {
     return cell.indexOf('.') >= 0 && isNumber(cell, POINT_NUMBER) && !isNumber(cell, COMMA_NUMBER);
   }
 
-  /** Returns whether {@code cell} has only a number in the comma notation and a common unit. */
+  /** Returns whether {@code cell} has one number, in the comma notation, with any unit or sign. */
   boolean isCommaNumber(String cell) {
-    return isNumber(COMMON_UNITS.matcher(stripSpaces(cell)).replaceAll(""), COMMA_NUMBER);
+    return cell.length() <= MAX_NUMBER_LENGTH && isNumber(removeAffixes(cell), COMMA_NUMBER);
+  }
+
+  private String removeAffixes(String cell) {
+    return NUMBER_AFFIXES.matcher(removeUnit(stripSpaces(cell))).replaceAll("");
   }
 
   /** Returns whether the point in {@code cell} can be a decimal mark or a group separator. */
@@ -127,7 +130,8 @@ final class CellParser {
     String text = options.stringMode == InputOptions.StringMode.TRIM ? stripped : cell;
     String problem = null;
     if (text.length() != stripped.length()) {
-      problem = "which has surrounding spaces; pass --strings trim to remove them";
+      problem =
+          "which has surrounding spaces or byte-order marks; pass --strings trim to remove them";
     } else if (isScientific(text)) {
       problem = LOST_DIGITS;
     } else if (NULL_MARKERS.contains(text)) {
@@ -247,7 +251,7 @@ final class CellParser {
     return text.length() <= MAX_PLAIN_DIGITS;
   }
 
-  /** Strips whitespace and no-break spaces. */
+  /** Strips whitespace, no-break spaces and byte-order marks. */
   private static String stripSpaces(String text) {
     int start = 0;
     int end = text.length();
@@ -261,7 +265,9 @@ final class CellParser {
   }
 
   private static boolean isSpace(char character) {
-    return Character.isWhitespace(character) || Character.isSpaceChar(character);
+    return Character.isWhitespace(character)
+        || Character.isSpaceChar(character)
+        || character == ByteOrderMarkFilter.BYTE_ORDER_MARK;
   }
 
   private static Pattern compileNumberPattern(char groupSeparator, char decimalMark) {

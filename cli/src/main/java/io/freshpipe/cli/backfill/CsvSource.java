@@ -164,7 +164,7 @@ final class CsvSource implements RowSource {
         });
   }
 
-  /** Rejects the lines above the header that have a row's shape, if one is a complete row. */
+  /** Rejects the lines above the header that have an event time, if one identifies an event. */
   private static Queue<Row> findRowsAboveHeader(String prefix, Header header, SourceFile file)
       throws IOException {
     CsvColumns silentColumns =
@@ -175,16 +175,16 @@ final class CsvSource implements RowSource {
             .formatted(header.line());
     List<String> lines = prefix.lines().limit(header.line() - 1).toList();
     Queue<Row> rows = new ArrayDeque<>();
-    boolean hasCompleteRow = false;
+    boolean hasEvent = false;
     for (int index = 0; index < lines.size(); index++) {
       List<String> cells =
           splitLine(lines.get(index), header.delimiter()).stream().map(String::strip).toList();
-      if (silentColumns.hasRowShape(cells)) {
+      if (silentColumns.hasEventTime(cells)) {
         rows.add(createRejectedRow(index + 1, error));
-        hasCompleteRow |= silentColumns.isCompleteRow(cells);
+        hasEvent |= silentColumns.identifiesEvent(cells);
       }
     }
-    return hasCompleteRow ? rows : new ArrayDeque<>();
+    return hasEvent ? rows : new ArrayDeque<>();
   }
 
   /** Returns the columns that {@code cells} names, or null if it is not a header. */
@@ -195,9 +195,12 @@ final class CsvSource implements RowSource {
       if (headings == null) {
         return null;
       }
-      return headings.equals(current.getHeadings())
-          ? current
-          : new CsvColumns(source, rowLine, header.delimiter(), headings);
+      if (headings.equals(current.getHeadings())) {
+        return current;
+      }
+      CsvColumns next = new CsvColumns(source, rowLine, header.delimiter(), headings);
+      next.checkReplacement(current);
+      return next;
     } catch (IOException | InvalidInputException e) {
       throw new IOException(
           "line %d is another header, and the rest of the file was not read: %s"

@@ -3,9 +3,9 @@ package io.freshpipe.cli.backfill;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +15,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecimalMarkDetector {
   private static final Pattern TWO_DECIMALS = Pattern.compile(",\\d\\d(?!\\d)");
+  private static final Pattern NUMERIC_COMMA = Pattern.compile("([^\\[{]*\\d|[\\h+-]*),\\d");
+  private static final Pattern INTEGER_LIST = Pattern.compile("\\d++,\\d++,\\d[\\d,]*+");
+  private static final Pattern LEADING_WORD = Pattern.compile("\\D*?\\p{L}{4}");
 
-  private final Set<String> decimalCommaHeadings = new HashSet<>();
-  private final Set<String> textHeadings = new HashSet<>();
+  /** Counts the cells with a comma in one column that is not a number field. */
+  private static final class ColumnEvidence {
+    private long numberCount;
+    private long textCount;
+    private boolean hasNumberWithoutWord;
+    private boolean hasList;
+
+    /** A single number after a word, such as "Flat 2,30", is insufficient. */
+    boolean showsDecimalComma() {
+      return !hasList && numberCount >= textCount && (hasNumberWithoutWord || numberCount > 1);
+    }
+  }
+
+  private final Map<String, ColumnEvidence> evidenceByHeading = new HashMap<>();
   private final CellParser cellParser;
   private final List<InputProperty> numberProperties;
   private boolean isPointConventional;
@@ -73,22 +88,26 @@ final class DecimalMarkDetector {
     }
     for (int index = 0; index < cells.size(); index++) {
       String cell = cells.get(index);
-      String heading = headings.get(index);
-      if (cell == null || cell.indexOf(',') < 0 || textHeadings.contains(heading)) {
+      if (cell == null || cell.indexOf(',') < 0) {
         continue;
       }
-      if (!cellParser.isCommaNumber(cell)) {
-        textHeadings.add(heading);
+      ColumnEvidence evidence =
+          evidenceByHeading.computeIfAbsent(headings.get(index), _ -> new ColumnEvidence());
+      if (!NUMERIC_COMMA.matcher(cell).lookingAt() || !cellParser.isCommaNumber(cell)) {
+        evidence.textCount++;
+        evidence.hasList |= INTEGER_LIST.matcher(cell).matches();
       } else if (cellParser.requiresDecimalComma(cell)
           && (columns.isIgnored(index) || TWO_DECIMALS.matcher(cell).find())) {
-        decimalCommaHeadings.add(heading);
+        evidence.numberCount++;
+        evidence.hasNumberWithoutWord |= !LEADING_WORD.matcher(cell).lookingAt();
       }
     }
   }
 
   /** Applies the evidence of the other columns, unless a number field shows a decimal point. */
   void finishSample() {
-    if (!hasDecimalPoint && !textHeadings.containsAll(decimalCommaHeadings)) {
+    if (!hasDecimalPoint
+        && evidenceByHeading.values().stream().anyMatch(ColumnEvidence::showsDecimalComma)) {
       isPointConventional = false;
     }
   }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Text files that must be read as they are meant, or be rejected with the cause. */
 final class AmbiguousTextTest {
@@ -151,7 +152,7 @@ final class AmbiguousTextTest {
   @ValueSource(
       strings = {
         "event_id,event_time,note,amount,card_id",
-        "\uFEFF\"Event ID\",EventTime,Note,x,CardId"
+        "\uFEFF\"Event ID\",EventTime,Note,Fee.Amount,CardId"
       })
   void laterHeaderReplacesTheFirst(String header) throws IOException {
     String text = HEADER + "a,TIME,c1,1,n\n" + header + "\nb,TIME,n,1,c2\nc,TIME,amount,1,note\n";
@@ -335,6 +336,8 @@ final class AmbiguousTextTest {
         "9|10,20|10,20,30",
         "12.5|10,20|7",
         "9|Flat 2,30|x",
+        "9|[10,20]|{10,20}",
+        "9|Main St,4|High St,12",
         "9|192.168.100.200|x",
         "9|1,250|1,250.50",
         "9|52.52,13.40|x"
@@ -403,6 +406,103 @@ final class AmbiguousTextTest {
       })
   void titleWithATimeIsSkipped(String title) throws IOException {
     assertThat(readText(title + "\n" + HEADER + "a,TIME,c,1,\n", "amount")).containsExactly("1.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(1 row)", "12", "\u001a", "Total,12"})
+  void repeatedHeaderJoinedToALineWithoutATimeRejectsOnlyThatLine(String line) throws IOException {
+    String header = "amount,card_id,event_id,event_time\n";
+
+    assertThat(readText(header + "1,c,a,TIME\n" + line + header + "2,c,b,TIME\n", "amount"))
+        .satisfiesExactly(
+            amount -> assertThat(amount).isEqualTo("1.0"),
+            error -> assertThat(error).contains("header"),
+            amount -> assertThat(amount).isEqualTo("2.0"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "net_amount,card_id,event_id,event_time|amount",
+        "amount,card,event_id,event_time|card_id",
+        "(1 row)card_id,amount,event_id,event_time|card_id",
+        "ENDNote,amount,card_id,event_id,event_time|note"
+      })
+  void laterHeaderWithAnUnknownNameForAMissingFieldEndsTheFile(String header, String field) {
+    assertThatThrownBy(() -> readText("amount,card_id,event_id,event_time\n" + header, "amount"))
+        .hasMessageContainingAll("line 2 is another header", "lacks column '" + field + "'");
+  }
+
+  @Test
+  void otherHeaderJoinedToATruncatedTimeEndsTheFile() {
+    String text = "event_time,event_id,card_id,note\n2027-01-07Tevent_time,event_id,note,card_id\n";
+
+    assertThatThrownBy(() -> readText(text, "note")).hasMessageContaining("another header");
+  }
+
+  @Test
+  void laterHeaderMayAddOrRemoveColumns() throws IOException {
+    String text =
+        HEADER + "x," + HEADER + "0,a,TIME,c1,1,n\nx,event_id,event_time,card_id\n1,b,TIME,c2\n";
+
+    assertThat(readText(text, "card_id")).containsExactly("c1", "c2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "12,50|3,20-",
+        "12,50|(3,20)",
+        "12,50|none, waived",
+        "12,50|1,20 + 2,00",
+        "12,50 kr|0",
+        "R$ 12,50|0",
+        "Euro 12,50|0"
+      })
+  void signUnitOrRemarkKeepsTheEvidenceOfAColumn(String fee, String lastFee) throws IOException {
+    String row = "a\tTIME\tc\t1.250\t";
+    String rows = (row + fee + "\n").repeat(2) + row + lastFee + "\n";
+
+    assertThat(readText(TAB_HEADER.replace("note", "x") + rows, "amount").getFirst())
+        .contains("--decimal-mark");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,TIME,c,,",
+        "a,TIME,4000000000001,,",
+        "a,TIME,c,N/A,",
+        "a,TIME,c,1",
+        "a,TIME,c,1,n,x",
+        "a,2027-01-07T12:00:00Z,c,,2027-01-07T12:00:01Z"
+      })
+  void incompleteOrInvalidRowAboveTheHeaderIsRejected(String row) throws IOException {
+    assertThat(readText(row + "\n" + HEADER + "f,TIME,c,2,\n", "amount").getFirst())
+        .contains("above the header");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a title can have the same cells as these rows",
+      withExceptions = AssertionError.class)
+  void rowThatLooksLikeATitleIsRejected() throws IOException {
+    options.eventIdFields = List.of("card_id");
+
+    for (String row :
+        List.of("c,TIME,", "TIME,c,1", "c,2027-01-07T12:00:00Z,2027-01-07T12:00:01Z")) {
+      assertThat(readText(row + "\ncard_id,event_time,amount\nd,TIME,2\n", "amount").getFirst())
+          .contains("above the header");
+    }
+  }
+
+  @Test
+  void byteOrderMarkWithinAKeyCellRequiresTheOption() throws IOException {
+    assertThat(readKey("\uFEFFc1")).contains("byte-order mark", "--strings trim");
+    options.stringMode = InputOptions.StringMode.TRIM;
+    assertThat(readKey("\uFEFFc1")).isEqualTo("c1");
   }
 
   private List<String> readInputThroughPipe(String name) throws IOException, InterruptedException {
