@@ -4,7 +4,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 ## Loss or wrong answer
 
-- A version gap misses metadata sequences that are ahead of the clock, as after a long drain.
+- Seen after many rapid commands: a version gap misses metadata sequences that are ahead of the clock. A long drain may do the same.
 - A client or an empty node that reaches only a copy of its cluster cannot tell it from a restore.
 - Seen: an open Java client of c74e9a4 gets no `CLUSTER_RESTORED` after an unmarked restore.
 - Seen: two imports of one event, with and without milliseconds, count twice. No promise covers that.
