@@ -29,6 +29,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Small Kafka requests may starve a frame that needs nearly all permits. A costly inactive group may make another repeat its work.
 - A scrape of `/metrics`, and eviction at `memory_limit`, visit every group of every partition on the event loop.
 - A replay with a low `--max-rate` keeps its segments. At `disk_reserve`, a large segment may not fit its rewrite or truncation.
+- An index node with a full disk or a paused replay keeps renewing its pin on the feeder's log, which may get writes refused.
 - During an upgrade, a pair may form with a node of c74e9a4 whose disk is full, since that node does not report it.
 - A large row in the middle of a coalesced block is not preloaded, so its first read may be slow.
 - Seen once, on shared CPUs: writes waited 39 s after SIGKILL of all five nodes.
