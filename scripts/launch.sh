@@ -6,6 +6,10 @@
 launch_freshpipe() {
   local library_directory=$1 java_options extra_options
   shift
+  # With no locale, the JVM could neither decode nor open a name that is not ASCII.
+  if [[ $(locale charmap 2>/dev/null) == ANSI_X3.4-1968 ]]; then
+    export LC_ALL=C.UTF-8
+  fi
   if [[ ${1:-} == node ]]; then
     read -ra extra_options <<<"${FRESHPIPE_NODE_JAVA_OPTIONS:-}"
     # With a lower soft limit, the collector would run continuously while the node starts.

@@ -21,10 +21,6 @@ final class CellParser {
   private static final Pattern POINT_NUMBER = compileNumberPattern(',', '.');
   private static final Pattern COMMA_NUMBER = compileNumberPattern('.', ',');
   private static final Pattern GROUP_SEPARATORS = Pattern.compile("[\\h'\u2019]");
-  private static final Pattern POINT_EVIDENCE =
-      Pattern.compile("(?m)(^|;)-?\\d++\\.(\\d{1,2}|\\d{4,})(;|$)");
-  private static final Pattern NUMBER_AFFIXES = Pattern.compile("^[^\\d,]++|\\D++$");
-  private static final Pattern COMMA_EVIDENCE = Pattern.compile("\\d,\\d");
   private static final Set<String> NULL_MARKERS =
       Set.of("NULL", "null", "\\N", "N/A", "#N/A", "NA", "<NA>", "nan", "NaN", "None");
   private static final int MAX_NUMBER_LENGTH = 400;
@@ -41,64 +37,28 @@ final class CellParser {
     this.warningSink = file.warningSink();
   }
 
-  /**
-   * Returns whether a point in a double is a decimal mark. Spreadsheets write semicolons where the
-   * locale has a decimal comma, so such a file must show it: {@code sample} has a cell such as
-   * 0.25, and no comma between digits.
-   */
-  static boolean isPointConventional(char delimiter, String sample) {
-    return delimiter != ';'
-        || (POINT_EVIDENCE.matcher(sample).find() && !COMMA_EVIDENCE.matcher(sample).find());
-  }
-
   /** Applies the options and checks for strings to a string of a format that has types. */
   @Nullable Object parseTypedString(InputProperty property, String value) {
     if (property.type() == FieldType.STRING) {
-      return parseCell(property, value, /* isPointConventional= */ true);
+      return parseCell(property, value, /* isPointDecimal= */ true);
     }
     return options.nullValues.contains(stripSpaces(value)) ? null : value;
   }
 
-  /** Returns whether {@code cell} is a number only if the decimal mark is a comma. */
-  boolean requiresDecimalComma(String cell) {
-    if (cell.length() > MAX_NUMBER_LENGTH
-        || (cell.indexOf(',') < 0 && cell.indexOf('.') == cell.lastIndexOf('.'))) {
-      return false;
+  /** Returns the only decimal mark with which {@code cell} is a number, or null. */
+  InputOptions.@Nullable DecimalMark findRequiredMark(String cell) {
+    if (cell.length() > MAX_NUMBER_LENGTH || (cell.indexOf('.') < 0 && cell.indexOf(',') < 0)) {
+      return null;
     }
-    // An undeclared unit or an accounting sign rejects the row, but leaves the evidence.
-    String number = removeAffixes(cell);
-    return isNumber(number, COMMA_NUMBER) && !isNumber(number, POINT_NUMBER);
-  }
-
-  /** Returns whether {@code cell} is a number only if the decimal mark is a point. */
-  boolean requiresDecimalPoint(String cell) {
-    return cell.indexOf('.') >= 0 && isNumber(cell, POINT_NUMBER) && !isNumber(cell, COMMA_NUMBER);
-  }
-
-  /** Returns whether {@code cell} has one number, in the comma notation, with any unit or sign. */
-  boolean isCommaNumber(String cell) {
-    return cell.length() <= MAX_NUMBER_LENGTH && isNumber(removeAffixes(cell), COMMA_NUMBER);
-  }
-
-  private String removeAffixes(String cell) {
-    return NUMBER_AFFIXES.matcher(removeUnit(stripSpaces(cell))).replaceAll("");
-  }
-
-  /** Returns whether the point in {@code cell} can be a decimal mark or a group separator. */
-  boolean hasAmbiguousPoint(String cell) {
-    int pointIndex = cell.indexOf('.');
-    return pointIndex > 0
-        && pointIndex + 3 < cell.length()
-        && isNumber(cell, COMMA_NUMBER)
-        && isNumber(cell, POINT_NUMBER);
-  }
-
-  private boolean isNumber(String cell, Pattern pattern) {
     String text = removeUnit(stripSpaces(cell));
-    return text.length() <= MAX_NUMBER_LENGTH && pattern.matcher(text).matches();
+    boolean isPointNumber = POINT_NUMBER.matcher(text).matches();
+    if (isPointNumber == COMMA_NUMBER.matcher(text).matches()) {
+      return null;
+    }
+    return isPointNumber ? InputOptions.DecimalMark.POINT : InputOptions.DecimalMark.COMMA;
   }
 
-  @Nullable Object parseCell(InputProperty property, String cell, boolean isPointConventional) {
+  @Nullable Object parseCell(InputProperty property, String cell, boolean isPointDecimal) {
     String text = stripSpaces(cell);
     if (options.nullValues.contains(text)) {
       return null;
@@ -115,9 +75,7 @@ final class CellParser {
     }
     return switch (property.type()) {
       case LONG, DOUBLE ->
-          isPlainInteger(text)
-              ? Long.valueOf(text)
-              : parseLiteral(property, text, isPointConventional);
+          isPlainInteger(text) ? Long.valueOf(text) : parseLiteral(property, text, isPointDecimal);
       case BOOLEAN -> parseBoolean(property, text);
       case STRING -> text;
     };
@@ -151,23 +109,22 @@ final class CellParser {
     return text.isEmpty() && !cell.isEmpty() ? null : text;
   }
 
-  private NumberLiteral parseLiteral(
-      InputProperty property, String text, boolean isPointConventional) {
-    BigDecimal number = parseNumber(property, text, isPointConventional);
+  private NumberLiteral parseLiteral(InputProperty property, String text, boolean isPointDecimal) {
+    BigDecimal number = parseNumber(property, text, isPointDecimal);
     if (property.type() == FieldType.LONG && number.scale() < 0) {
       checkDigits(property, text);
     }
     return new NumberLiteral(number.toString());
   }
 
-  private BigDecimal parseNumber(InputProperty property, String cell, boolean isPointConventional) {
+  private BigDecimal parseNumber(InputProperty property, String cell, boolean isPointDecimal) {
     String text = removeUnit(cell);
     BigDecimal withPoint =
         options.decimalMark == InputOptions.DecimalMark.COMMA
             ? null
             : matchNumber(text, POINT_NUMBER, ",");
     if (withPoint != null
-        && isPointConventional
+        && isPointDecimal
         && property.type() == FieldType.DOUBLE
         && !text.contains(",")) {
       return withPoint;

@@ -3,14 +3,16 @@ package io.freshpipe.cli.backfill;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;
+import io.freshpipe.protocol.catalog.FieldType;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class CsvColumns {
   /** A date alone, such as 07/01/27, has this many digits. */
   private static final int MIN_TIME_DIGITS = 6;
-
-  /** A title such as "Exported,2027-01-07" has fewer values: a label and a time. */
-  private static final int MIN_ROW_VALUE_COUNT = 3;
-
-  /** Matches text that can be the start of a longer column name, as in net_amount. */
-  private static final Pattern NAME_PREFIX = Pattern.compile("(?s)(.*[\\p{L}\\h_.:/-])?");
 
   private final InputMapping mapping;
   private final InputOptions options;
@@ -36,6 +32,9 @@ final class CsvColumns {
   private final TimeParser timeParser;
   private final @Nullable Object[] cellIndexes;
   private final List<String> knownHeadings;
+
+  /** The properties that an earlier header of the file had. */
+  private final Set<InputProperty> earlierProperties = new HashSet<>();
 
   CsvColumns(SourceFile file, long headerLine, char delimiter, List<String> headings)
       throws IOException {
@@ -62,11 +61,15 @@ final class CsvColumns {
         : null;
   }
 
-  boolean hasExtraCells(List<? extends @Nullable String> cells) {
+  boolean hasCellCountOfHeader(List<@Nullable String> cells) {
+    return cells.size() >= namedCellCount && !hasExtraCells(cells);
+  }
+
+  private boolean hasExtraCells(List<@Nullable String> cells) {
     return cells.size() > headings.size();
   }
 
-  boolean isIgnored(int cellIndex) {
+  private boolean isIgnored(int cellIndex) {
     return !Arrays.asList(cellIndexes).contains(cellIndex);
   }
 
@@ -79,14 +82,16 @@ final class CsvColumns {
       return null;
     }
     List<String> names = parseNames(cells);
-    return isHeader(names, mapping) && !isJoinedRepetition(names) ? names : null;
+    return isHeader(names, mapping) ? names : null;
   }
 
   /**
-   * Throws if a new unknown name may be a renamed or damaged name of a field that has no column:
-   * {@code previous} had that field, or the name ends in the field's.
+   * Throws if a new unknown name may be a renamed or damaged name of a field that has no column: an
+   * earlier header had that field, or the name ends in the field's.
    */
   void checkReplacement(CsvColumns previous) throws IOException {
+    earlierProperties.addAll(previous.earlierProperties);
+    mapping.getProperties().stream().filter(previous::hasColumn).forEach(earlierProperties::add);
     for (int index = 0; index < headings.size(); index++) {
       String name = headings.get(index);
       if (!isIgnored(index) || previous.headings.contains(name)) {
@@ -94,7 +99,7 @@ final class CsvColumns {
       }
       for (InputProperty property : mapping.getProperties()) {
         if (!hasColumn(property)
-            && (previous.hasColumn(property)
+            && (earlierProperties.contains(property)
                 || removePunctuation(name).endsWith(removePunctuation(property.name())))) {
           throw new IOException(
               "it lacks column '%s' and has the unknown column '%s'; correct that name, insert a line ending if it is joined to the previous line, or import this part as a separate file"
@@ -112,78 +117,17 @@ final class CsvColumns {
     return cellIndexes[property.index()] != null;
   }
 
-  /** Returns whether {@code cells} has a time in the event time's column. */
-  boolean hasEventTime(List<String> cells) {
-    return findCell(cells, mapping.getEventTime()) != null && canBeRow(cells);
-  }
-
-  /**
-   * Returns whether a line that has an event time also has an id and a key, where the header has
-   * such columns. Its cell count and its other values may be invalid.
-   */
-  boolean identifiesEvent(List<String> cells) {
-    Map<InputProperty.Role, Boolean> hasValueByRole = new EnumMap<>(InputProperty.Role.class);
-    for (InputProperty property : mapping.getProperties()) {
-      if (hasColumn(property) && property.role() != InputProperty.Role.VALUE) {
-        String cell = Objects.toString(findCell(cells, property), "");
-        hasValueByRole.merge(property.role(), !cell.isEmpty(), Boolean::logicalOr);
-      }
-    }
-    long valueCount = cells.stream().filter(cell -> !cell.isEmpty()).count();
-    return !hasValueByRole.containsValue(false)
-        && valueCount >= Math.min(MIN_ROW_VALUE_COUNT, namedCellCount)
-        && !isPeriodTitle(cells);
-  }
-
-  /** Returns whether a line has two dates, and is no valid row or has one of them as its key. */
-  private boolean isPeriodTitle(List<String> cells) {
-    String format = maskDigits(findCell(cells, mapping.getEventTime()));
-    if (format.matches("0+")
-        || cells.stream().map(CsvColumns::maskDigits).filter(format::equals).count() < 2) {
-      return false;
-    }
-    List<@Nullable String> resizedCells =
-        Arrays.asList(Arrays.copyOf(cells.toArray(String[]::new), headings.size()));
-    try {
-      var _ = convertCells(resizedCells, /* isPointConventional= */ true);
-    } catch (InvalidInputException _) {
-      return true;
-    }
-    return countCells(cells) < namedCellCount
-        && mapping.getProperties().stream()
-            .filter(property -> property.role() == InputProperty.Role.KEY)
-            .anyMatch(property -> maskDigits(findCell(cells, property)).equals(format));
-  }
-
-  private static String maskDigits(@Nullable String cell) {
-    return Objects.toString(cell, "").replaceAll("\\d", "0");
-  }
-
-  /** Returns whether {@code names} is this header, appended to a footer or a truncated row. */
-  private boolean isJoinedRepetition(List<String> names) {
-    String prefix = findTextBeforeHeadings(names);
-    return prefix != null
-        && !NAME_PREFIX.matcher(prefix).matches()
-        && !mapping.isKnownName(prefix + headings.getFirst());
-  }
-
-  /** If {@code names} ends in this header, returns the rest of its first cell, otherwise null. */
-  private @Nullable String findTextBeforeHeadings(List<String> names) {
+  /** Returns whether {@code names}, which has extra cells, ends in this header. */
+  private boolean endsInHeadings(List<String> names) {
     int joinIndex = names.size() - headings.size();
-    if (joinIndex < 0
-        || !names.get(joinIndex).endsWith(headings.getFirst())
-        || !names
-            .subList(joinIndex + 1, names.size())
-            .equals(headings.subList(1, headings.size()))) {
-      return null;
-    }
-    String cell = names.get(joinIndex);
-    return cell.substring(0, cell.length() - headings.getFirst().length());
+    return joinIndex == headings.size() - 1
+        && names.get(joinIndex).endsWith(headings.getFirst())
+        && names.subList(joinIndex + 1, names.size()).equals(headings.subList(1, headings.size()));
   }
 
   /** Throws if a row ends in a header with other columns, whose first name is in its last cell. */
   private void checkJoinedHeader(List<String> names) throws IOException {
-    if (findTextBeforeHeadings(names) != null) {
+    if (endsInHeadings(names)) {
       return;
     }
     String lastCell = names.get(headings.size() - 1);
@@ -204,15 +148,15 @@ final class CsvColumns {
     return names.stream().filter(mapping::isKnownName).count() >= 2;
   }
 
-  @Nullable Object[] convertCells(List<@Nullable String> cells, boolean isPointConventional) {
-    if (cells.size() < namedCellCount || hasExtraCells(cells)) {
+  @Nullable Object[] convertCells(List<@Nullable String> cells, boolean isPointDecimal) {
+    if (!hasCellCountOfHeader(cells)) {
       throw new InvalidInputException(
-          "the row has %d cells, but the header on line %d has %d; add empty cells to the shorter one, or quote a value that contains the delimiter"
-              .formatted(cells.size(), headerLine, headings.size()));
-    }
-    if (!hasTimeCell(cells) && isJoinedRepetition(parseNames(cells))) {
-      throw new InvalidInputException(
-          "the line is joined to a repeated header; insert a line ending between them");
+          "the row has %d cells, but the header on line %d has %d; add empty cells to the shorter one, or quote a value that contains the delimiter%s"
+              .formatted(
+                  cells.size(),
+                  headerLine,
+                  headings.size(),
+                  cells.stream().anyMatch(this::mayBeEscaped) ? ", or pass --escapes" : ""));
     }
     checkQuotedLines(cells);
     @Nullable Object[] values = new Object[cellIndexes.length];
@@ -220,11 +164,24 @@ final class CsvColumns {
       String cell = findCell(cells, property);
       if (cell != null) {
         RowSources.checkDecoded(cell, options);
+        if (property.type() == FieldType.STRING && mayBeEscaped(cell)) {
+          throw new InvalidInputException(
+              property.name(),
+              cell,
+              "in which a backslash may be an escape; pass --escapes none to keep it, quoted for Spark's files, or all for those of MySQL and PostgreSQL");
+        }
         values[property.index()] =
-            rowMapper.getCellParser().parseCell(property, cell, isPointConventional);
+            rowMapper.getCellParser().parseCell(property, cell, isPointDecimal);
       }
     }
     return rowMapper.completeRow(values);
+  }
+
+  private boolean mayBeEscaped(@Nullable String cell) {
+    return options.escapeMode == null
+        && options.stringMode != InputOptions.StringMode.VERBATIM
+        && cell != null
+        && BackslashFilter.mayBeEscaped(cell, delimiter.charAt(0));
   }
 
   /** Returns the number of cells up to the last one that is not blank. */
@@ -290,8 +247,8 @@ final class CsvColumns {
     Map<String, Object> indexesByName = new LinkedHashMap<>();
     for (int index = 0; index < headings.size(); index++) {
       String name = headings.get(index);
-      if (!name.isEmpty() && indexesByName.put(name, index) != null && mapping.isKnownName(name)) {
-        throw new IOException("two columns are named '" + name + "'; remove or rename one");
+      if (!name.isEmpty() && indexesByName.put(name, index) != null) {
+        RowMapper.checkRepeatedColumn(name, mapping);
       }
     }
     return indexesByName;

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the directory layout that Spark, Hive and Arrow write. */
 final class Datasets {
@@ -39,16 +40,17 @@ final class Datasets {
     return files;
   }
 
-  /** Returns the values of the {@code name=value} directories above a file. Null is empty text. */
-  static Map<String, String> readPartitionValues(Path file) {
-    Map<String, String> values = new HashMap<>();
-    Path path = file.toAbsolutePath().normalize();
-    for (int index = 0; index < path.getNameCount() - 1; index++) {
-      String[] parts = path.getName(index).toString().split("=", 2);
+  /** Returns the values of the {@code name=value} directories above a file. */
+  static Map<String, @Nullable String> readPartitionValues(Path file) {
+    Map<String, @Nullable String> values = new HashMap<>();
+    // Unlike Path.toString, a URI decodes the name's bytes as UTF-8 in every locale.
+    String[] names = file.toAbsolutePath().normalize().toUri().getPath().split("/", -1);
+    for (int index = 0; index < names.length - 1; index++) {
+      String[] parts = names[index].split("=", 2);
       if (parts.length == 2) {
         values.put(
             decodeEscapes(parts[0]),
-            parts[1].equals(NULL_PARTITION) ? "" : decodeEscapes(parts[1]));
+            parts[1].equals(NULL_PARTITION) ? null : decodeEscapes(parts[1]));
       }
     }
     return values;

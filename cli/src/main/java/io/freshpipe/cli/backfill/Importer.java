@@ -72,13 +72,23 @@ final class Importer {
   void importFiles(List<Path> files) throws InterruptedException, ExecutionException {
     double totalBytes = files.stream().mapToLong(Importer::getWeight).sum();
     double startProgress = 0;
-    for (Path file : files) {
+    List<FileContent> contents = files.stream().map(FileContent::new).toList();
+    DecimalMarkScan decimalMarks =
+        new DecimalMarkScan(contents, new InputMapping(schemaSupplier.get()), options);
+    for (int index = 0; index < files.size(); index++) {
+      Path file = files.get(index);
+      decimalMarks.scanFiles(index);
       double share = (double) getWeight(file) / totalBytes;
       InputMapping mapping = new InputMapping(schemaSupplier.get());
-      try (RowSource source =
-          RowSources.openFile(
-              new SourceFile(
-                  file, mapping, options, warning -> report.printWarning(file, warning)))) {
+      try (FileContent content = contents.get(index);
+          RowSource source =
+              RowSources.openFile(
+                  new SourceFile(
+                      content,
+                      mapping,
+                      options,
+                      decimalMarks,
+                      warning -> report.printWarning(file, warning)))) {
         importRows(file, mapping, source, startProgress, share);
       } catch (IOException e) {
         advanceChunks(0, 0);

@@ -23,6 +23,13 @@ final class InputOptions {
     COMMA
   }
 
+  /** Where a backslash in CSV escapes the next character. */
+  enum EscapeMode {
+    NONE,
+    QUOTED,
+    ALL
+  }
+
   /** The form in which a derived event id covers the event time. */
   enum IdTimeForm {
     TEXT,
@@ -47,6 +54,20 @@ final class InputOptions {
       paramLabel = "point|comma",
       description = "The decimal mark in CSV numbers. Needed only for a number such as 1,250.")
   @Nullable DecimalMark decimalMark;
+
+  @Option(
+      names = "--skip-lines",
+      paramLabel = "N",
+      description =
+          "Skips the first N lines of each CSV file. Needed only for a title with several cells.")
+  int skippedLineCount;
+
+  @Option(
+      names = "--escapes",
+      paramLabel = "none|quoted|all",
+      description =
+          "Where a backslash in CSV is an escape: nowhere, in quoted cells (Spark), or in all cells (MySQL, PostgreSQL's text format).")
+  @Nullable EscapeMode escapeMode;
 
   @Option(
       names = "--null-value",

@@ -4,12 +4,14 @@ import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
+import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;
 import java.io.IOException;
@@ -18,7 +20,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +50,8 @@ final class ParquetSource implements RowSource {
     }
   }
 
-  private record Binding(InputProperty property, Column column, boolean isUnsigned) {}
+  private record Binding(
+      InputProperty property, Column column, boolean isUnsigned, boolean isLocalInt96) {}
 
   private final ParquetFileReader file;
   private final RowReader rows;
@@ -63,7 +69,8 @@ final class ParquetSource implements RowSource {
       List<RowGroup> groups = file.getFileMetaData().rowGroups();
       ParquetChecks.checkSingleFile(source.path(), groups);
       @Nullable Object[] columns =
-          rowMapper.bindColumns(indexColumns(file.getFileSchema().getRootNode(), List.of()));
+          rowMapper.bindColumns(
+              indexColumns(file.getFileSchema().getRootNode(), List.of(), source.mapping()));
       for (InputProperty property : source.mapping().getProperties()) {
         Object column = columns[property.index()];
         if (column != null) {
@@ -154,21 +161,25 @@ final class ParquetSource implements RowSource {
   }
 
   private static Map<String, Object> indexColumns(
-      SchemaNode.GroupNode struct, List<String> structNames) {
+      SchemaNode.GroupNode struct, List<String> structNames, InputMapping mapping)
+      throws IOException {
     Map<String, Object> columnsByName = new LinkedHashMap<>();
     for (SchemaNode node : struct.children()) {
       Column column = new Column(structNames, node);
-      columnsByName.put(
-          node.name(),
+      List<String> path = column.streamPath().toList();
+      Object value =
           node instanceof SchemaNode.GroupNode group && group.isStruct()
-              ? indexColumns(group, column.streamPath().toList())
-              : column);
+              ? indexColumns(group, path, mapping)
+              : column;
+      if (columnsByName.put(node.name(), value) != null) {
+        RowMapper.checkRepeatedColumn(String.join(".", path), mapping);
+      }
     }
     return columnsByName;
   }
 
-  private static Binding bindColumn(
-      InputProperty property, Object match, Path path, List<RowGroup> groups) throws IOException {
+  private Binding bindColumn(InputProperty property, Object match, Path path, List<RowGroup> groups)
+      throws IOException {
     if (!(match instanceof Column column)
         || !(column.node() instanceof SchemaNode.PrimitiveNode primitive)
         || primitive.maxRepetitionLevel() > 0) {
@@ -179,7 +190,10 @@ final class ParquetSource implements RowSource {
     return new Binding(
         property,
         column,
-        primitive.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned());
+        primitive.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned(),
+        primitive.type() == PhysicalType.INT96
+            && !Int96Times.isUtc(
+                file.getFileMetaData().keyValueMetadata(), column.streamPath().toList()));
   }
 
   /** A projection splits names at dots, so it cannot select a column whose own name has one. */
@@ -212,6 +226,8 @@ final class ParquetSource implements RowSource {
       values[index] =
           switch (values[index]) {
             case LocalDate date -> date.atStartOfDay();
+            case Instant time when binding.isLocalInt96() ->
+                LocalDateTime.ofInstant(time, ZoneOffset.UTC);
             case UUID uuid -> uuid.toString();
             case byte[] bytes -> decodeText(binding.property(), bytes);
             case Long number when binding.isUnsigned() && number < 0 ->

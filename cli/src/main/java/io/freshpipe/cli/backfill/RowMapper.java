@@ -75,6 +75,13 @@ final class RowMapper {
     return columns;
   }
 
+  /** Throws if the import would read one of two columns that have {@code name}. */
+  static void checkRepeatedColumn(String name, InputMapping mapping) throws IOException {
+    if (mapping.isKnownName(name)) {
+      throw new IOException("two columns are named '" + name + "'; remove or rename one");
+    }
+  }
+
   CellParser getCellParser() {
     return cellParser;
   }
@@ -95,7 +102,7 @@ final class RowMapper {
       Object value = values[property.index()];
       boolean isText = isTextFile || value == null;
       if (value == null && partitionValues[property.index()] instanceof String text) {
-        value = text.isEmpty() ? null : parsePartitionValue(property, text);
+        value = parsePartitionValue(property, text);
       }
       values[property.index()] = value == null ? null : applyOptions(property, value, isText);
     }
@@ -107,9 +114,13 @@ final class RowMapper {
 
   /** A double stays text, since a derived event id depends on the sign of a zero. */
   private @Nullable Object parsePartitionValue(InputProperty property, String text) {
-    return property.type() == FieldType.DOUBLE
+    if (text.contains("\uFFFD")) {
+      throw new InvalidInputException(
+          property.name(), text, "from a directory name that is not UTF-8; rename it");
+    }
+    return property.type() == FieldType.DOUBLE && !text.isEmpty()
         ? cellParser.parseTypedString(property, text)
-        : cellParser.parseCell(property, text, /* isPointConventional= */ true);
+        : cellParser.parseCell(property, text, /* isPointDecimal= */ true);
   }
 
   private Object applyOptions(InputProperty property, Object value, boolean isText) {

@@ -5,16 +5,15 @@ import io.freshpipe.server.http.EventParser;
 import io.freshpipe.server.http.GzipMembers;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
-import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.nio.CharBuffer;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
 
@@ -29,9 +28,6 @@ final class RowSources {
    */
   private static final String UNDECODABLE = "\uDC00";
 
-  /** More than opening a text file reads, at 4 bytes for each character. */
-  private static final int MAX_PREFIX_BYTES = 8 * MAX_ROW_LENGTH;
-
   private static final String GZIP_MAGIC = "\u001f\u008b";
   private static final int BUFFER_SIZE = 1 << 16;
 
@@ -39,84 +35,20 @@ final class RowSources {
 
   /** Opens {@code file} in the format that its content shows. */
   static RowSource openFile(SourceFile file) throws IOException {
-    return Files.isRegularFile(file.path()) ? openRegularFile(file, file.path()) : openPipe(file);
+    boolean isGzip;
+    try (InputStream content = new BufferedInputStream(file.content().openStream())) {
+      isGzip = startsWith(content, GZIP_MAGIC);
+    }
+    if (isGzip) {
+      verifyGzip(file.content());
+    }
+    return openUnverified(file);
   }
 
-  /** Copies the pipe to a temporary file if its end can invalidate its first rows. */
-  private static RowSource openPipe(SourceFile file) throws IOException {
-    InputStream pipe = new BufferedInputStream(new FileInputStream(file.path().toFile()));
-    try {
-      if (!needsSecondPass(file, pipe)) {
-        return openStream(file, pipe, /* size= */ 0);
-      }
-    } catch (IOException | RuntimeException e) {
-      pipe.close();
-      throw e;
-    }
-    try (pipe) {
-      Path copy = Files.createTempFile("freshpipe-backfill-", null);
-      copy.toFile().deleteOnExit();
-      try {
-        copyPipe(pipe, copy);
-        return openRegularFile(file, copy);
-      } finally {
-        // The source keeps it open.
-        Files.delete(copy);
-      }
-    }
-  }
-
-  private static boolean needsSecondPass(SourceFile file, InputStream pipe) throws IOException {
-    if (startsWith(pipe, GZIP_MAGIC)) {
-      return true;
-    }
-    pipe.mark(MAX_PREFIX_BYTES);
-    // Closing this source would close the pipe.
-    RowSource prefix = openStream(file.withoutWarnings(), pipe, /* size= */ 0);
-    pipe.reset();
-    return prefix instanceof CsvSource csv && csv.needsSample();
-  }
-
-  private static void copyPipe(InputStream pipe, Path copy) throws IOException {
-    try (OutputStream output = Files.newOutputStream(copy)) {
-      pipe.transferTo(output);
-    } catch (IOException e) {
-      throw new IOException(
-          "copying the pipe to %s failed, so no row was read: %s; an uncompressed pipe with --decimal-mark needs no copy"
-              .formatted(copy, e.getMessage()),
-          e);
-    }
-  }
-
-  /** Opens {@code file}, whose bytes are in {@code contentPath}. */
-  private static RowSource openRegularFile(SourceFile file, Path contentPath) throws IOException {
-    try (InputStream content =
-        new BufferedInputStream(new FileInputStream(contentPath.toFile()), BUFFER_SIZE)) {
-      if (startsWith(content, GZIP_MAGIC)) {
-        verifyGzip(content);
-      }
-    }
-    RowSource source = openSource(file, contentPath);
-    // An imported row cannot be corrected, so the decimal mark is settled before the first one.
-    if (source instanceof CsvSource csv && csv.needsSample()) {
-      try (RowSource copy = openSource(file.withoutWarnings(), contentPath)) {
-        csv.sampleFile((CsvSource) copy);
-      } catch (IOException | RuntimeException e) {
-        source.close();
-        throw e;
-      }
-    }
-    return source;
-  }
-
-  private static RowSource openSource(SourceFile file, Path contentPath) throws IOException {
-    long size = Files.size(contentPath);
-    return openStream(file, new FileInputStream(contentPath.toFile()), size);
-  }
-
-  private static RowSource openStream(SourceFile file, InputStream content, long size)
-      throws IOException {
-    CountingStream counter = new CountingStream(content);
+  /** Like {@link #openFile}, but damaged gzip data is noticed only after its rows. */
+  static RowSource openUnverified(SourceFile file) throws IOException {
+    long size = Files.isRegularFile(file.path()) ? Files.size(file.path()) : 0;
+    CountingStream counter = new CountingStream(file.content().openStream());
     try {
       InputStream input = new BufferedInputStream(counter, BUFFER_SIZE);
       if (startsWith(input, "PAR1")) {
@@ -125,6 +57,9 @@ final class RowSources {
           throw new IOException("Parquet cannot be read from a pipe; save it to a file");
         }
         return new ParquetSource(file);
+      }
+      if (startsWith(input, "PARE") && file.path().toString().endsWith(".parquet")) {
+        throw new IOException("this Parquet file is encrypted; decrypt it first");
       }
       if (startsWith(input, GZIP_MAGIC)) {
         input = new BufferedInputStream(GzipMembers.openGzip(input), BUFFER_SIZE);
@@ -156,8 +91,10 @@ final class RowSources {
   }
 
   /** A checksum follows its data, and an imported row cannot be corrected, so this runs first. */
-  private static void verifyGzip(InputStream compressed) throws IOException {
-    try (InputStream input = GzipMembers.openGzip(compressed)) {
+  private static void verifyGzip(FileContent content) throws IOException {
+    content.makeRepeatable();
+    try (InputStream compressed = new BufferedInputStream(content.openStream(), BUFFER_SIZE);
+        InputStream input = GzipMembers.openGzip(compressed)) {
       input.transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
       throw new IOException(
@@ -214,7 +151,7 @@ final class RowSources {
 
   private static String peekText(BufferedReader reader, int maxLength) throws IOException {
     reader.mark(maxLength + 1);
-    java.nio.CharBuffer text = java.nio.CharBuffer.allocate(maxLength);
+    CharBuffer text = CharBuffer.allocate(maxLength);
     int count = 0;
     while (count >= 0 && text.hasRemaining()) {
       count = reader.read(text);

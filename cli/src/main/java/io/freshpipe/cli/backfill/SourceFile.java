@@ -6,8 +6,12 @@ import java.util.function.Consumer;
 
 /** One file of an import, and what is needed to read it. {@code warningSink} is thread-safe. */
 record SourceFile(
-    Path path, InputMapping mapping, InputOptions options, Consumer<String> warningSink) {
-  SourceFile withoutWarnings() {
-    return new SourceFile(path, mapping, options, _ -> {});
+    FileContent content,
+    InputMapping mapping,
+    InputOptions options,
+    DecimalMarkScan decimalMarks,
+    Consumer<String> warningSink) {
+  Path path() {
+    return content.getPath();
   }
 }

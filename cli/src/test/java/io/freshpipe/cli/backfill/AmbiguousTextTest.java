@@ -2,25 +2,31 @@ package io.freshpipe.cli.backfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.freshpipe.cli.backfill.InputOptions.EscapeMode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Text files that must be read as they are meant, or be rejected with the cause. */
 final class AmbiguousTextTest {
@@ -172,7 +178,7 @@ final class AmbiguousTextTest {
   @ValueSource(strings = {"\t", "|", ","})
   void pointIsAmbiguousBesideADecimalComma(String delimiter)
       throws IOException, InterruptedException {
-    String text = (TAB_HEADER + "a\tTIME\tc\t1.250\t\"1,5\"\n").replace("\t", delimiter);
+    String text = (TAB_HEADER + "a\tTIME\tc\t1.250\t\"a,b\"\n").replace("\t", delimiter);
     assertThat(readText(text, "amount")).containsExactly("1.25");
 
     List<String> amounts =
@@ -317,7 +323,14 @@ final class AmbiguousTextTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"fee|12,50", "fee|-0,5", "fee|1.234,56 \u20ac", "fee|12,50 EUR", "note|12,50"})
+      value = {
+        "fee|12,50",
+        "fee|-0,5",
+        "fee|1.234,56 \u20ac",
+        "fee|12,50 EUR",
+        "note|12,50",
+        "note|Euro 12,50"
+      })
   void decimalCommaInAnotherColumnIsEvidence(String heading, String cell)
       throws IOException, InterruptedException {
     String text =
@@ -333,9 +346,9 @@ final class AmbiguousTextTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "9|10,20|10,20,30",
+        "9|10,20,30|7",
         "12.5|10,20|7",
-        "9|Flat 2,30|x",
+        "12.5|1,5 l bottle|x",
         "9|[10,20]|{10,20}",
         "9|Main St,4|High St,12",
         "9|192.168.100.200|x",
@@ -384,40 +397,112 @@ final class AmbiguousTextTest {
             amount -> assertThat(amount).isEqualTo("2.0"));
   }
 
-  @Test
-  void rowsAboveTheHeaderAreRejected() throws IOException {
-    String text = "Title\na,TIME,c,1,\nb,TIME,c,invalid,\n" + HEADER + "f,TIME,c,2,\n";
-
-    assertThat(readText(text, "amount"))
-        .satisfiesExactly(
-            error -> assertThat(error).contains("above the header on line 4"),
-            error -> assertThat(error).contains("above the header on line 4"),
-            amount -> assertThat(amount).isEqualTo("2.0"));
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "Exported,2027-01-07T12:00:00Z",
-        "Exported,2027-01-07T12:00:00Z,,,",
-        "Period,2027-01-01T00:00:00Z,2027-01-07T00:00:00Z,,",
-        "From,2027-01-01T00:00:00Z,to,2027-01-07T00:00:00Z,UTC",
-        "Account,4711,Balance,12.50,EUR"
+        "a,TIME,c,1,",
+        "c,TIME,",
+        "TIME,c,1",
+        "a,TIME,c,1,\"n",
+        "Exported,2027-01-07,,,",
+        "Account,4711"
       })
-  void titleWithATimeIsSkipped(String title) throws IOException {
-    assertThat(readText(title + "\n" + HEADER + "a,TIME,c,1,\n", "amount")).containsExactly("1.0");
+  void lineWithSeveralCellsAboveTheHeaderRequiresTheOption(String line) throws IOException {
+    String text = "Title,,,\n" + line + "\n" + HEADER + "f,TIME,c,2,\n";
+    assertThatThrownBy(() -> readText(text, "amount"))
+        .hasMessageContainingAll("line 2 has", "--skip-lines 2");
+
+    options.skippedLineCount = 2;
+    assertThat(readText(text, "amount")).containsExactly("2.0");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"(1 row)", "12", "\u001a", "Total,12"})
-  void repeatedHeaderJoinedToALineWithoutATimeRejectsOnlyThatLine(String line) throws IOException {
+  @ValueSource(strings = {"(1 row)", "12", "%", "Total,12"})
+  void textBeforeARepeatedHeaderEndsTheFile(String prefix) {
     String header = "amount,card_id,event_id,event_time\n";
 
-    assertThat(readText(header + "1,c,a,TIME\n" + line + header + "2,c,b,TIME\n", "amount"))
-        .satisfiesExactly(
-            amount -> assertThat(amount).isEqualTo("1.0"),
-            error -> assertThat(error).contains("header"),
-            amount -> assertThat(amount).isEqualTo("2.0"));
+    assertThatThrownBy(
+            () -> readText(header + "1,c,a,TIME\n" + prefix + header + "2,c,b,TIME\n", "amount"))
+        .hasMessageContainingAll("line 3 is another header", "lacks column 'amount'");
+  }
+
+  @Test
+  void unknownNameForAColumnOfAnyEarlierHeaderEndsTheFile() {
+    String text =
+        "event_id,event_time,card_id,amount\nevent_id,event_time,card_id\nevent_id,event_time,card_id,amt\n";
+
+    assertThatThrownBy(() -> readText(text, "amount"))
+        .hasMessageContainingAll("line 3", "lacks column 'amount'");
+  }
+
+  @Test
+  void decimalMarkHoldsForAllFilesOfAnImport() throws IOException {
+    assertThat(readFirstAmount("1.250", "12.5")).isEqualTo("1.25");
+    assertThat(readFirstAmount("1.250", "7", "12,50")).contains("--decimal-mark");
+  }
+
+  @Test
+  void conflictingDecimalMarksStopTheImport() {
+    assertThatThrownBy(() -> readFirstAmount("12.5", "12,50"))
+        .hasMessageContainingAll(
+            "part-0: line 2 has '12.5'", "part-1: line 2 has '12,50'", "--decimal-mark");
+  }
+
+  static Stream<Arguments> listEscapedCells() {
+    return Stream.of(
+        arguments(",", "\"C:\\\\x\"", EscapeMode.QUOTED, "C:\\x"),
+        arguments(",", "C:\\\\x", EscapeMode.QUOTED, "C:\\\\x"),
+        arguments(",", "\"a\\\",\\\"b\"", EscapeMode.QUOTED, "a\",\"b"),
+        arguments(",", "\"C:\\\\x\"", EscapeMode.NONE, "C:\\\\x"),
+        arguments(",", "a\\,b", EscapeMode.ALL, "a,b"),
+        arguments("\t", "a\\tb\\nc\\\\N", EscapeMode.ALL, "a\tb\nc\\N"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listEscapedCells")
+  void possibleEscapeRequiresTheOption(
+      String delimiter, String cell, EscapeMode mode, String expectedNote) throws IOException {
+    String text = (HEADER + "a,TIME,c,1,").replace(",", delimiter) + cell + "\n";
+    assertThat(readText(text, "note").getFirst()).contains("--escapes");
+
+    options.escapeMode = mode;
+    assertThat(readText(text, "note")).containsExactly(expectedNote);
+  }
+
+  @Test
+  void escapedQuoteAndNullAreReadWithTheOption() throws IOException {
+    String text = HEADER + "a,TIME,c,1,\"say \\\"hi\\\"\"\n";
+    assertThatThrownBy(() -> readText(text, "note")).hasMessageContaining("--escapes quoted");
+
+    options.escapeMode = EscapeMode.QUOTED;
+    assertThat(readText(text, "note")).containsExactly("say \"hi\"");
+    options.escapeMode = EscapeMode.ALL;
+    assertThat(readText(TAB_HEADER + "a\tTIME\tc\t\\N\t\\N\nb\tTIME\tc\t1\t\"hi\"\n", "note"))
+        .containsExactly("null", "\"hi\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"C:\\temp\\new", "\\\\server\\share", "C:\\temp\\"})
+  void backslashThatNoExporterEscapesIsText(String note) throws IOException {
+    assertThat(readText(HEADER + "a,TIME,c,1," + note + "\n", "note")).containsExactly(note);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "note, '', ''",
+    "note, __HIVE_DEFAULT_PARTITION__, null",
+    "amount, '', null",
+    "note, gepr%C3%BCft, gepr\u00fcft"
+  })
+  void directoryValueIsDecodedExactly(String field, String encodedName, String expectedValue)
+      throws IOException {
+    // A URI gives the name these bytes in every locale.
+    Path partition =
+        Files.createDirectory(Path.of(URI.create(directory.toUri() + field + "=" + encodedName)));
+    Path file =
+        Files.writeString(partition.resolve("input"), "event_id,event_time,card_id\na,5,c\n");
+
+    assertThat(ImportFixture.readColumn(file, options, field)).containsExactly(expectedValue);
   }
 
   @ParameterizedTest
@@ -469,35 +554,6 @@ final class AmbiguousTextTest {
         .contains("--decimal-mark");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "a,TIME,c,,",
-        "a,TIME,4000000000001,,",
-        "a,TIME,c,N/A,",
-        "a,TIME,c,1",
-        "a,TIME,c,1,n,x",
-        "a,2027-01-07T12:00:00Z,c,,2027-01-07T12:00:01Z"
-      })
-  void incompleteOrInvalidRowAboveTheHeaderIsRejected(String row) throws IOException {
-    assertThat(readText(row + "\n" + HEADER + "f,TIME,c,2,\n", "amount").getFirst())
-        .contains("above the header");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a title can have the same cells as these rows",
-      withExceptions = AssertionError.class)
-  void rowThatLooksLikeATitleIsRejected() throws IOException {
-    options.eventIdFields = List.of("card_id");
-
-    for (String row :
-        List.of("c,TIME,", "TIME,c,1", "c,2027-01-07T12:00:00Z,2027-01-07T12:00:01Z")) {
-      assertThat(readText(row + "\ncard_id,event_time,amount\nd,TIME,2\n", "amount").getFirst())
-          .contains("above the header");
-    }
-  }
-
   @Test
   void byteOrderMarkWithinAKeyCellRequiresTheOption() throws IOException {
     assertThat(readKey("\uFEFFc1")).contains("byte-order mark", "--strings trim");
@@ -515,6 +571,18 @@ final class AmbiguousTextTest {
     } finally {
       writer.destroy();
     }
+  }
+
+  /** Writes one file for each amount, and reads the first as a part of their import. */
+  private String readFirstAmount(String... amounts) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String amount : amounts) {
+      files.add(
+          Files.writeString(
+              directory.resolve("part-" + files.size()),
+              TAB_HEADER + "a\t5\tc\t" + amount + "\t\n"));
+    }
+    return ImportFixture.readFirstFile(files, options, "amount").getFirst();
   }
 
   private String readKey(String key) throws IOException {

@@ -49,8 +49,16 @@ final class LossyInputTest {
             List.of());
     InputOptions options = new InputOptions();
     options.hasIntegerKeys = true;
+    InputMapping mapping = new InputMapping(schema);
     RowMapper mapper =
-        new RowMapper(new SourceFile(directory, new InputMapping(schema), options, _ -> {}), true);
+        new RowMapper(
+            new SourceFile(
+                new FileContent(directory),
+                mapping,
+                options,
+                new DecimalMarkScan(List.of(), mapping, options),
+                _ -> {}),
+            true);
 
     assertThat(mapper.completeRow(new Object[] {"9007199254740991.0", 5L, "a"})[0])
         .isEqualTo("9007199254740991");

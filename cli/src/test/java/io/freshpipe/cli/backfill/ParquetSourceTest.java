@@ -13,6 +13,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Parquet files that must be read completely, or be refused with the cause. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class ParquetSourceTest {
+  private static final Path SAMPLE_DIRECTORY = Path.of("src/test/resources/parquet");
+
   private final InputOptions options = new InputOptions();
   @TempDir private Path directory;
 
@@ -57,6 +61,33 @@ final class ParquetSourceTest {
         StandardOpenOption.APPEND);
 
     assertThatThrownBy(() -> readAmounts(file)).hasMessageContaining("concatenation");
+  }
+
+  /** PyArrow wrote these files, each with the time 2026-07-01 12:00. */
+  @ParameterizedTest
+  @CsvSource({
+    "int96-local, 2026-07-01T03:00:00Z, true",
+    "int96-no-metadata, 2026-07-01T03:00:00Z, true",
+    "int96-utc, 2026-07-01T12:00:00Z, false",
+    "int96-spark-metadata, 2026-07-01T12:00:00Z, false"
+  })
+  void int96TimeIsLocalUnlessItsWriterSaysUtc(String name, Instant expectedTime, boolean needsZone)
+      throws IOException {
+    Path file = SAMPLE_DIRECTORY.resolve(name + ".parquet");
+    String expectedMillis = Long.toString(expectedTime.toEpochMilli());
+    assertThat(ImportFixture.readColumn(file, options, "event_time").getFirst())
+        .contains(needsZone ? "--time-zone" : expectedMillis);
+
+    options.timeZone = ZoneId.of("Asia/Tokyo");
+    assertThat(ImportFixture.readColumn(file, options, "event_time"))
+        .containsExactly(expectedMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"repeated-column, amount", "repeated-member, fee.amount", "repeated-struct, fee"})
+  void repeatedNameIsRefused(String name, String expectedColumn) {
+    assertThatThrownBy(() -> readAmounts(SAMPLE_DIRECTORY.resolve(name + ".parquet")))
+        .hasMessageContaining("two columns are named '" + expectedColumn + "'");
   }
 
   @Test

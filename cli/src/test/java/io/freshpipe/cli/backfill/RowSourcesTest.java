@@ -108,7 +108,6 @@ final class RowSourcesTest {
       card_id | NULL | --null-value
       amount | 1.000 | --decimal-mark
       amount | 1,250 | --decimal-mark
-      amount | 12.5 | must be an integer
       amount | 9223372036854775808 | must be an integer
       amount | $12 | --number-unit
       rate | 1.234 | --decimal-mark
@@ -118,7 +117,7 @@ final class RowSourcesTest {
       """)
   void ambiguousCellNamesFieldValueAndFix(String field, String value, String fix)
       throws IOException {
-    List<String> cells = Arrays.asList(ROW.split(",", -1));
+    List<String> cells = Arrays.asList(ROW.replace("0.5", "1").split(",", -1));
     cells.set(List.of(HEADER.split(",", -1)).indexOf(field), value);
     Map<Long, Object> rows =
         readText(
@@ -134,6 +133,13 @@ final class RowSourcesTest {
         .containsIgnoringCase(value)
         .contains(fix);
     assertThat(rows).containsEntry(3L, EVENT);
+  }
+
+  @Test
+  void fractionInALongIsRejected() throws IOException {
+    assertThat(readText(HEADER + "\n" + ROW.replace("1250", "12.5")).get(2L))
+        .asString()
+        .contains("amount is 12.5", "must be an integer");
   }
 
   @Test
@@ -391,7 +397,7 @@ final class RowSourcesTest {
   private Map<Long, Object> readFile(Path file) throws IOException {
     Map<Long, Object> rows = new LinkedHashMap<>();
     try (RowSource source =
-        RowSources.openFile(new SourceFile(file, mapping, options, warnings::add))) {
+        ImportFixture.openFirstFile(List.of(file), mapping, options, warnings::add)) {
       for (Row row = source.readRow(); row != null; row = source.readRow()) {
         try {
           Object[] values = row.converter().get();

@@ -200,6 +200,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       isAuthenticated = true;
       ConnectionLimiter.setAuthenticated(context.channel(), true);
     }
+    RequestHeads.normalizeRequest(request);
     shared.originGuard().checkHeaders(request.headers());
     Router.Match match = shared.router().matchRequest(request.method(), request.uri());
     Router.Match _ =

@@ -132,6 +132,26 @@ final class HttpListenerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "http://localhost:7001/echo, page.example, 200",
+    "HTTPS://127.0.0.1/echo, localhost, 200",
+    "http://page.example/echo, localhost, 403",
+    "http://localhost/echo?x=1, localhost, 400"
+  })
+  void absoluteTargetReplacesTheHost(String target, String host, int status) throws IOException {
+    assertThat(sendRequest("POST " + target, "x", "Host: " + host).status()).isEqualTo(status);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'Transfer-Encoding: gzip, chunked', 501", "Host: localhost, 400"})
+  void headerWithTwoReadingsIsRefused(String header, int status) throws IOException {
+    try (RawConnection connection = openConnection()) {
+      connection.sendText("POST /echo HTTP/1.1\r\nHost: localhost\r\n" + header + "\r\n\r\n");
+      assertThat(connection.readReply().status()).isEqualTo(status);
+    }
+  }
+
   @Test
   void bodyLimitIsExact() throws IOException {
     assertThat(sendRequest("POST /echo", "x".repeat(MAX_BODY_BYTES)).body())

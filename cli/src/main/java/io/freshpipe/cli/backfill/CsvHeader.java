@@ -1,0 +1,80 @@
+package io.freshpipe.cli.backfill;
+
+import io.freshpipe.client.InputProperty;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+
+/**
+ * A file's first header: the first line that names two or more of the stream's properties.
+ *
+ * @param endIndex the number of characters up to the end of its line
+ */
+record CsvHeader(int line, int endIndex, char delimiter, boolean hasQuotes, List<String> headings) {
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final int MAX_SEARCHED_LINES = 50;
+
+  /** Finds the header in {@code prefix}, and throws if a line above it may be a row. */
+  static CsvHeader findHeader(String prefix, SourceFile file) throws IOException {
+    int skippedCount = Math.max(0, file.options().skippedLineCount);
+    List<String> lines = prefix.lines().limit((long) skippedCount + MAX_SEARCHED_LINES).toList();
+    int endIndex = 0;
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index);
+      endIndex += line.length();
+      endIndex =
+          Math.min(prefix.length(), endIndex + (prefix.startsWith("\r\n", endIndex) ? 2 : 1));
+      if (index < skippedCount) {
+        continue;
+      }
+      for (char delimiter : DELIMITERS) {
+        List<String> headings = splitLine(line, delimiter);
+        if (CsvColumns.isHeader(headings, file.mapping())) {
+          checkTitles(lines.subList(0, index), skippedCount, delimiter);
+          return new CsvHeader(index + 1, endIndex, delimiter, line.contains("\""), headings);
+        }
+      }
+    }
+    throw new IOException(
+        "lines %d to %d have no header row; expected column names from %s"
+            .formatted(
+                skippedCount + 1L,
+                (long) skippedCount + MAX_SEARCHED_LINES,
+                file.mapping().getProperties().stream().map(InputProperty::name).toList()));
+  }
+
+  /** Returns whether the file pads its cells, so that the spaces are not data. */
+  boolean isPadded() {
+    return headings.stream()
+        .skip(1)
+        .filter(heading -> !heading.isBlank())
+        .allMatch(heading -> !heading.equals(heading.strip()));
+  }
+
+  private static void checkTitles(List<String> lines, int skippedCount, char delimiter)
+      throws IOException {
+    for (int index = skippedCount; index < lines.size(); index++) {
+      long cellCount =
+          splitLine(lines.get(index), delimiter).stream().filter(cell -> !cell.isBlank()).count();
+      if (cellCount > 1) {
+        throw new IOException(
+            "line %d has %d cells and is above the header on line %d, so no row was read; move the header above all rows, or pass --skip-lines %d if the lines above it are titles"
+                .formatted(index + 1, cellCount, lines.size() + 1, lines.size()));
+      }
+    }
+  }
+
+  /** Returns the cells of {@code line}. Quotes that are not valid CSV count as text. */
+  private static List<String> splitLine(String line, char delimiter) {
+    String[] cells;
+    try {
+      cells = CsvSource.createReader(delimiter).forType(String[].class).readValue(line);
+    } catch (JacksonException e) {
+      cells = line.split(Pattern.quote(String.valueOf(delimiter)), -1);
+    }
+    // A quoted heading after a space keeps its quotes.
+    return Arrays.stream(cells).map(cell -> cell.replace("\"", "")).toList();
+  }
+}
