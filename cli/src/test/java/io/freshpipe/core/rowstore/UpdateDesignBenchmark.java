@@ -150,7 +150,7 @@ final class UpdateDesignBenchmark {
 
     @Override
     public RowState openRow(byte[] key, long timeMillis, RowWorkspace workspace) {
-      return rows.openRow(key, workspace);
+      return rows.openRow(key, RowStore.NEWEST_OFFSET, workspace);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.freshpipe.core.feature;
 
 import io.freshpipe.core.feature.FeaturePlan.ExtensionPlan;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.Arrays;
@@ -24,8 +25,9 @@ public final class RowState {
   /** Takes the place of the first section's length, which is always lower. */
   private static final int OVERSIZED_TAG = Integer.MAX_VALUE;
 
-  /** The log accepts no event that is further ahead of its source time. */
-  private static final long MAX_EVENT_LEAD_MILLIS = TimeUnit.HOURS.toMillis(1);
+  /** An event is at most an hour ahead of its source time, and the eviction time is behind that. */
+  private static final long MAX_EVENT_LEAD_MILLIS =
+      TimeUnit.HOURS.toMillis(1) + FreshnessBudget.MILLIS;
 
   private static final int MAX_GROWTH_BYTES_PER_FEATURE = 64;
   private static final int SECTION_OVERHEAD_BYTES = 200;

@@ -18,12 +18,16 @@ public final class UpdateBatch {
   private int[] positions = new int[8];
   private int runCount;
   private int updateCount;
+  // For each call of endRecord, the offset and the size so far. The encoding omits them.
+  private long[] records = new long[0];
+  private int recordCount;
 
   public void clear() {
     bytes = bytes.getSize() > MAX_REUSED_BYTES ? new ByteWriter() : bytes;
     bytes.truncate(0);
     runCount = 0;
     updateCount = 0;
+    recordCount = 0;
   }
 
   public boolean isEmpty() {
@@ -50,6 +54,9 @@ public final class UpdateBatch {
     }
     for (int i = 0; i < 2 * later.runCount; i++) {
       positions[2 * runCount + i] = bytes.getSize() + later.positions[i];
+    }
+    for (int i = 0; i < later.recordCount; i++) {
+      addRecord(later.getRecordOffset(i), bytes.getSize() + later.getRecordEnd(i));
     }
     bytes.writeRaw(later.getArray(), 0, later.getByteCount());
     runCount += later.runCount;
@@ -100,6 +107,29 @@ public final class UpdateBatch {
     return bytes;
   }
 
+  /**
+   * Assigns the update since the previous call, if any, to the record at {@code offset}. Either all
+   * updates of a batch have a record, or none.
+   */
+  public void endRecord(long offset) {
+    if (bytes.getSize() > (recordCount == 0 ? 0 : getRecordEnd(recordCount - 1))) {
+      addRecord(offset, bytes.getSize());
+    }
+  }
+
+  public int getRecordCount() {
+    return recordCount;
+  }
+
+  public long getRecordOffset(int record) {
+    return records[2 * record];
+  }
+
+  /** Returns the position after a record's update. */
+  public int getRecordEnd(int record) {
+    return (int) records[2 * record + 1];
+  }
+
   public int getRunCount() {
     return runCount;
   }
@@ -122,6 +152,14 @@ public final class UpdateBatch {
 
   public int getUpdatesLength(int run) {
     return (run + 1 < runCount ? getKeyStart(run + 1) : bytes.getSize()) - getUpdatesStart(run);
+  }
+
+  private void addRecord(long offset, int end) {
+    if (2 * recordCount == records.length) {
+      records = Arrays.copyOf(records, Math.max(8, 2 * records.length));
+    }
+    records[2 * recordCount] = offset;
+    records[2 * recordCount++ + 1] = end;
   }
 
   private void beginRun(byte[] keyArray, int keyStart, int keyLength) {

@@ -200,7 +200,7 @@ final class ViewLoad implements LiveRows.Owner {
           "partition %d: view %d is at offset %d, but the index at %d"
               .formatted(directory.partition(), viewId, joining.offset(), getAppliedOffset()));
     }
-    LiveRows rows = host.getRowStores().addStore(joining.rows(), this);
+    LiveRows rows = host.getRowStores().addStore(joining.rows(), joining.offset(), this);
     index.attachRows(viewId, rows);
     state = new Live(rows);
   }

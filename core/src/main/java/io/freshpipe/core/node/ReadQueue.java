@@ -341,7 +341,7 @@ final class ReadQueue implements ReadHandler {
         Math.max(
             context.getClusterClock().getTimeMillis(), stages.index().getMark().getSourceTime());
     for (RowStore rows : groups) {
-      isPrepared &= rows.prepareRow(key, new RowListener(this, read));
+      isPrepared &= rows.prepareRow(key, watermark.offset(), new RowListener(this, read));
       evaluatedAt = Math.max(evaluatedAt, rows.getEvictionTime());
     }
     if (context.getClusterClock().isInFuture(evaluatedAt)) {
@@ -383,6 +383,7 @@ final class ReadQueue implements ReadHandler {
           .get(i)
           .writeFeatures(
               key,
+              watermark.offset(),
               evaluatedAt,
               composer.getUsedFeatures(i).and(_ -> groupFeatures.getSize() <= maxBytes),
               context.getRevisedOrderStartMillis(),

@@ -232,7 +232,7 @@ public final class LiveGroups {
         return false;
       }
       Objects.requireNonNull(index.findRows(group.projection.getViewId()))
-          .applyUpdates(updates, batch.sourceTime());
+          .applyUpdates(updates, Index.computeEvictionTime(batch.sourceTime()));
       pool.returnBatch(updates);
       watermark = new Watermark(offset, batch.sourceTime(), watermark.proofNanos());
     }

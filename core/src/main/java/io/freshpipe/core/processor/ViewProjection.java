@@ -103,6 +103,7 @@ public final class ViewProjection {
         offset,
         backfill,
         output);
+    output.endRecord(offset);
     reportFirstFailure();
   }
 

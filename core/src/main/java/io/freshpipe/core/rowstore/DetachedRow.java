@@ -29,7 +29,21 @@ record DetachedRow(@Nullable RowState decoded, byte[] state) {
         return new DetachedRow(null, state.toByteArray());
       }
     }
+    return createDecoded(row, workspace);
+  }
+
+  static DetachedRow createDecoded(RowState row, RowWorkspace workspace) {
     workspace.detachRow(row);
     return new DetachedRow(row, NO_BYTES);
+  }
+
+  /** Returns the decoded row, or a copy of the packed one in {@code workspace}. */
+  RowState openRow(long evictionTime, RowMemory memory, RowWorkspace workspace) {
+    if (decoded == null) {
+      return workspace.decodeRow(
+          state, 0, state.length, state.length, evictionTime, memory.getMaxRowBytes());
+    }
+    decoded.setEvictionTime(evictionTime);
+    return decoded;
   }
 }

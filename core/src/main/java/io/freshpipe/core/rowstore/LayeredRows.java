@@ -4,12 +4,14 @@ import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.rowstore.UpdateChains.Prefix;
 import io.freshpipe.core.runtime.SlicedTask;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   private final ViewProgram program;
   private final RowMemory memory;
   private final RowCache cache;
+  private final UpdateJournal journal;
   // The newest updates, which enter the chains before any use of those.
   private final UpdateBatch buffer = new UpdateBatch();
   private final int[] keyHashes = new int[32];
@@ -50,7 +53,9 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   private @Nullable Frozen frozen;
   private UpdateChains chains;
   private long evictionTime;
+  private long maxRefreshOffset = NEWEST_OFFSET;
   private long foldedCount;
+  private boolean isJournalStarted;
 
   /** Chains that no longer grow, and the base that they lead to. */
   private record Frozen(UpdateChains chains, long offset, long foldedCount) {}
@@ -61,6 +66,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     this.base = base;
     memory = base.getMemory();
     cache = new RowCache(program, memory);
+    journal = new UpdateJournal(memory);
     chains = new UpdateChains(memory);
     evictionTime = base.getSummary().evictionTime();
     foldedCount = base.getSummary().foldedCount();
@@ -82,6 +88,12 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   @Override
   public long getEvictionTime() {
     return evictionTime;
+  }
+
+  @Override
+  public long getMinOffset() {
+    flushBuffer();
+    return Math.max(base.getOffset(), journal.getMinOffset());
   }
 
   /** Lets the rows discard what no answer from {@code newEvictionTime} on needs. */
@@ -175,6 +187,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     chains = new UpdateChains(memory);
     cache.evictAllRows();
     busyKeys.clear();
+    journal.resetTo(0);
     foldedCount = base.getSummary().foldedCount();
   }
 
@@ -188,27 +201,55 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     return cache;
   }
 
+  /** Makes the offsets from {@code offset} on readable. The rows must be at that offset. */
+  void startJournal(long offset) {
+    flushBuffer();
+    journal.resetTo(offset);
+    isJournalStarted = true;
+  }
+
+  void discardExpiredOffsets(long nowNanos) {
+    journal.discardExpired(nowNanos);
+  }
+
+  boolean hasRecentUpdates() {
+    return buffer.getRecordCount() > 0 || !journal.isEmpty();
+  }
+
+  /** Keeps updates from advancing a cached row beyond {@code offset}. Reads still do. */
+  void setMaxRefreshOffset(long offset) {
+    maxRefreshOffset = offset;
+  }
+
+  /** Returns whether a prepared key has an update after {@code offset}. */
+  boolean hasUpdateAfter(byte[] key, long offset) {
+    int hash = RowTable.hashKey(key, 0, key.length);
+    return countBytes(listPrefixes(hash, key, offset))
+        < countBytes(listPrefixes(hash, key, NEWEST_OFFSET));
+  }
+
   /** Returns whether {@link #openRow} needs no I/O and little time, and loads nothing. */
   @Override
-  public boolean prepareRow(byte[] key, Runnable onLoaded) {
+  public boolean prepareRow(byte[] key, long offset, Runnable onLoaded) {
     flushBuffer();
     int hash = RowTable.hashKey(key, 0, key.length);
-    if (cache.hasRow(hash, key)) {
+    List<Prefix> prefixes = listPrefixes(hash, key, offset);
+    if (cache.hasRowWithin(hash, key, prefixes)) {
       return true;
     }
     int block = base.getIndex().findBlock(key);
     long blockBytes = block == BaseIndex.NO_BLOCK ? 0 : base.getIndex().getLength(block);
     return (blockBytes == 0 || base.isResident())
         && blockBytes <= MAX_INLINE_ROW_BYTES
-        && countChainBytes(hash, key) <= MAX_INLINE_CHAIN_BYTES;
+        && countBytes(prefixes) <= MAX_INLINE_CHAIN_BYTES;
   }
 
   @Override
-  public RowState openRow(byte[] key, RowWorkspace workspace) {
+  public RowState openRow(byte[] key, long offset, RowWorkspace workspace) {
     flushBuffer();
     int hash = RowTable.hashKey(key, 0, key.length);
-    List<UpdateChains> layers = listChainLayers();
-    RowState row = cache.findRow(hash, key, layers, evictionTime, workspace);
+    List<Prefix> prefixes = listPrefixes(hash, key, offset);
+    RowState row = cache.findRow(hash, key, prefixes, evictionTime, workspace);
     if (row != null) {
       return row;
     }
@@ -222,10 +263,9 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     }
     row = cursor.decodeRow(workspace, evictionTime, memory);
     int updateBytes = cursor.dataLength - cursor.stateLength;
-    for (UpdateChains layer : layers) {
-      int keyNode = layer.findKeyNode(hash, key);
-      layer.foldChain(keyNode, row, workspace);
-      updateBytes += layer.getChainBytes(keyNode);
+    for (Prefix prefix : prefixes) {
+      prefix.getRange(0).foldInto(row, workspace);
+      updateBytes += prefix.endByte();
     }
 
     // A short encoding can hold many equal buckets, so only the decoded size shows a large row.
@@ -233,14 +273,13 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     boolean isFoldDue =
         updateBytes > MAX_UNCACHED_UPDATE_BYTES
             && CachedRows.isFoldDue(cursor.stateLength, cursor.stateLength + updateBytes);
-    if ((isFoldDue || row.wasEverLarge()) && memory.getHeapFraction() < 1) {
+    if ((isFoldDue || row.wasEverLarge())
+        && memory.getHeapFraction() < 1
+        && !cache.hasRow(hash, key)) {
       int maxPackedBytes = CachedRows.computeMaxPackedBytes(program, memory);
       cache.addRow(
           hash, key, DetachedRow.create(row, cursor.stateLength, maxPackedBytes, workspace));
-      for (UpdateChains layer : layers) {
-        int keyNode = layer.findKeyNode(hash, key);
-        layer.setCachedBytes(keyNode, layer.getChainBytes(keyNode));
-      }
+      prefixes.forEach(Prefix::markCached);
     }
     return row;
   }
@@ -279,13 +318,9 @@ public final class LayeredRows implements RowStore, AutoCloseable {
    *
    * @param previous a result to continue from, for which {@link #canUpdate} must be true
    */
-  LoadRowTask createLoadTask(byte[] key, LoadRowTask.@Nullable Result previous) {
-    int hash = RowTable.hashKey(key, 0, key.length);
-    List<UpdateChains.Range> ranges = new ArrayList<>();
-    for (UpdateChains layer : listChainLayers()) {
-      int startByte = previous == null ? 0 : previous.getFoldedBytes(layer);
-      ranges.add(layer.retain().getRange(layer.findKeyNode(hash, key), startByte));
-    }
+  LoadRowTask createLoadTask(byte[] key, LoadRowTask.@Nullable Result previous, long offset) {
+    List<UpdateChains.Range> ranges = listMissingRanges(key, previous, offset);
+    ranges.forEach(range -> range.chains().retain());
     DetachedRow initialRow = previous == null ? null : previous.row();
     return new LoadRowTask(program, base.duplicate(), key, initialRow, ranges, evictionTime);
   }
@@ -295,13 +330,37 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     return listChainLayers().contains(loaded.ranges().getLast().chains());
   }
 
-  /** Returns the size of the chains' updates that a loaded row lacks. */
-  long countMissingBytes(byte[] key, LoadRowTask.Result loaded) {
-    long byteCount = countChainBytes(RowTable.hashKey(key, 0, key.length), key);
-    for (UpdateChains layer : listChainLayers()) {
-      byteCount -= loaded.getFoldedBytes(layer);
-    }
-    return byteCount;
+  /** Returns the size of the chains' updates through {@code offset} that a loaded row lacks. */
+  long countMissingBytes(byte[] key, LoadRowTask.Result loaded, long offset) {
+    return listMissingRanges(key, loaded, offset).stream()
+        .mapToLong(UpdateChains.Range::getByteCount)
+        .sum();
+  }
+
+  /** Returns {@code loaded} with a decoded row, for {@link #advanceRow}. */
+  LoadRowTask.Result decodeLoadedRow(LoadRowTask.Result loaded) {
+    RowWorkspace workspace = program.acquireWorkspace();
+    RowState row = loaded.row().openRow(evictionTime, memory, workspace);
+    DetachedRow decoded = DetachedRow.createDecoded(row, workspace);
+    program.releaseWorkspace(workspace);
+    return new LoadRowTask.Result(decoded, loaded.ranges());
+  }
+
+  /** Folds the updates through {@code offset} into a decoded row, if {@link #canUpdate} is true. */
+  LoadRowTask.Result advanceRow(
+      byte[] key, LoadRowTask.Result loaded, long offset, RowWorkspace workspace) {
+    RowState row = Objects.requireNonNull(loaded.row().decoded());
+    row.setEvictionTime(evictionTime);
+    List<UpdateChains.Range> ranges = listMissingRanges(key, loaded, offset);
+    ranges.forEach(range -> range.foldInto(row, workspace));
+    return new LoadRowTask.Result(loaded.row(), ranges);
+  }
+
+  private List<UpdateChains.Range> listMissingRanges(
+      byte[] key, LoadRowTask.@Nullable Result loaded, long offset) {
+    return listPrefixes(RowTable.hashKey(key, 0, key.length), key, offset).stream()
+        .map(prefix -> prefix.getRange(loaded == null ? 0 : loaded.getFoldedBytes(prefix.chains())))
+        .toList();
   }
 
   /** Caches a row that is not cached, and for which {@link #canUpdate} is true. */
@@ -316,8 +375,20 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   /** Appends to a key's chain. It bypasses the buffer, which must hold no earlier updates. */
   void appendUpdates(
       int hash, byte[] keyArray, int keyStart, int keyLength, byte[] array, int start, int length) {
-    int chainBytes =
-        chains.appendUpdates(hash, keyArray, keyStart, keyLength, array, start, length);
+    int keyNode = chains.openKeyNode(hash, keyArray, keyStart, keyLength);
+    appendUpdates(keyNode, hash, keyArray, keyStart, keyLength, array, start, length);
+  }
+
+  private void appendUpdates(
+      int keyNode,
+      int hash,
+      byte[] keyArray,
+      int keyStart,
+      int keyLength,
+      byte[] array,
+      int start,
+      int length) {
+    int chainBytes = chains.appendUpdates(keyNode, array, start, length);
     if (chainBytes % MAX_CACHED_ROW_LAG_BYTES < length) {
       refreshCachedRow(hash, Arrays.copyOfRange(keyArray, keyStart, keyStart + keyLength));
     }
@@ -331,6 +402,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   }
 
   private void appendToChains(UpdateBatch batch) {
+    int record = 0;
     for (int firstRun = 0; firstRun < batch.getRunCount(); firstRun += keyHashes.length) {
       int runCount = Math.min(keyHashes.length, batch.getRunCount() - firstRun);
       for (int i = 0; i < runCount; i++) {
@@ -340,21 +412,29 @@ public final class LayeredRows implements RowStore, AutoCloseable {
       }
       chains.prefetchKeys(keyHashes, runCount);
       for (int i = 0; i < runCount; i++) {
-        appendRun(keyHashes[i], batch, firstRun + i);
+        record = appendRun(keyHashes[i], batch, firstRun + i, record);
       }
     }
   }
 
-  private void appendRun(int hash, UpdateBatch batch, int run) {
+  /** Appends a run that starts with the record {@code firstRecord}, and returns the next record. */
+  private int appendRun(int hash, UpdateBatch batch, int run, int firstRecord) {
     byte[] array = batch.getArray();
-    appendUpdates(
-        hash,
-        array,
-        batch.getKeyStart(run),
-        batch.getKeyLength(run),
-        array,
-        batch.getUpdatesStart(run),
-        batch.getUpdatesLength(run));
+    int keyStart = batch.getKeyStart(run);
+    int keyLength = batch.getKeyLength(run);
+    int start = batch.getUpdatesStart(run);
+    int length = batch.getUpdatesLength(run);
+    int keyNode = chains.openKeyNode(hash, array, keyStart, keyLength);
+    int record = firstRecord;
+    for (int runBytes = 0;
+        isJournalStarted && runBytes < length && record < batch.getRecordCount();
+        record++) {
+      journal.addUpdate(
+          batch.getRecordOffset(record), keyNode, chains.getChainBytes(keyNode) + runBytes);
+      runBytes = batch.getRecordEnd(record) - start;
+    }
+    appendUpdates(keyNode, hash, array, keyStart, keyLength, array, start, length);
+    return record;
   }
 
   private void refreshCachedRow(int hash, byte[] key) {
@@ -363,8 +443,9 @@ public final class LayeredRows implements RowStore, AutoCloseable {
       cache.evictAllRows();
     }
     RowWorkspace workspace = program.acquireWorkspace();
-    if (!cache.tryRefreshRow(hash, key, listChainLayers(), evictionTime, workspace)
-        && countChainBytes(hash, key) >= BUSY_CHAIN_BYTES) {
+    long offset = Math.max(maxRefreshOffset, journal.getMinOffset());
+    if (!cache.tryRefreshRow(hash, key, listPrefixes(hash, key, offset), evictionTime, workspace)
+        && countBytes(listPrefixes(hash, key, NEWEST_OFFSET)) >= BUSY_CHAIN_BYTES) {
       busyKeys.add(ByteBuffer.wrap(key));
     }
     program.releaseWorkspace(workspace);
@@ -374,10 +455,29 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     return frozen == null ? List.of(chains) : List.of(frozen.chains(), chains);
   }
 
-  private long countChainBytes(int hash, byte[] key) {
+  /** Returns a key's updates through {@code offset} in each layer of chains. */
+  private List<Prefix> listPrefixes(int hash, byte[] key, long offset) {
+    return frozen == null
+        ? List.of(findPrefix(chains, hash, key, offset, NEWEST_OFFSET))
+        : List.of(
+            findPrefix(frozen.chains(), hash, key, offset, frozen.offset()),
+            findPrefix(chains, hash, key, Math.max(offset, frozen.offset()), NEWEST_OFFSET));
+  }
+
+  private Prefix findPrefix(
+      UpdateChains layer, int hash, byte[] key, long offset, long layerEndOffset) {
+    int keyNode = layer.findKeyNode(hash, key);
+    int endByte = journal.findChainBytes(keyNode, offset, layerEndOffset);
+    return new Prefix(
+        layer,
+        keyNode,
+        endByte == UpdateJournal.NO_UPDATE ? layer.getChainBytes(keyNode) : endByte);
+  }
+
+  private static long countBytes(List<Prefix> prefixes) {
     long byteCount = 0;
-    for (UpdateChains layer : listChainLayers()) {
-      byteCount += layer.getChainBytes(layer.findKeyNode(hash, key));
+    for (Prefix prefix : prefixes) {
+      byteCount += prefix.endByte();
     }
     return byteCount;
   }

@@ -37,7 +37,9 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private final RowStoreManager manager;
   private final int programId;
   private final RowLoader loader;
+  private final PastRows pastRows;
   private TaskExecutor.@Nullable Handle merge;
+  private @Nullable MergeResult mergeResult;
   private TaskExecutor.@Nullable Handle imageLoad;
   private long mergeDeadlineNanos;
   private long compactionDeadlineNanos;
@@ -49,6 +51,10 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private boolean hasDelayedRead;
   private double recentReadCount;
   private long sampledChainBytes;
+
+  /** A base that is written, and replaces the current one at {@code dueNanos}. */
+  private record MergeResult(
+      RowBase base, boolean isPeriodic, boolean hasCompacted, long dueNanos) {}
 
   /** The lifecycle that has put the rows on the live path. */
   public interface Owner {
@@ -63,6 +69,11 @@ public final class LiveRows implements RowStore, AutoCloseable {
       return true;
     }
 
+    /** Returns the lowest offset at which a waiting read needs a row. */
+    default long getMinReadOffset() {
+      return NEWEST_OFFSET;
+    }
+
     /** Reports a new base file, which supersedes those with lower offsets. */
     void onBaseWritten(long offset);
 
@@ -70,12 +81,14 @@ public final class LiveRows implements RowStore, AutoCloseable {
     void onRowsLost();
   }
 
-  LiveRows(LayeredRows rows, Owner owner, RowStoreManager manager) {
+  LiveRows(LayeredRows rows, long offset, Owner owner, RowStoreManager manager) {
     this.rows = rows;
     this.owner = owner;
     this.manager = manager;
     programId = getBase().getSummary().programId();
     loader = new RowLoader(rows, manager, failure -> handleFailure("reading a row", failure));
+    pastRows = new PastRows(rows, loader, manager);
+    rows.startJournal(offset);
     if (!getBase().isResident()) {
       imageDeadlineNanos = manager.getNowNanos() + IMAGE_TIMEOUT_NANOS;
     }
@@ -90,6 +103,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   @Override
   public void applyUpdates(UpdateBatch batch, long evictionTime) {
+    rows.setMaxRefreshOffset(owner.getMinReadOffset());
     rows.applyUpdates(batch, evictionTime);
   }
 
@@ -99,19 +113,30 @@ public final class LiveRows implements RowStore, AutoCloseable {
   }
 
   @Override
-  public boolean prepareRow(byte[] key, Runnable onLoaded) {
+  public long getMinOffset() {
+    return rows.getMinOffset();
+  }
+
+  @Override
+  public boolean prepareRow(byte[] key, long offset, Runnable onLoaded) {
     recentReadCount++;
-    if (rows.prepareRow(key, onLoaded)) {
+    if (rows.prepareRow(key, offset, onLoaded) || pastRows.hasRow(key, offset)) {
       return true;
     }
     hasDelayedRead = true;
-    loader.requestLoad(key, onLoaded);
+    if (rows.hasUpdateAfter(key, offset)) {
+      pastRows.requestLoad(key, offset, onLoaded);
+    } else {
+      loader.requestLoad(key, onLoaded);
+    }
     return false;
   }
 
   @Override
-  public RowState openRow(byte[] key, RowWorkspace workspace) {
-    return rows.openRow(key, workspace);
+  public RowState openRow(byte[] key, long offset, RowWorkspace workspace) {
+    return pastRows.hasRow(key, offset) && !rows.prepareRow(key, offset, () -> {})
+        ? pastRows.openRow(key, offset, workspace)
+        : rows.openRow(key, offset, workspace);
   }
 
   public RowBase getBase() {
@@ -128,6 +153,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   /** Asks for a new base file at the current offset, unless a merge is already running. */
   public void requestMerge() {
+    finishMerge();
     isMergeRequested = merge == null;
   }
 
@@ -145,6 +171,11 @@ public final class LiveRows implements RowStore, AutoCloseable {
       merge.cancel();
       merge = null;
     }
+    if (mergeResult != null) {
+      mergeResult.base().close();
+      mergeResult = null;
+    }
+    pastRows.close();
     loader.close();
     rows.close();
   }
@@ -193,7 +224,12 @@ public final class LiveRows implements RowStore, AutoCloseable {
         + getBase().getIndexBytes();
   }
 
+  /** Returns whether a merge is running, or its result has yet to replace the base. */
   boolean isMerging() {
+    return merge != null || mergeResult != null;
+  }
+
+  boolean hasMergeTask() {
     return merge != null;
   }
 
@@ -203,7 +239,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   /** Returns whether a merge or a load of the image may start. */
   boolean canStartTask(long nowNanos) {
-    return merge == null && nowNanos >= retryNanos;
+    return !isMerging() && nowNanos >= retryNanos;
   }
 
   /** Returns whether a merge is due regardless of the size of the chains. */
@@ -214,6 +250,10 @@ public final class LiveRows implements RowStore, AutoCloseable {
   void startMerge(long nowNanos) {
     boolean isPeriodic = isPeriodicMergeDue(nowNanos);
     boolean compactsAllRows = isPeriodic && nowNanos >= compactionDeadlineNanos;
+    long dueNanos =
+        isMergeRequested || !rows.hasRecentUpdates()
+            ? nowNanos
+            : nowNanos + manager.getTuning().computeReplacementDelayNanos();
     isMergeRequested = false;
     cancelImageLoad();
     merge =
@@ -223,7 +263,12 @@ public final class LiveRows implements RowStore, AutoCloseable {
                 WorkClass.SEALING,
                 programId,
                 rows.startMerge(owner.getAppliedOffset(), compactsAllRows),
-                base -> finishMerge(base, isPeriodic, compactsAllRows),
+                base -> {
+                  merge = null;
+                  mergeResult = new MergeResult(base, isPeriodic, compactsAllRows, dueNanos);
+                  finishMergeIfDue(manager.getNowNanos());
+                  manager.onMergeFinished(base);
+                },
                 failure -> {
                   merge = null;
                   handleFailure("a merge", failure);
@@ -237,6 +282,9 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   void runHousekeeping(long nowNanos) {
     recentReadCount *= READ_COUNT_DECAY;
+    rows.discardExpiredOffsets(nowNanos);
+    pastRows.evictUnusedRows(nowNanos);
+    finishMergeIfDue(nowNanos);
     if (nowNanos > cacheExpiryNanos) {
       cacheExpiryNanos = Long.MAX_VALUE;
       getCache().evictExpiredRows();
@@ -287,19 +335,29 @@ public final class LiveRows implements RowStore, AutoCloseable {
     return manager.getTuning().computeCompactionIntervalNanos(getProgram().getDefinition());
   }
 
-  private void finishMerge(RowBase base, boolean isPeriodic, boolean hasCompacted) {
-    merge = null;
+  private void finishMergeIfDue(long nowNanos) {
+    if (mergeResult != null && (nowNanos >= mergeResult.dueNanos() || manager.isMemoryLow())) {
+      finishMerge();
+    }
+  }
+
+  private void finishMerge() {
+    MergeResult result = mergeResult;
+    if (result == null) {
+      return;
+    }
+    mergeResult = null;
+    RowBase base = result.base();
     hasFailed = false;
     rows.replaceBase(base);
     cacheExpiryNanos = manager.getNowNanos() + CACHE_EXPIRY_NANOS;
-    if (isPeriodic) {
+    if (result.isPeriodic()) {
       mergeDeadlineNanos = manager.drawMergeDeadline();
     }
-    if (hasCompacted) {
+    if (result.hasCompacted()) {
       compactionDeadlineNanos = manager.getNowNanos() + getCompactionIntervalNanos();
     }
     owner.onBaseWritten(base.getOffset());
-    manager.onMergeFinished(base);
   }
 
   private void endImageLoad() {

@@ -101,15 +101,8 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
   }
 
   private RowState openRow(DetachedRow source, RowWorkspace scratch) {
-    RowState decoded = source.decoded();
-    if (decoded != null) {
-      stateBytes = Integer.MAX_VALUE;
-      decoded.setEvictionTime(evictionTime);
-      return decoded;
-    }
-    stateBytes = source.state().length;
-    return scratch.decodeRow(
-        source.state(), 0, stateBytes, stateBytes, evictionTime, base.getMemory().getMaxRowBytes());
+    stateBytes = source.decoded() == null ? source.state().length : Integer.MAX_VALUE;
+    return source.openRow(evictionTime, base.getMemory(), scratch);
   }
 
   private RowState readBaseRow(RowWorkspace scratch) throws IOException {

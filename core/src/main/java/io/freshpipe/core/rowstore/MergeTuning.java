@@ -1,5 +1,6 @@
 package io.freshpipe.core.rowstore;
 
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.util.concurrent.TimeUnit;
 
@@ -17,6 +18,14 @@ public record MergeTuning(
     long intervalNanos, long minChainBytes, long maxChainBytes, int maxMergeCount) {
   private static final int COMPACTIONS_PER_WINDOW = 24;
   private static final int MAX_INTERVALS_PER_COMPACTION = 6;
+
+  /**
+   * Returns the time from the start of a merge until its result may replace the base. The offsets
+   * before the new base's are unreadable from then on.
+   */
+  long computeReplacementDelayNanos() {
+    return Math.min(FreshnessBudget.NANOS, intervalNanos / 10);
+  }
 
   /**
    * Returns the least time between merges that remove expired data from all rows of {@code group}.

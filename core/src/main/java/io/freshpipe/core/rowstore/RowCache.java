@@ -5,6 +5,7 @@ import static io.freshpipe.core.rowstore.RowIndex.NO_LOCATION;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.rowstore.UpdateChains.Prefix;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,17 +37,33 @@ final class RowCache {
         || old.findRow(hash, key, 0, key.length) != NO_LOCATION;
   }
 
-  /** Returns a row with all updates of {@code layers}, or null if it is not cached. */
+  /** Returns whether a row is cached, and has no update beyond {@code prefixes}. */
+  boolean hasRowWithin(int hash, byte[] key, List<Prefix> prefixes) {
+    for (Prefix prefix : prefixes) {
+      if (prefix.getCachedBytes() > prefix.endByte()) {
+        return false;
+      }
+    }
+    return hasRow(hash, key);
+  }
+
+  /**
+   * Returns a row with exactly the updates of {@code prefixes}, or null unless {@link
+   * #hasRowWithin}.
+   */
   @Nullable RowState findRow(
-      int hash, byte[] key, List<UpdateChains> layers, long evictionTime, RowWorkspace workspace) {
-    return tryRefreshRow(hash, key, layers, evictionTime, workspace)
+      int hash, byte[] key, List<Prefix> prefixes, long evictionTime, RowWorkspace workspace) {
+    return hasRowWithin(hash, key, prefixes)
+            && tryRefreshRow(hash, key, prefixes, evictionTime, workspace)
         ? young.openRow(young.findRow(hash, key, 0, key.length), evictionTime, workspace)
         : null;
   }
 
-  /** Applies the updates of {@code layers} that a row lacks. Returns false if it is not cached. */
+  /**
+   * Applies the updates of {@code prefixes} that a row lacks. Returns false if it is not cached.
+   */
   boolean tryRefreshRow(
-      int hash, byte[] key, List<UpdateChains> layers, long evictionTime, RowWorkspace workspace) {
+      int hash, byte[] key, List<Prefix> prefixes, long evictionTime, RowWorkspace workspace) {
     if (young.findRow(hash, key, 0, key.length) == NO_LOCATION) {
       int location = old.findRow(hash, key, 0, key.length);
       if (location == NO_LOCATION) {
@@ -54,11 +71,17 @@ final class RowCache {
       }
       old.moveRow(location, hash, young, workspace);
       if (mergedChains != null) {
-        applyChain(hash, key, mergedChains, evictionTime, workspace);
+        int keyNode = mergedChains.findKeyNode(hash, key);
+        applyChain(
+            hash,
+            key,
+            new Prefix(mergedChains, keyNode, mergedChains.getChainBytes(keyNode)),
+            evictionTime,
+            workspace);
       }
     }
-    for (UpdateChains layer : layers) {
-      applyChain(hash, key, layer, evictionTime, workspace);
+    for (Prefix prefix : prefixes) {
+      applyChain(hash, key, prefix, evictionTime, workspace);
     }
     return true;
   }
@@ -124,11 +147,10 @@ final class RowCache {
   }
 
   private void applyChain(
-      int hash, byte[] key, UpdateChains chains, long evictionTime, RowWorkspace workspace) {
-    int keyNode = chains.findKeyNode(hash, key);
-    UpdateChains.Range range = chains.getRange(keyNode, chains.getCachedBytes(keyNode));
+      int hash, byte[] key, Prefix prefix, long evictionTime, RowWorkspace workspace) {
+    UpdateChains.Range range = prefix.getRange(prefix.getCachedBytes());
     if (range.getByteCount() > 0) {
-      chains.setCachedBytes(keyNode, range.endByte());
+      prefix.markCached();
       UpdateChains.Reader reader = new UpdateChains.Reader();
       reader.selectRange(range);
       for (int size = reader.readChunk(); size > 0; size = reader.readChunk()) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <em>preload</em> takes a busy or large row before any read needs it. See journal/warm-rows.md.
  */
 final class RowLoader implements AutoCloseable {
-  private static final int MAX_LOAD_COUNT = 256;
+  static final int MAX_LOAD_COUNT = 256;
 
   /** No program has this id, so a preload does not queue behind its program's merges. */
   private static final int PRELOAD_JOB_ID = Integer.MAX_VALUE;
@@ -72,6 +72,15 @@ final class RowLoader implements AutoCloseable {
       startPass(load, key, null, Long.MAX_VALUE);
     }
     load.successListeners.add(onLoaded);
+  }
+
+  /** Runs a load whose result the caller keeps. */
+  TaskExecutor.Handle submitLoad(
+      LoadRowTask task, Consumer<LoadRowTask.Result> onSuccess, Runnable onFailure) {
+    manager.recordRowLoad();
+    Load load = new Load(WorkClass.ROW_LOAD, rows.getBase().getSummary().programId(), onFailure);
+    submitTask(load, task, onSuccess);
+    return load.task;
   }
 
   /** Returns whether the rows that were busy or large at the start are preloaded or skipped. */
@@ -157,10 +166,10 @@ final class RowLoader implements AutoCloseable {
       Load load, byte[] key, LoadRowTask.@Nullable Result previous, long inputBytes) {
     submitTask(
         load,
-        rows.createLoadTask(key, previous),
+        rows.createLoadTask(key, previous, RowStore.NEWEST_OFFSET),
         result -> {
           if (rows.canUpdate(result) && !rows.isCached(key)) {
-            long missingBytes = rows.countMissingBytes(key, result);
+            long missingBytes = rows.countMissingBytes(key, result, RowStore.NEWEST_OFFSET);
             if (missingBytes > LayeredRows.MAX_INLINE_CHAIN_BYTES
                 && missingBytes <= inputBytes / 2) {
               startPass(load, key, result, missingBytes);

@@ -25,6 +25,8 @@ public final class RowMemory implements AutoCloseable {
 
   private static final double BASE_INDEX_FRACTION_PER_DOUBLING = 1.0 / 32;
 
+  private static final int HEAP_BYTES_PER_JOURNAL_BYTE = 64;
+
   private final PagePool pool = new PagePool();
   private final AtomicLong pageBytes = new AtomicLong();
   private final AtomicLong heapBytes = new AtomicLong();
@@ -32,6 +34,7 @@ public final class RowMemory implements AutoCloseable {
   private final AtomicLong chainBytes = new AtomicLong();
   private final AtomicLong chainIndexBytes = new AtomicLong();
   private final AtomicLong baseIndexBytes = new AtomicLong();
+  private final AtomicLong journalBytes = new AtomicLong();
   private final long limitBytes;
   private final long javaHeapBytes;
   private final long heapLimitBytes;
@@ -66,7 +69,7 @@ public final class RowMemory implements AutoCloseable {
 
   /** See {@link HeapBudget#residentBytes}. */
   public long getResidentHeapBytes() {
-    return logBytes + getIndexBytes() + getHeapBytes();
+    return logBytes + getIndexBytes() + getHeapBytes() + journalBytes.get();
   }
 
   public long getLimitBytes() {
@@ -223,6 +226,15 @@ public final class RowMemory implements AutoCloseable {
   /** Accounts for the heap of the key index of chains. */
   void addChainIndexBytes(long delta) {
     chainIndexBytes.addAndGet(delta);
+  }
+
+  boolean hasSpaceForJournals() {
+    return journalBytes.get() < javaHeapBytes / HEAP_BYTES_PER_JOURNAL_BYTE;
+  }
+
+  /** Accounts for the heap of an {@link UpdateJournal}. */
+  void addJournalBytes(long delta) {
+    journalBytes.addAndGet(delta);
   }
 
   void addHeapBytes(long delta) {

@@ -9,6 +9,9 @@ import java.util.function.IntPredicate;
 
 /** The rows of one program in one partition, as the index stage and reads use them. */
 public interface RowStore {
+  /** Selects every update applied so far. */
+  long NEWEST_OFFSET = Long.MAX_VALUE;
+
   ViewProgram getProgram();
 
   /**
@@ -20,17 +23,21 @@ public interface RowStore {
   /** Returns the highest eviction time so far, or {@link Long#MIN_VALUE}. */
   long getEvictionTime();
 
+  /** Returns the lowest log offset at which rows can be opened. */
+  long getMinOffset();
+
   /**
    * Returns whether the row of {@code key} can be opened now. Otherwise it is loaded in the
    * background, and the caller tries again in {@code onLoaded}, and at each tick until then.
    */
-  boolean prepareRow(byte[] key, Runnable onLoaded);
+  boolean prepareRow(byte[] key, long offset, Runnable onLoaded);
 
   /**
-   * Returns a row with every update applied so far. It is valid until the next use of this store or
-   * of {@code workspace}. {@link #prepareRow} must have returned true in this event loop step.
+   * Returns a row with the applied updates through {@code offset}. It is valid until the next use
+   * of this store or of {@code workspace}. {@link #prepareRow} must have returned true in this
+   * event loop step.
    */
-  RowState openRow(byte[] key, RowWorkspace workspace);
+  RowState openRow(byte[] key, long offset, RowWorkspace workspace);
 
   /**
    * Writes one {@link ValueTag} value for each feature of a prepared row. Returns false instead if
@@ -39,7 +46,7 @@ public interface RowStore {
    * @param evaluatedAt at least {@link #getEvictionTime}
    */
   default boolean writeFeatures(byte[] key, long evaluatedAt, ByteWriter output) {
-    return writeFeatures(key, evaluatedAt, _ -> true, 0, output);
+    return writeFeatures(key, NEWEST_OFFSET, evaluatedAt, _ -> true, 0, output);
   }
 
   /**
@@ -48,6 +55,7 @@ public interface RowStore {
    */
   default boolean writeFeatures(
       byte[] key,
+      long offset,
       long evaluatedAt,
       IntPredicate isFeatureUsed,
       long revisedOrderStartMillis,
@@ -57,7 +65,7 @@ public interface RowStore {
           "evaluatedAt " + evaluatedAt + " is before the eviction time " + getEvictionTime());
     }
     RowWorkspace workspace = getProgram().acquireWorkspace();
-    RowState row = openRow(key, workspace);
+    RowState row = openRow(key, offset, workspace);
     boolean isReadable = !row.isOversized(evaluatedAt);
     if (isReadable) {
       workspace.writeAnswer(row, evaluatedAt, isFeatureUsed, revisedOrderStartMillis, output);

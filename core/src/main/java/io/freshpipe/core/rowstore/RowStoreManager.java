@@ -99,9 +99,9 @@ public final class RowStoreManager {
     return tuning;
   }
 
-  /** Takes over {@code rows}, whose base must be durable. */
-  public LiveRows addStore(LayeredRows rows, LiveRows.Owner owner) {
-    LiveRows store = new LiveRows(rows, owner, this);
+  /** Takes over {@code rows}, which are at {@code offset}. Their base must be durable. */
+  public LiveRows addStore(LayeredRows rows, long offset, LiveRows.Owner owner) {
+    LiveRows store = new LiveRows(rows, offset, owner, this);
     stores.add(store);
     plannedStores.add(store);
     return store;
@@ -195,6 +195,11 @@ public final class RowStoreManager {
     mergeQueue.remove(store);
     residentBases.removeStore(store);
     preloadQueue.remove(store.getLoader());
+  }
+
+  /** Returns whether memory that is kept only for recent offsets would displace other rows. */
+  boolean isMemoryLow() {
+    return memory.hasChainBacklog() || memory.getFreeImageBytes() < 0;
   }
 
   void recordRebuild() {
@@ -425,7 +430,7 @@ public final class RowStoreManager {
   }
 
   private long countMerges() {
-    return plannedStores.stream().filter(LiveRows::isMerging).count();
+    return plannedStores.stream().filter(LiveRows::hasMergeTask).count();
   }
 
   private long countCachedRowBytes() {

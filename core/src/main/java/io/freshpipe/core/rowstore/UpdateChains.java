@@ -54,11 +54,37 @@ final class UpdateChains {
   /**
    * The bytes of one chain from {@code startByte} to {@code endByte - 1}, which are whole updates.
    *
-   * @param head the node that has the last byte
+   * @param head the node that has the last byte, or a later one
    */
   record Range(UpdateChains chains, int head, int startByte, int endByte) {
     int getByteCount() {
       return endByte - startByte;
+    }
+
+    void foldInto(RowState row, RowWorkspace workspace) {
+      if (getByteCount() > 0) {
+        Reader reader = new Reader();
+        reader.selectRange(this);
+        boolean hasMore = true;
+        while (hasMore) {
+          hasMore = reader.foldChunk(row, workspace);
+        }
+      }
+    }
+  }
+
+  /** The first {@code endByte} bytes of a key's chain, which are whole updates. */
+  record Prefix(UpdateChains chains, int keyNode, int endByte) {
+    Range getRange(int startByte) {
+      return new Range(chains, chains.getHead(keyNode), startByte, endByte);
+    }
+
+    int getCachedBytes() {
+      return chains.getCachedBytes(keyNode);
+    }
+
+    void markCached() {
+      chains.setCachedBytes(keyNode, endByte);
     }
   }
 
@@ -89,9 +115,11 @@ final class UpdateChains {
         }
         int previousBytes = nodes.getInt(node + PREVIOUS_BYTES);
         int startByte = Math.max(previousBytes, range.startByte());
-        extents[extentLimit++] = node + UPDATE_HEADER_BYTES + startByte - previousBytes;
-        extents[extentLimit++] = endByte - startByte;
-        endByte = startByte;
+        if (startByte < endByte) {
+          extents[extentLimit++] = node + UPDATE_HEADER_BYTES + startByte - previousBytes;
+          extents[extentLimit++] = endByte - startByte;
+          endByte = startByte;
+        }
         node = nodes.getInt(node + PREVIOUS_NODE);
       }
     }
@@ -143,18 +171,23 @@ final class UpdateChains {
 
   /** Appends the first {@code length} bytes of {@code array} to a key's chain. */
   void appendUpdates(byte[] key, int keyLength, byte[] array, int length) {
-    appendUpdates(RowTable.hashKey(key, 0, keyLength), key, 0, keyLength, array, 0, length);
+    appendUpdates(
+        openKeyNode(RowTable.hashKey(key, 0, keyLength), key, 0, keyLength), array, 0, length);
   }
 
-  /** Appends to a key's chain, and returns the bytes of all its updates. */
-  int appendUpdates(
-      int hash, byte[] keyArray, int keyStart, int keyLength, byte[] array, int start, int length) {
+  /** Returns the node of a key, which it adds if there is none. */
+  int openKeyNode(int hash, byte[] keyArray, int keyStart, int keyLength) {
     int keyNode = findKeyNode(hash, keyArray, keyStart, keyLength);
     if (keyNode == NO_NODE) {
       keyNode = addKeyNode(keyArray, keyStart, keyLength);
       index.addLocation(hash, keyNode);
     }
 
+    return keyNode;
+  }
+
+  /** Appends to a key's chain, and returns the bytes of all its updates. */
+  int appendUpdates(int keyNode, byte[] array, int start, int length) {
     int position = nodes.getInt(keyNode + FREE_START);
     if (length > nodes.getInt(keyNode + FREE_END) - position) {
       position = addUpdateNode(keyNode, length) + UPDATE_HEADER_BYTES;
@@ -175,8 +208,11 @@ final class UpdateChains {
 
   /** Returns a chain's updates from {@code startByte} on. */
   Range getRange(int keyNode, int startByte) {
-    int head = keyNode == NO_NODE ? NO_NODE : nodes.getInt(keyNode + HEAD);
-    return new Range(this, head, startByte, getChainBytes(keyNode));
+    return new Range(this, getHead(keyNode), startByte, getChainBytes(keyNode));
+  }
+
+  private int getHead(int keyNode) {
+    return keyNode == NO_NODE ? NO_NODE : nodes.getInt(keyNode + HEAD);
   }
 
   int getChainBytes(int keyNode) {
@@ -198,18 +234,6 @@ final class UpdateChains {
   void markMerged() {
     memory.addChainBytes(-getMemoryBytes());
     isMerged = true;
-  }
-
-  /** Folds all updates of a chain into {@code row}. */
-  void foldChain(int keyNode, RowState row, RowWorkspace workspace) {
-    if (keyNode != NO_NODE) {
-      Reader reader = new Reader();
-      reader.selectRange(getRange(keyNode, 0));
-      boolean hasMore = true;
-      while (hasMore) {
-        hasMore = reader.foldChunk(row, workspace);
-      }
-    }
   }
 
   /** Returns all chains in key order. Any thread may call it once nothing is appended any more. */

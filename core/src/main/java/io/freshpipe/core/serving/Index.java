@@ -1,5 +1,6 @@
 package io.freshpipe.core.serving;
 
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.rowstore.RowStore;
@@ -23,6 +24,7 @@ public final class Index {
   private final StageGate<Long> gate = new StageGate<>();
   private IndexedWatermark mark;
 
+  private long minReadOffset = RowStore.NEWEST_OFFSET;
   private long releasedSequence;
   private int queuedRecordCount;
 
@@ -34,6 +36,20 @@ public final class Index {
   /** Returns the index's watermark. */
   public IndexedWatermark getMark() {
     return mark;
+  }
+
+  /** Returns the time before which no read evaluates rows that have reached {@code sourceTime}. */
+  public static long computeEvictionTime(long sourceTime) {
+    return sourceTime - FreshnessBudget.MILLIS;
+  }
+
+  /** Returns the lowest offset at which a waiting read needs a row. */
+  public long getMinReadOffset() {
+    return minReadOffset;
+  }
+
+  public void setMinReadOffset(long offset) {
+    minReadOffset = offset;
   }
 
   public StageGate<?> getGate() {
@@ -68,7 +84,7 @@ public final class Index {
     for (IndexBatch.ViewUpdates view : batch.views()) {
       RowStore rows = rowsByViewId.get(view.viewId());
       if (rows != null) {
-        rows.applyUpdates(view.updates(), batch.mark().getSourceTime());
+        rows.applyUpdates(view.updates(), computeEvictionTime(batch.mark().getSourceTime()));
       }
       pool.returnBatch(view.updates());
     }

@@ -113,6 +113,11 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   @Override
+  public long getMinReadOffset() {
+    return stages.index().getMinReadOffset();
+  }
+
+  @Override
   public void onBaseWritten(long offset) {
     cleaner.deleteOlderBases(offset);
   }
@@ -398,7 +403,7 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   private void joinLivePath(ViewBuild build) {
-    LiveRows rows = host.getRowStores().addStore(build.getRows(), this);
+    LiveRows rows = host.getRowStores().addStore(build.getRows(), build.getOffset(), this);
     if (rows.getBase().getOffset() == 0 && log.getSealedMark().getOffset() > 0) {
       // An emptied peer copies a base, and without one it needs all of the history.
       rows.requestMerge();

@@ -69,7 +69,7 @@ class ManyStoresTest {
           RowBase.createEmpty(
               BaseDirectory.forReplica(rows.files, partition), programId, rows.memory);
       stores.add(
-          rows.manager.addStore(new LayeredRows(rows.getProgram(), base), new Owner(partition)));
+          rows.manager.addStore(new LayeredRows(rows.getProgram(), base), 0, new Owner(partition)));
     }
     runRounds();
   }

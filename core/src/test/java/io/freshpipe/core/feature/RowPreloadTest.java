@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.rowstore.LiveRows;
+import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.FeatureFunction;
@@ -113,7 +114,8 @@ class RowPreloadTest {
       try (LiveRows inactive = view.rows.openSecondStore(/* isActive= */ false)) {
         view.rows.runHousekeeping(1);
         assertThat(inactive.isWarm()).isTrue();
-        assertThat(inactive.prepareRow("large".getBytes(UTF_8), () -> {})).isTrue();
+        assertThat(inactive.prepareRow("large".getBytes(UTF_8), RowStore.NEWEST_OFFSET, () -> {}))
+            .isTrue();
       }
     }
   }
@@ -185,7 +187,11 @@ class RowPreloadTest {
     try (TestView view = createView(1 << 30, 1 << 30)) {
       view.applyEvents(NOW, createLive("busy", NOW, 0, "x".repeat(valueLength)));
       applyEvents(view, "busy", 5000);
-      assertThat(view.rows.getStore().prepareRow("busy".getBytes(UTF_8), () -> {})).isFalse();
+      assertThat(
+              view.rows
+                  .getStore()
+                  .prepareRow("busy".getBytes(UTF_8), RowStore.NEWEST_OFFSET, () -> {}))
+          .isFalse();
       applyEvents(view, "busy", 2000);
       for (int step = 0; step < mergeStepCount; step++) {
         view.rows.advanceMerge();
@@ -213,7 +219,7 @@ class RowPreloadTest {
 
   private static void prepareReads(LiveRows store, int readCount) {
     for (int i = 0; i < readCount; i++) {
-      store.prepareRow("k1".getBytes(UTF_8), () -> {});
+      store.prepareRow("k1".getBytes(UTF_8), RowStore.NEWEST_OFFSET, () -> {});
     }
   }
 

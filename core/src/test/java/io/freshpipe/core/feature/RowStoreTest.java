@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.core.rowstore.RowBase;
+import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.ByteWriter;
@@ -118,7 +119,9 @@ class RowStoreTest {
     long readCount = view.rows.files.getReadCount();
     List<Boolean> callbacks = new ArrayList<>();
 
-    assertThat(view.rows.getStore().prepareRow(KEY, () -> callbacks.add(true))).isFalse();
+    assertThat(
+            view.rows.getStore().prepareRow(KEY, RowStore.NEWEST_OFFSET, () -> callbacks.add(true)))
+        .isFalse();
     assertThat(view.rows.files.getReadCount()).isEqualTo(readCount);
     view.applyEvents(NOW, createLive("k", NOW, 100));
     // The load must find its file, as it does if it has opened it before the merge ends.

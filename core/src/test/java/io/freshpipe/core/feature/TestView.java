@@ -92,16 +92,18 @@ final class TestView implements AutoCloseable {
   /** Projects the events into one batch, and applies a copy made through its wire format. */
   void applyEvents(long evictionTime, List<TestEvent> events) {
     UpdateBatch batch = new UpdateBatch();
-    for (TestEvent event : events) {
-      byte[] key = ("#" + event.key()).getBytes(StandardCharsets.UTF_8);
-      projector.projectEvent(
-          event.streamId(), key, 1, key.length - 1, event, nextOffset++, event.backfill(), batch);
-    }
+    events.forEach(event -> projectEvent(event, batch));
     ByteWriter encoded = new ByteWriter();
     batch.writeTo(encoded);
     UpdateBatch copy = new UpdateBatch();
     copy.readFrom(new ByteReader(encoded.toByteArray()));
     rows.applyUpdates(copy, evictionTime);
+  }
+
+  void projectEvent(TestEvent event, UpdateBatch batch) {
+    byte[] key = ("#" + event.key()).getBytes(StandardCharsets.UTF_8);
+    projector.projectEvent(
+        event.streamId(), key, 1, key.length - 1, event, nextOffset++, event.backfill(), batch);
   }
 
   List<Object> readFeatures(String key, long evaluatedAt) {

@@ -25,6 +25,7 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
   public final RowMemory memory;
   public final RowStoreManager manager;
   public boolean keepsOldBases;
+  public long minReadOffset = RowStore.NEWEST_OFFSET;
 
   private final BackgroundScheduler scheduler =
       new BackgroundScheduler(this, Runnable::run, _ -> {}, new HeapBudget(1 << 30));
@@ -45,7 +46,8 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
   public LiveRows openSecondStore(boolean isActive) {
     int programId = program.getDefinition().id();
     RowBase base = runTask(() -> RowBase.openFile(directory, programId, offset, memory));
-    return manager.addStore(new LayeredRows(program, base), new FixedOwner(offset, isActive));
+    return manager.addStore(
+        new LayeredRows(program, base), offset, new FixedOwner(offset, isActive));
   }
 
   private record FixedOwner(long offset, boolean isActive) implements LiveRows.Owner {
@@ -82,15 +84,19 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
   }
 
   public void applyUpdates(UpdateBatch batch, long evictionTime) {
+    applyUpdates(batch, evictionTime, offset + 1);
+  }
+
+  public void applyUpdates(UpdateBatch batch, long evictionTime, long lastOffset) {
     store.applyUpdates(batch, evictionTime);
-    offset++;
+    offset = lastOffset;
   }
 
   /** Loads the row if necessary; see {@link RowStore#writeFeatures}. */
   public boolean writeFeatures(byte[] key, long evaluatedAt, ByteWriter output) {
-    if (!store.prepareRow(key, () -> {})) {
+    if (!store.prepareRow(key, RowStore.NEWEST_OFFSET, () -> {})) {
       runTasks(WorkClass.ROW_LOAD);
-      assertThat(store.prepareRow(key, () -> {})).isTrue();
+      assertThat(store.prepareRow(key, RowStore.NEWEST_OFFSET, () -> {})).isTrue();
     }
     return store.writeFeatures(key, evaluatedAt, output);
   }
@@ -129,7 +135,7 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
   }
 
   public long estimateLoadHeapBytes(byte[] key) {
-    try (LoadRowTask task = layers.createLoadTask(key, null)) {
+    try (LoadRowTask task = layers.createLoadTask(key, null, RowStore.NEWEST_OFFSET)) {
       return task.estimateHeapBytes();
     }
   }
@@ -150,7 +156,7 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
     }
     offset = base.getOffset();
     layers = new LayeredRows(program, base);
-    store = manager.addStore(layers, this);
+    store = manager.addStore(layers, offset, this);
   }
 
   /** Advances the clock, and runs the housekeeping and the tasks that it starts. */
@@ -178,6 +184,11 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
   @Override
   public long getAppliedOffset() {
     return offset;
+  }
+
+  @Override
+  public long getMinReadOffset() {
+    return minReadOffset;
   }
 
   @Override

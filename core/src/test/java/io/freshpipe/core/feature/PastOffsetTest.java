@@ -1,0 +1,154 @@
+package io.freshpipe.core.feature;
+
+import static io.freshpipe.core.feature.TestView.HOUR;
+import static io.freshpipe.core.feature.TestView.NOW;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.freshness.FreshnessBudget;
+import io.freshpipe.core.rowstore.LiveRows;
+import io.freshpipe.core.rowstore.TestRows;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import io.freshpipe.protocol.record.ValueTag;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads of rows at offsets that later updates have passed. */
+class PastOffsetTest {
+  private static final long MERGE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  // The key of each record.
+  private final List<String> log = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void everyRetainedOffsetHasExactlyItsUpdates(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    try (TestView view = createView(1 << 30)) {
+      for (int step = 0; step < 300; step++) {
+        List<String> keys = new ArrayList<>();
+        for (int i = random.nextInt(1 << random.nextInt(11)); i >= 0; i--) {
+          keys.add(drawKey(random));
+        }
+        appendRecords(view, keys);
+        switch (random.nextInt(12)) {
+          case 0, 1 -> view.rows.advanceMerge();
+          case 2 -> view.rows.restartFromDisk();
+          case 3 -> view.rows.runHousekeeping(random.nextLong(FreshnessBudget.NANOS));
+          default -> {}
+        }
+        for (int i = 0; i < 6; i++) {
+          String key = drawKey(random);
+          int offset = random.nextInt((int) view.rows.getStore().getMinOffset(), log.size() + 1);
+
+          assertThat(readCount(view, key, offset))
+              .isEqualTo(Collections.frequency(log.subList(0, offset), key));
+        }
+      }
+    }
+  }
+
+  @Test
+  void waitingReadsOfABusyKeyNeedNoLoad() {
+    try (TestView view = createView(1 << 30)) {
+      appendRecords(view, Collections.nCopies(5000, "busy"));
+      view.rows.runHousekeeping(1);
+      view.rows.minReadOffset = 5000;
+      appendRecords(view, Collections.nCopies(1000, "busy"));
+
+      for (int offset = 5000; offset <= 6000; offset++) {
+        assertThat(readCount(view, "busy", offset)).isEqualTo(offset);
+      }
+      assertThat(view.rows.manager.collectStatistics().rowLoadCount()).isZero();
+    }
+  }
+
+  @Test
+  void readsBehindACachedRowShareOneLoad() {
+    try (TestView view = createView(1 << 30)) {
+      appendRecords(view, Collections.nCopies(6000, "busy"));
+      view.rows.runHousekeeping(1);
+
+      for (int offset = 5000; offset <= 6000; offset++) {
+        assertThat(readCount(view, "busy", offset)).isEqualTo(offset);
+      }
+      assertThat(view.rows.manager.collectStatistics().rowLoadCount()).isOne();
+    }
+  }
+
+  @Test
+  void aMergeKeepsTheOffsetsOfTheLastBudget() {
+    try (TestView view = createView(1 << 30)) {
+      appendRecords(view, Collections.nCopies(10, "key"));
+      view.rows.runHousekeeping(MERGE_INTERVAL_NANOS);
+      view.rows.runHousekeeping(FreshnessBudget.NANOS * 9 / 10);
+
+      assertThat(view.rows.manager.collectStatistics().mergedBytes()).isPositive();
+      assertThat(view.rows.getStore().getMinOffset()).isZero();
+      assertThat(readCount(view, "key", 4)).isEqualTo(4);
+
+      view.rows.runHousekeeping(FreshnessBudget.NANOS / 10);
+
+      assertThat(view.rows.getBase().getOffset()).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void aSmallHeapKeepsOnlyTheNewestOffsets() {
+    int heapBytes = 16 << 20;
+    try (TestView view = createView(heapBytes)) {
+      for (int i = 0; i < 100; i++) {
+        appendRecords(view, Collections.nCopies(1000, "key"));
+      }
+      int minOffset = (int) view.rows.getStore().getMinOffset();
+
+      assertThat(view.rows.memory.getResidentHeapBytes()).isLessThan(heapBytes / 32);
+      assertThat(minOffset).isBetween(1, log.size() - 1000);
+      assertThat(readCount(view, "key", minOffset)).isEqualTo(minOffset);
+    }
+  }
+
+  private static String drawKey(SplittableRandom random) {
+    return "k" + random.nextInt(1 << (2 * random.nextInt(4)));
+  }
+
+  private static TestView createView(long heapBytes) {
+    ViewProgram program =
+        TestView.compileView(
+            List.of(TestView.createFeature(FeatureFunction.COUNT, "amount", HOUR)), List.of());
+    return new TestView(new TestRows(program, 1 << 30, heapBytes));
+  }
+
+  private void appendRecords(TestView view, List<String> keys) {
+    UpdateBatch batch = new UpdateBatch();
+    for (String key : keys) {
+      log.add(key);
+      view.projectEvent(TestEvent.createLive(key, NOW, 1), batch);
+      batch.endRecord(log.size());
+    }
+    view.rows.applyUpdates(batch, NOW, log.size());
+  }
+
+  private static long readCount(TestView view, String key, long offset) {
+    LiveRows store = view.rows.getStore();
+    byte[] keyBytes = key.getBytes(UTF_8);
+    if (!store.prepareRow(keyBytes, offset, () -> {})) {
+      view.rows.runTasks(WorkClass.ROW_LOAD);
+      assertThat(store.prepareRow(keyBytes, offset, () -> {})).isTrue();
+    }
+    ByteWriter output = new ByteWriter();
+    store.writeFeatures(keyBytes, offset, NOW, _ -> true, 0, output);
+    ByteReader features = new ByteReader(output.toByteArray());
+    assertThat(features.readByte()).isEqualTo(ValueTag.LONG);
+    return features.readSignedVarLong();
+  }
+}
