@@ -223,7 +223,7 @@ final class NettyDriver implements ClientTransport {
     if (clusterId == null) {
       clusterId = nodeClusterId;
     }
-    return nodeClusterId == null || nodeClusterId.equals(clusterId)
+    return nodeClusterId.equals(clusterId)
         ? null
         : "the node has cluster_id '%s', but this client belongs to '%s'; create a new client to change clusters"
             .formatted(nodeClusterId, clusterId);

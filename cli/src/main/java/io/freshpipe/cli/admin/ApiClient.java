@@ -59,8 +59,7 @@ public final class ApiClient implements AutoCloseable {
     if (response.statusCode() != HTTP_OK) {
       throw describeFailure(response);
     }
-    // The previous release lists an erased address as an empty line.
-    return response.body().lines().filter(line -> !line.isEmpty()).toList();
+    return response.body().lines().toList();
   }
 
   /** Returns the nodes that are {@code DRAINING} or {@code REMOVED}. They never become ready. */

@@ -67,9 +67,7 @@ public final class ClockVoters {
         selectPeerIds(groups, ownId, MAX_VOTER_COUNT),
         allIds,
         replicaIds,
-        metadata.featureLevel() >= FeatureLevels.SECOND
-            ? findOwnIndex(groups, ownId) * FULL_POLL_STEP_NANOS
-            : 0);
+        findOwnIndex(groups, ownId) * FULL_POLL_STEP_NANOS);
   }
 
   private static int findOwnIndex(List<List<NodeEntry>> groups, int ownId) {

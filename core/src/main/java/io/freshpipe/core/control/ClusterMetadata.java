@@ -47,6 +47,11 @@ public record ClusterMetadata(
   public static final int MAX_PARTITION_COUNT = 100_000;
 
   public ClusterMetadata {
+    if (featureLevel == FeatureLevels.FIRST) {
+      // The first metadata leader lowers it to the current time.
+      secondLevelTimeMillis = Long.MAX_VALUE;
+    }
+    featureLevel = Math.max(featureLevel, FeatureLevels.BASELINE);
     nodes = List.copyOf(nodes);
     partitions = List.copyOf(partitions);
     replayedEventCounts = Collections.unmodifiableMap(new TreeMap<>(replayedEventCounts));

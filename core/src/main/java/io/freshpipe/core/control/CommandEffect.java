@@ -135,11 +135,10 @@ record CommandEffect(
       ViewEntry entry = Objects.requireNonNull(applied.catalog().findView(viewId));
       ViewDefinition view = entry.definition();
       views.add(new ViewVersion(view.name(), view.version()));
-      // Even a version that replays nothing must compile. Nodes of level 1 would never report it.
+      // Even a version that replays nothing must compile.
       if (viewId >= catalog.nextViewId()
           && entry.state() == ViewState.READY
-          && !view.derived().isEmpty()
-          && metadata.featureLevel() >= FeatureLevels.SECOND) {
+          && !view.derived().isEmpty()) {
         newCatalog = changeViewState(newCatalog, entry, ViewState.REPLAYING, null);
       }
     }
@@ -152,7 +151,7 @@ record CommandEffect(
                 : "the pipeline file is applied";
     return new CommandEffect(
         new AdminResult(Status.OK, message, applied.changes(), List.copyOf(views)),
-        isChanged && !apply.dryRun() ? limitReservations(metadata, newCatalog) : null,
+        isChanged && !apply.dryRun() ? VersionReservations.mergeOldest(newCatalog) : null,
         List.of());
   }
 
@@ -262,25 +261,15 @@ record CommandEffect(
       ViewDefinition view = removed.definition();
       droppedVersions.add(
           new DroppedVersion(view.name(), view.version(), DefinitionHashes.computeHash(view)));
-      // A release of level 1 requires a definition to match every reservation of its number.
-      if (metadata.featureLevel() >= FeatureLevels.SECOND) {
-        droppedVersions.add(
-            new DroppedVersion(
-                view.name(), view.version(), DefinitionHashes.computeSchemaHash(view, catalog)));
-      }
+      droppedVersions.add(
+          new DroppedVersion(
+              view.name(), view.version(), DefinitionHashes.computeSchemaHash(view, catalog)));
     }
-    return limitReservations(
-        metadata,
+    return VersionReservations.mergeOldest(
         catalog
             .withViews(
                 catalog.views().stream().filter(view -> !removedViews.contains(view)).toList())
             .withDroppedVersions(List.copyOf(droppedVersions)));
-  }
-
-  private static Catalog limitReservations(ClusterMetadata metadata, Catalog catalog) {
-    return metadata.featureLevel() >= FeatureLevels.SECOND
-        ? VersionReservations.mergeOldest(catalog)
-        : catalog;
   }
 
   /** Returns why the view's state forbids the command, or null. */

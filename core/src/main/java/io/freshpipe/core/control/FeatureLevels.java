@@ -12,14 +12,17 @@ import org.jspecify.annotations.Nullable;
  * therefore run beside it, or replace it.
  */
 public final class FeatureLevels {
-  /** The level of the first release that has levels, and of the data of earlier releases. */
+  /** The level in metadata that releases before 0.2.0 stored. */
   static final int FIRST = 1;
 
-  /** The level of the additions that a release of level 1 could not run beside. */
+  /** The highest level in metadata that release 0.2.0 stored. */
   public static final int SECOND = 2;
 
+  /** The level of release 0.3.0. Stored metadata with a lower level is read as having this one. */
+  static final int BASELINE = 3;
+
   /** The levels that this release can run at. */
-  public static final VersionRange SUPPORTED = new VersionRange(FIRST, 2);
+  public static final VersionRange SUPPORTED = new VersionRange(BASELINE, 3);
 
   private FeatureLevels() {}
 

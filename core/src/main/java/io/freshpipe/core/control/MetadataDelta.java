@@ -89,8 +89,7 @@ record MetadataDelta(
         newCommands,
         Math.max(featureLevel, base.featureLevel()),
         skippedVersionCount == 0 ? base.versionGaps() : addVersionGap(base),
-        base.featureLevel() < FeatureLevels.SECOND
-                || (featureLevel == 0 && featureLevelTimeMillis != 0)
+        featureLevel == FeatureLevels.SECOND || (featureLevel == 0 && featureLevelTimeMillis != 0)
             ? featureLevelTimeMillis
             : base.secondLevelTimeMillis());
   }

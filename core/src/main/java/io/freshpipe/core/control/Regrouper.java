@@ -83,10 +83,7 @@ final class Regrouper {
                       group.withUnusedSinceMillis(
                           plannedMillisByGroupId.get(group.definition().id())))
               .toList();
-      timedCatalog =
-          metadata.featureLevel() >= FeatureLevels.SECOND && !groups.equals(catalog.groups())
-              ? catalog.withGroups(groups)
-              : null;
+      timedCatalog = groups.equals(catalog.groups()) ? null : catalog.withGroups(groups);
     }
     if (timedCatalog != null) {
       return timedCatalog;

@@ -20,7 +20,7 @@ public enum PeerChannel implements CodedEnum {
   COMMIT_POLL(6),
   /** A poll's number, and a {@code CommitReport} for each partition that can give one. */
   COMMIT_REPORTS(7),
-  /** The sender's trusted cluster time, as offsets from its monotonic clock. From level 2. */
+  /** The sender's trusted cluster time, as offsets from its monotonic clock. */
   CLUSTER_TIME(8);
 
   private final int code;

@@ -37,7 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * so, in an optional field of each frame's last message.
  */
 final class PeerLink {
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
   static final long NO_INCARNATION = 0;
 
   /** The tag of that field, which has no value. A message's own fields have lower tags. */

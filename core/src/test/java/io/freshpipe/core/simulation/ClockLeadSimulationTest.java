@@ -22,8 +22,7 @@ class ClockLeadSimulationTest {
   private final DirectedCluster nodes =
       new DirectedCluster(
           new SimulatedCluster.Shape(
-              3, 0, 2, Timeline.MILLISECOND, 1L << 30, 1L << 30, 600_000, LogTuning.DEFAULT),
-          2);
+              3, 0, 2, Timeline.MILLISECOND, 1L << 30, 1L << 30, 600_000, LogTuning.DEFAULT));
 
   private final SimulatedClient client = new SimulatedClient(nodes.cluster, 101);
 

@@ -9,25 +9,18 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cluster time on a node without replicas, whose only regular peer is the metadata leader. */
-@ParameterizedClass
-@ValueSource(ints = {1, 2})
 class ClusterTimeTest {
   private static final long HOUR_MILLIS = 3_600_000;
 
-  private final int featureLevel;
   private final SimulatedCluster cluster;
   private final Timeline timeline;
   private final SimulatedMachine spareMachine;
 
-  ClusterTimeTest(int featureLevel) {
-    this.featureLevel = featureLevel;
+  ClusterTimeTest() {
     cluster =
-        new SimulatedCluster(
-            new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel);
+        new SimulatedCluster(new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION);
     timeline = cluster.getTimeline();
     spareMachine = cluster.addMachine();
   }
@@ -55,12 +48,8 @@ class ClusterTimeTest {
     spareMachine.startProcess();
     timeline.runFor(9 * SECOND);
     assertThat(cluster.getNewestMetadata().findNode(spareMachine.getId())).isNotNull();
-    if (featureLevel == 1) {
-      assertThat(spareMachine.getProcess().getNode().findUnreadyReason()).isNotNull();
-    } else {
-      // From feature level 2, the node adopts the metadata leader's cluster time.
-      assertReadyWithTrueTime();
-    }
+    // The node adopts the metadata leader's cluster time.
+    assertReadyWithTrueTime();
 
     timeline.runFor(3 * SECOND);
 

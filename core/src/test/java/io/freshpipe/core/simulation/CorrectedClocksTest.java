@@ -26,7 +26,7 @@ class CorrectedClocksTest {
 
   @AutoClose
   private final DirectedCluster nodes =
-      new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, 1);
+      new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
 
   @Test
   void readIsRefusedUntilAPrematureFeatureIsRebuilt() {
@@ -62,9 +62,8 @@ class CorrectedClocksTest {
   }
 
   @Test
-  void olderBackfillRowLosesToAFutureDatedEventAfterFinalization() {
-    runWithFastClocks(() -> nodes.runCommand(1, new AdminCommand.FinalizeUpgrade()));
-    nodes.applyPipeline(1, STREAM);
+  void olderBackfillRowLosesToAFutureDatedEventAfterTheCorrection() {
+    runWithFastClocks(() -> nodes.applyPipeline(1, STREAM));
     applyView(1, "status");
 
     writeEvent("newer", 2000);

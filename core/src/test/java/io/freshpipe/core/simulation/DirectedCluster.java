@@ -14,7 +14,6 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.Partitioner;
@@ -56,15 +55,11 @@ final class DirectedCluster implements AutoCloseable {
   }
 
   DirectedCluster(SimulatedCluster.Shape shape) {
-    this(shape, FeatureLevels.SUPPORTED.max());
+    this(shape, IntUnaryOperator.identity());
   }
 
-  DirectedCluster(SimulatedCluster.Shape shape, int featureLevel) {
-    this(shape, featureLevel, IntUnaryOperator.identity());
-  }
-
-  DirectedCluster(SimulatedCluster.Shape shape, int featureLevel, IntUnaryOperator machineNumbers) {
-    cluster = new SimulatedCluster(new SplittableRandom(1), shape, featureLevel, machineNumbers);
+  DirectedCluster(SimulatedCluster.Shape shape, IntUnaryOperator machineNumbers) {
+    cluster = new SimulatedCluster(new SplittableRandom(1), shape, machineNumbers);
     timeline = cluster.getTimeline();
     timeline.runFor(3 * SECOND);
   }

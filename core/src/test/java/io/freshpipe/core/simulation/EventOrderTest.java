@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.ArrayList;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The value of a {@code last} when the clock of a producer or of the leader is wrong. */
 class EventOrderTest {
@@ -35,46 +33,10 @@ class EventOrderTest {
   @AutoClose private DirectedCluster nodes;
   private SimulatedClient client;
 
-  @Test
-  void olderBackfillRowLosesToFutureDatedEventOnceTheUpgradeIsFinalized() {
-    startCluster(1);
-    long nowMillis = nodes.timeline.getWallMillis();
-    writeEvent("newer", nowMillis + 1000);
-    nodes.timeline.runFor(2 * SECOND);
-    importRow("older", nowMillis + 800);
-    assertThat(readStatus()).as("the previous release's value").isEqualTo("older");
-
-    nodes.runCommand(1, new AdminCommand.FinalizeUpgrade());
-
-    assertThat(readStatus()).as("the order of events before finalization").isEqualTo("older");
-    nowMillis = nodes.timeline.getWallMillis();
-    writeEvent("newest", nowMillis + 1000);
-    nodes.timeline.runFor(2 * SECOND);
-    importRow("imported", nowMillis + 800);
-    assertThat(readStatus()).isEqualTo("newest");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "events from before feature level 2 keep the previous release's order",
-      withExceptions = InvariantViolation.class)
-  void olderBackfillRowLosesToFutureDatedEventFromBeforeFinalization() {
-    startCluster(1);
-    long nowMillis = nodes.timeline.getWallMillis();
-    writeEvent("newer", nowMillis + 1000);
-    nodes.timeline.runFor(2 * SECOND);
-    nodes.runCommand(1, new AdminCommand.FinalizeUpgrade());
-    importRow("older", nowMillis + 800);
-
-    if (readStatus().equals("older")) {
-      throw new InvariantViolation("event order", "last has the older row's value");
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {200, 60_000})
   void futureDatedEventHidesNoEventCreatedAfterIt(long leadMillis) {
-    startCluster(2);
+    startCluster();
     writeEvent("punctual", nodes.timeline.getWallMillis());
     importRow("imported", nodes.timeline.getWallMillis());
     WriteResult capped = writeEvent("earlier", nodes.timeline.getWallMillis() + leadMillis);
@@ -88,7 +50,7 @@ class EventOrderTest {
 
   @Test
   void eventTimesKeepTheirOrderAcrossTheTolerance() {
-    startCluster(2);
+    startCluster();
     long nowMillis = nodes.timeline.getWallMillis();
     writeEvent("earlier", nowMillis + 95);
     writeEvent("delayed", nowMillis + 60);
@@ -99,9 +61,9 @@ class EventOrderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, -3600000", "2, -3600000", "2, -140"})
-  void leaderWithASlowClockAndSlowLinksKeepsCorrectEventsInOrder(int level, long errorMillis) {
-    startCluster(level);
+  @CsvSource({"-3600000", "-140"})
+  void leaderWithASlowClockAndSlowLinksKeepsCorrectEventsInOrder(long errorMillis) {
+    startCluster();
     int leaderId = nodes.cluster.getNewestMetadata().getPlacement(0).target().getFirst();
     for (int fromId = 1; fromId <= 3; fromId++) {
       for (int toId = 1; toId <= 3; toId++) {
@@ -129,7 +91,7 @@ class EventOrderTest {
 
   @Test
   void liveEventAfterItsTruncatedRowIsOrderedByItsOwnTime() {
-    startCluster(2);
+    startCluster();
     long secondStart = nodes.timeline.getWallMillis() / 1000 * 1000 - 2000;
     writeEvent("older", secondStart + 100);
     importRow("newer", secondStart);
@@ -143,7 +105,6 @@ class EventOrderTest {
   @Test
   void lastEqualsNewestOfLastNWithARowBetweenFutureDatedEvents() {
     startCluster(
-        2,
         PIPELINE.replace(
             "features: {",
             "features: {all: {stream: accounts, function: last_n, n: 5, window: 1h, value: status},"));
@@ -163,7 +124,7 @@ class EventOrderTest {
 
   @Test
   void futureDatedEventHidesNoLaterEventBesideAnotherKeysFastProducer() {
-    startCluster(2);
+    startCluster();
     writeEvent("routed", nodes.timeline.getWallMillis());
     nodes.writeEvents(
         client,
@@ -186,7 +147,7 @@ class EventOrderTest {
 
   @Test
   void eachKeyOfAWriteHasItsOwnCap() {
-    startCluster(2);
+    startCluster();
     writeEvent("routed", nodes.timeline.getWallMillis());
     long nowMillis = nodes.timeline.getWallMillis();
     List<WriteResult> results =
@@ -208,12 +169,12 @@ class EventOrderTest {
     private static final long serialVersionUID = 1;
   }
 
-  private void startCluster(int featureLevel) {
-    startCluster(featureLevel, PIPELINE);
+  private void startCluster() {
+    startCluster(PIPELINE);
   }
 
-  private void startCluster(int featureLevel, String pipeline) {
-    nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel);
+  private void startCluster(String pipeline) {
+    nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
     nodes.applyPipeline(1, pipeline);
     nodes.waitUntilReady("account", 1);
     client = nodes.connectClient();

@@ -31,10 +31,16 @@ class OperatorSignalsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "1, 10", "2, 0", "2, 10"})
-  void finalizationIsRefusedWhileANodeIsDown(int featureLevel, long downtimeSeconds) {
-    try (DirectedCluster fixture =
-        new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel)) {
+  @CsvSource({"true, 0", "true, 10", "false, 0", "false, 10"})
+  void finalizationIsRefusedWhileANodeIsDown(boolean isUpgraded, long downtimeSeconds) {
+    int featureLevel = FeatureLevels.SUPPORTED.max();
+    try (DirectedCluster fixture = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION)) {
+      for (SimulatedMachine machine : fixture.cluster.getMachines()) {
+        machine.killProcess();
+        machine.setNextRelease(isUpgraded);
+        machine.startProcess();
+        fixture.timeline.runFor(5 * SECOND);
+      }
       for (SimulatedMachine machine : fixture.cluster.getMachines().subList(1, 3)) {
         machine.killProcess();
         fixture.timeline.runFor(downtimeSeconds * SECOND + SECOND / 10);
@@ -51,7 +57,7 @@ class OperatorSignalsTest {
       assertThat(fixture.runCommand(1, new AdminCommand.FinalizeUpgrade()).status())
           .isEqualTo(AdminResult.Status.OK);
       assertThat(fixture.cluster.getNewestMetadata().featureLevel())
-          .isEqualTo(FeatureLevels.SUPPORTED.max());
+          .isEqualTo(featureLevel + (isUpgraded ? 1 : 0));
     }
   }
 }

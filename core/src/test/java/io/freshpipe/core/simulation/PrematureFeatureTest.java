@@ -26,12 +26,12 @@ class PrematureFeatureTest {
       """;
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 0", "2, 2"})
-  void includesTheEventsThatItsFirstRowsIgnored(int featureLevel, int indexNodeCount) {
+  @CsvSource({"0", "2"})
+  void includesTheEventsThatItsFirstRowsIgnored(int indexNodeCount) {
     var shape =
         new SimulatedCluster.Shape(
             3, indexNodeCount, 1, MILLISECOND, 1L << 30, 1L << 30, 3_600_000, LogTuning.DEFAULT);
-    try (DirectedCluster nodes = new DirectedCluster(shape, featureLevel)) {
+    try (DirectedCluster nodes = new DirectedCluster(shape)) {
       nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(86_400_000));
       nodes.timeline.runFor(5 * SECOND);
       nodes.applyPipeline(1, PIPELINE.lines().findFirst().orElseThrow());

@@ -10,8 +10,7 @@ import io.freshpipe.core.rejected.RejectedResult;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** Drains and disk replacements preserve only the invalid records in the metadata group's log. */
 class RejectedStoreQuorumTest {
@@ -22,14 +21,12 @@ class RejectedStoreQuorumTest {
 
   @AutoClose private DirectedCluster nodes;
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void recordIsAcknowledgedOnlyWithAMetadataQuorum(int featureLevel) {
+  @Test
+  void recordIsAcknowledgedOnlyWithAMetadataQuorum() {
     nodes =
         new DirectedCluster(
             new SimulatedCluster.Shape(
-                4, 0, 8, Timeline.MILLISECOND, 1L << 30, 1L << 30, 600_000, LogTuning.DEFAULT),
-            featureLevel);
+                4, 0, 8, Timeline.MILLISECOND, 1L << 30, 1L << 30, 600_000, LogTuning.DEFAULT));
     nodes.applyPipeline(
         1, "streams: {payments: {retention: 1d, fields: {card: string}, keys: {card: card}}}");
     List<Integer> stoppedIds =

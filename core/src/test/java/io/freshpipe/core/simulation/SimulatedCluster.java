@@ -50,16 +50,11 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   SimulatedCluster(RandomGenerator random, Shape shape) {
-    this(random, shape, FeatureLevels.SUPPORTED.max());
-  }
-
-  SimulatedCluster(RandomGenerator random, Shape shape, int featureLevel) {
-    this(random, shape, featureLevel, IntUnaryOperator.identity());
+    this(random, shape, IntUnaryOperator.identity());
   }
 
   /** {@code machineNumbers} maps a node id to the number in its {@code machine} setting. */
-  SimulatedCluster(
-      RandomGenerator random, Shape shape, int featureLevel, IntUnaryOperator machineNumbers) {
+  SimulatedCluster(RandomGenerator random, Shape shape, IntUnaryOperator machineNumbers) {
     this.machineNumbers = machineNumbers;
     this.random = random;
     this.shape = shape;
@@ -69,14 +64,6 @@ final class SimulatedCluster implements AutoCloseable {
             CLUSTER_ID,
             IntStream.rangeClosed(1, shape.nodeCount() + shape.indexNodeCount())
                 .mapToObj(this::createNodeInfo)
-                .map(
-                    node ->
-                        new NodeInfo(
-                            node.address(),
-                            node.machine(),
-                            node.zone(),
-                            node.role(),
-                            new VersionRange(node.featureLevels().min(), featureLevel)))
                 .toList(),
             shape.partitionCount());
     for (int i = 0; i < shape.nodeCount() + shape.indexNodeCount(); i++) {

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live events that arrive after their backfill rows, whose times are whole seconds. */
 class TimeCorrectionTest {
@@ -42,7 +41,7 @@ class TimeCorrectionTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 140})
   void resendsRestartsAndRebuildsKeepOneCopyAtTheLiveTime(int delaySeconds) {
-    startCluster(2);
+    startCluster();
     writeSteps(List.of(100L));
     importSteps(List.of(900L));
     nodes.timeline.runFor(delaySeconds * SECOND);
@@ -77,7 +76,7 @@ class TimeCorrectionTest {
     "row 300, live 300, 80, live 1300"
   })
   void resendOfADuplicateCountsOnce(String first, String second, int delaySeconds, String third) {
-    startCluster(2);
+    startCluster();
     writeSteps(List.of(500L));
     sendCopy(first);
     sendCopy(second);
@@ -97,7 +96,7 @@ class TimeCorrectionTest {
 
   @Test
   void everyRetryOfARepeatedIdStaysADuplicate() {
-    startCluster(2);
+    startCluster();
     sendRepeatedId(3000);
     sendRepeatedId(3000);
     nodes.timeline.runFor(140 * SECOND);
@@ -111,7 +110,7 @@ class TimeCorrectionTest {
   @ParameterizedTest
   @CsvSource({"100, false", "20, true", "100, true"})
   void retryDoesNotExtendTheResendWindow(int secondsAfterRetry, boolean restartsNodes) {
-    startCluster(2);
+    startCluster();
     sendCopy("live 0");
     nodes.timeline.runFor((135 - secondsAfterRetry) * SECOND);
     sendCopy("live 1000");
@@ -130,7 +129,7 @@ class TimeCorrectionTest {
 
   @Test
   void importOfTheNinthRetryCountsOnce() {
-    startCluster(2);
+    startCluster();
     sendRepeatedId(10);
     sendCopy("row 9");
 
@@ -141,7 +140,7 @@ class TimeCorrectionTest {
 
   @Test
   void lateLiveResendOfADuplicateRowCountsOnce() {
-    startCluster(2);
+    startCluster();
     sendCopy("live 300");
     sendCopy("row 0");
     nodes.timeline.runFor(140 * SECOND);
@@ -155,7 +154,7 @@ class TimeCorrectionTest {
   @ParameterizedTest
   @CsvSource({"live 100, 0", "live 100, 140", "row 1000, 0", "row 1000, 140"})
   void conflictWithAnotherTimeStaysAConflict(String storedCopy, int delaySeconds) {
-    startCluster(2);
+    startCluster();
     sendCopy(storedCopy);
     sendConflict(1300);
     sendConflict(1300);
@@ -175,7 +174,7 @@ class TimeCorrectionTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 140})
   void conflictPreventsNoCorrection(int delaySeconds) {
-    startCluster(2);
+    startCluster();
     writeSteps(List.of(100L));
     sendCopy("row 0");
     sendConflict(900);
@@ -189,7 +188,7 @@ class TimeCorrectionTest {
   @ParameterizedTest
   @CsvSource({"row 0, false", "row 500, false", "row 0, true"})
   void conflictWithARowStartsTheResendWindow(String row, boolean restartsNodes) {
-    startCluster(2);
+    startCluster();
     sendCopy(row);
     sendConflict(500);
     if (restartsNodes) {
@@ -206,7 +205,7 @@ class TimeCorrectionTest {
 
   @Test
   void correctionsOfOneWriteCanExceedALogEntry() {
-    startCluster(2);
+    startCluster();
     List<Long> steps = IntStream.range(1, 600).mapToObj(step -> (long) step).toList();
     importSteps(steps.reversed());
 
@@ -216,32 +215,8 @@ class TimeCorrectionTest {
   }
 
   @Test
-  void logHasNoCorrectionBeforeFinalization() {
-    startCluster(1);
-    importSteps(List.of(900L));
-
-    assertThat(writeSteps(List.of(900L)).getFirst().offsets()).containsEntry("card", 1L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a row from before feature level 2 has displaced the other values of its bucket",
-      withExceptions = InvariantViolation.class)
-  void firstFollowsTheLiveTimeOfARowFromBeforeFinalization() {
-    startCluster(1);
-    writeSteps(List.of(100L));
-    importSteps(List.of(900L));
-    nodes.runCommand(1, new AdminCommand.FinalizeUpgrade());
-    writeSteps(List.of(900L));
-
-    if (readValues().get("oldest").equals(900L)) {
-      throw new InvariantViolation("event order", "first has the newer event's value");
-    }
-  }
-
-  @Test
   void correctionRemovesItsOwnRowAmongEqualValues() {
-    startCluster(2);
+    startCluster();
     nodes.applyPipeline(1, PIPELINE.formatted(2).replace("value: step", "value: step % 2"));
     nodes.waitUntilReady("account", 2);
     importSteps(List.of(900L, 1L, 2L));
@@ -256,7 +231,7 @@ class TimeCorrectionTest {
 
   @Test
   void conflictingEventLeavesTheRow() {
-    startCluster(2);
+    startCluster();
     importSteps(List.of(900L));
     Map<String, Object> event =
         Map.of("event_id", "e-900", "event_time", secondStart + 900, "card", "c", "step", 1L);
@@ -269,7 +244,7 @@ class TimeCorrectionTest {
 
   @Test
   void firstFollowsTheLiveTime() {
-    startCluster(2);
+    startCluster();
     writeSteps(List.of(100L));
     importSteps(List.of(900L));
     writeSteps(List.of(900L));
@@ -279,8 +254,8 @@ class TimeCorrectionTest {
     }
   }
 
-  private void startCluster(int featureLevel) {
-    nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel);
+  private void startCluster() {
+    nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
     nodes.applyPipeline(1, PIPELINE.formatted(1));
     nodes.waitUntilReady("account", 1);
     client = nodes.connectClient();

@@ -9,14 +9,12 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Nodes 1 and 2 share a machine, and node 3 has another. The feature level is 1. */
+/** Nodes 1 and 2 share a machine, and node 3 has another. */
 class TwoMachinesTest {
   @AutoClose
   private final DirectedCluster nodes =
-      new DirectedCluster(
-          SimulatedCluster.Shape.SINGLE_PARTITION, 1, nodeId -> nodeId == 3 ? 2 : 1);
+      new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, nodeId -> nodeId == 3 ? 2 : 1);
 
   @Test
   void readsStayFreshAfterTheOtherMachineCrashes() {
@@ -39,17 +37,10 @@ class TwoMachinesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "neither of two clocks is a majority, and peers share no time at level 1",
-      withExceptions = InvariantViolation.class)
   void nodeRestartsWhileTheClocksDiffer() {
     restartWithDifferentClocks();
 
-    String reason = findUnreadyReason();
-
-    if (reason != null && reason.contains("wall clocks")) {
-      throw new InvariantViolation("progress", reason);
-    }
+    assertThat(findUnreadyReason()).isNull();
   }
 
   @Test

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes start from a cold backup, without the {@code restore} command. */
 class UnmarkedRestoreTest {
@@ -275,29 +274,10 @@ class UnmarkedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the token has no space for the partition's source time",
-      withExceptions = UndetectedRestoreError.class)
-  void fullTokenIsRefusedAtFeatureLevel1() {
-    startAtFeatureLevel1(0);
-    fillToken();
-    restoreBackup();
-    writeEvents("other", 10);
-
-    if (readKey(client, Session.fromToken(session.toToken())).status() != ReadStatus.REFUSED) {
-      throw new UndetectedRestoreError();
-    }
-  }
-
-  @Test
   void sessionSurvivesARestartOfAllNodes() {
     restartWithDisks(copyDisks());
 
     assertThat(readKey(test.connectClient(), session).status()).isEqualTo(ReadStatus.FRESH);
-  }
-
-  private static final class UndetectedRestoreError extends AssertionError {
-    private static final long serialVersionUID = 1;
   }
 
   /** Replaces the cluster by one without version gaps, so that only source times show a restore. */
@@ -313,8 +293,7 @@ class UnmarkedRestoreTest {
                 1L << 30,
                 1L << 30,
                 3_600_000,
-                LogTuning.DEFAULT),
-            1);
+                LogTuning.DEFAULT));
     session = new Session();
     readEventsThatTheBackupLacks();
   }

@@ -129,16 +129,8 @@ class WrongClocksTest {
 
   @Test
   void resumedNodeBesideADeadNodeTakesThePeersTime() {
-    resumeNodeBesideDeadNode(2);
+    resumeNodeBesideDeadNode();
 
-    List.of(1, 3).forEach(this::assertReadyWithTrueTime);
-  }
-
-  @Test
-  void resumedNodeBesideADeadNodeHasTheTrueTimeAtLevelOne() {
-    resumeNodeBesideDeadNode(1);
-
-    List.of(1, 3).forEach(this::assertTrueTime);
     List.of(1, 3).forEach(this::assertReadyWithTrueTime);
   }
 
@@ -204,8 +196,8 @@ class WrongClocksTest {
   }
 
   /** Stops both clocks of node 3 for 8 s, during which node 2 fails. */
-  private void resumeNodeBesideDeadNode(int featureLevel) {
-    nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel);
+  private void resumeNodeBesideDeadNode() {
+    nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
     SimulatedProcess process = nodes.cluster.findProcess(3);
     long startNanos = nodes.timeline.getNowNanos();
     process.pause();

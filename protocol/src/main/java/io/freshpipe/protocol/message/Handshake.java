@@ -15,22 +15,34 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Handshake {
   /** The version that this release's client uses. */
-  public static final int PROTOCOL_VERSION = 2;
+  public static final int PROTOCOL_VERSION = 3;
 
   /** The limit on a token's length, in characters. */
   public static final int MAX_TOKEN_LENGTH = 4096;
 
-  private static final VersionRange NODE_VERSIONS = new VersionRange(1, PROTOCOL_VERSION);
+  private static final VersionRange NODE_VERSIONS = new VersionRange(3, PROTOCOL_VERSION);
 
   /** The ASCII bytes {@code FRESHPIP} as a little-endian long. */
   private static final long MAGIC = 0x5049504853455246L;
 
-  /**
-   * A client's first frame, as a node reads it.
-   *
-   * @param protocolVersion the highest version that both sides support
-   */
-  public record Hello(int protocolVersion, @Nullable String authToken) {}
+  /** A client's first frame, as a node reads it. */
+  public record Hello(VersionRange versions, @Nullable String authToken) {
+    /** Returns the version for the reply. An earlier client reads a refusal only in its own. */
+    public int getReplyVersion() {
+      return Math.min(versions.max(), NODE_VERSIONS.max());
+    }
+
+    /** Returns why the node refuses the client's versions, or null if both support one. */
+    public @Nullable String findVersionError() {
+      return NODE_VERSIONS.findHighestCommon(versions).isPresent()
+          ? null
+          : "the client supports protocol version %s, and the node %s; upgrade the %s"
+              .formatted(
+                  versions,
+                  NODE_VERSIONS,
+                  versions.max() < NODE_VERSIONS.min() ? "client" : "nodes first");
+    }
+  }
 
   private Handshake() {}
 
@@ -44,7 +56,7 @@ public final class Handshake {
   /**
    * Reads a client's first frame.
    *
-   * @throws MalformedDataException if the magic number differs, or no version is common
+   * @throws MalformedDataException if the magic number differs
    */
   public static Hello readHello(ByteReader reader) {
     readMagic(reader);
@@ -52,17 +64,7 @@ public final class Handshake {
     String authToken = WireCodec.readOptionalString(reader);
     VersionRange clientVersions =
         new VersionRange(minVersion, reader.hasRemaining() ? reader.readVarInt() : minVersion);
-    int version =
-        NODE_VERSIONS
-            .findHighestCommon(clientVersions)
-            .orElseThrow(
-                () ->
-                    new MalformedDataException(
-                        "the client supports protocol version "
-                            + clientVersions
-                            + ", and the node "
-                            + NODE_VERSIONS));
-    return new Hello(version, authToken);
+    return new Hello(clientVersions, authToken);
   }
 
   /** Accepts the connection if {@code error} is null, and otherwise refuses it. */
@@ -78,9 +80,9 @@ public final class Handshake {
     writer.writeString(clusterId);
   }
 
-  /** Continues after {@link #readReply}. Returns null if the node's release sends no cluster id. */
-  public static @Nullable String readClusterId(ByteReader reader) {
-    return reader.hasRemaining() ? reader.readString() : null;
+  /** Continues after {@link #readReply} has returned null. */
+  public static String readClusterId(ByteReader reader) {
+    return reader.readString();
   }
 
   /**

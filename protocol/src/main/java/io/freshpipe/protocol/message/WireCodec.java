@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Encodes the messages of the client protocol. A frame is a 4-byte big-endian payload length and
  * the payload. The first payload in each direction is a {@link Handshake}; every later one is a
  * concatenation of messages. A message is a varint length, a type byte, the request id, the
- * required fields, and optional fields ({@link ByteWriter#writeField}). Version 1 has neither the
- * length nor optional fields. Invalid input throws {@link MalformedDataException}.
+ * required fields, and optional fields ({@link ByteWriter#writeField}). Invalid input throws {@link
+ * MalformedDataException}.
  *
  * <p>The required fields of a released message never change. A receiver skips optional fields that
  * it does not know, so it must stay correct without them.
@@ -74,8 +74,6 @@ public final class WireCodec {
   private static final int CONTEXT_COMMITTED_TIME_TAG = 3;
   private static final int WRITTEN_COMMITTED_TIME_TAG = 4;
   private static final int WRITTEN_GAPS_TAG = 5;
-
-  private static final int FIRST_DELIMITED_VERSION = 2;
 
   private static final Stage[] STAGES = Stage.values();
   private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
@@ -162,14 +160,6 @@ public final class WireCodec {
 
   /** Reads the next request of a frame. The result shares no memory with {@code reader}. */
   public static Request readRequest(ByteReader reader) {
-    return readRequest(reader, Handshake.PROTOCOL_VERSION);
-  }
-
-  /** Reads the next request in the {@code protocolVersion} of its connection. */
-  public static Request readRequest(ByteReader reader, int protocolVersion) {
-    if (protocolVersion < FIRST_DELIMITED_VERSION) {
-      return readRequestBody(reader, tag -> false);
-    }
     int outerLimit = reader.beginDelimited();
     try {
       return readRequestBody(reader, reader::seekField);
@@ -238,15 +228,6 @@ public final class WireCodec {
   }
 
   public static void writeResponse(Response response, ByteWriter writer) {
-    writeResponse(response, writer, Handshake.PROTOCOL_VERSION);
-  }
-
-  /** Writes {@code response} in the {@code protocolVersion} of its connection. */
-  public static void writeResponse(Response response, ByteWriter writer, int protocolVersion) {
-    if (protocolVersion < FIRST_DELIMITED_VERSION) {
-      writeRequiredFields(response, writer);
-      return;
-    }
     int start = writer.beginDelimited();
     writeRequiredFields(response, writer);
     writeOptionalFields(response, writer);

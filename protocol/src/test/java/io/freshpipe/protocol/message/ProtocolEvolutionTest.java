@@ -36,12 +36,21 @@ class ProtocolEvolutionTest {
 
   @Test
   void handshakeSelectsTheHighestCommonVersion() {
-    assertThat(readHello(1, 9)).isEqualTo(new Handshake.Hello(2, "token"));
-    assertThat(readHello(1, 1).protocolVersion()).isOne();
-    assertThatThrownBy(() -> readHello(8, 9))
-        .hasMessage("the client supports protocol version 8 to 9, and the node 1 to 2");
+    assertThat(readHello(1, 9).findVersionError()).isNull();
+    assertThat(readHello(1, 9).getReplyVersion()).isEqualTo(3);
+    assertThat(readHello(8, 9).findVersionError())
+        .isEqualTo(
+            "the client supports protocol version 8 to 9, and the node 3; upgrade the nodes first");
     assertThatThrownBy(() -> Handshake.readHello(new ByteReader(new byte[16])))
         .hasMessageContaining("does not speak");
+  }
+
+  @Test
+  void earlierClientIsRefusedInItsOwnVersion() {
+    for (int version = 1; version <= 2; version++) {
+      assertThat(readHello(version, version).getReplyVersion()).isEqualTo(version);
+      assertThat(readHello(version, version).findVersionError()).endsWith("upgrade the client");
+    }
   }
 
   @Test

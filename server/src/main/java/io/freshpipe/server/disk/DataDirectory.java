@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /** Exclusive use of a node's data directory, which is marked with the node's identity. */
 public final class DataDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int PREVIOUS_FORMAT_VERSION = 1;
   private static final String LOCK_NAME = "lock";
   private static final String IDENTITY_NAME = "identity";
   private static final String FOUNDING_NAME = "founding";
@@ -46,10 +47,7 @@ public final class DataDirectory implements Closeable {
       if (lockChannel.tryLock() == null) {
         throw new OverlappingFileLockException();
       }
-      checkIdentity(
-          root,
-          "format_version=%d cluster_id=%s node_id=%d"
-              .formatted(FORMAT_VERSION, clusterId, nodeId));
+      checkIdentity(root, clusterId, nodeId);
       OpenMarker.replaceMarkers(root);
       return new DataDirectory(root, lockChannel);
     } catch (OverlappingFileLockException exception) {
@@ -124,27 +122,35 @@ public final class DataDirectory implements Closeable {
     lockChannel.close();
   }
 
-  private static void checkIdentity(Path root, String expectedIdentity) throws IOException {
+  /** Also raises the previous format version, so that earlier releases refuse the directory. */
+  private static void checkIdentity(Path root, String clusterId, int nodeId) throws IOException {
     Path identityFile = root.resolve(IDENTITY_NAME);
+    String expectedIdentity = formatIdentity(FORMAT_VERSION, clusterId, nodeId);
     if (Files.exists(identityFile)) {
       String identity =
           new String(Files.readAllBytes(identityFile), StandardCharsets.UTF_8).strip();
-      if (!identity.equals(expectedIdentity)) {
+      if (identity.equals(expectedIdentity)) {
+        return;
+      }
+      if (!identity.equals(formatIdentity(PREVIOUS_FORMAT_VERSION, clusterId, nodeId))) {
         throw new IOException(
             "%s contains '%s', but the configuration requires '%s'; correct the configuration, or empty data_dir to copy the data from peers"
                 .formatted(identityFile, identity, expectedIdentity));
       }
-    } else if (isEmptyOrAbsent(root)) {
-      Path temporaryFile =
-          Files.writeString(root.resolve(TEMPORARY_IDENTITY_NAME), expectedIdentity + "\n");
-      FileOperations.syncPath(temporaryFile);
-      Files.move(temporaryFile, identityFile, StandardCopyOption.ATOMIC_MOVE);
-      FileOperations.syncPath(root);
-    } else {
+    } else if (!isEmptyOrAbsent(root)) {
       throw new IOException(
           "data_dir "
               + root
               + " is not empty and has no identity file, so it is not a node's data directory");
     }
+    Path temporaryFile =
+        Files.writeString(root.resolve(TEMPORARY_IDENTITY_NAME), expectedIdentity + "\n");
+    FileOperations.syncPath(temporaryFile);
+    Files.move(temporaryFile, identityFile, StandardCopyOption.ATOMIC_MOVE);
+    FileOperations.syncPath(root);
+  }
+
+  private static String formatIdentity(int formatVersion, String clusterId, int nodeId) {
+    return "format_version=%d cluster_id=%s node_id=%d".formatted(formatVersion, clusterId, nodeId);
   }
 }

@@ -60,7 +60,6 @@ final class ClientConnection extends FrameHandler {
   private @Nullable String token;
   // Null until the handshake has succeeded.
   private @Nullable Principal principal;
-  private int protocolVersion = Handshake.PROTOCOL_VERSION;
   private int authenticatorVersion;
   private boolean flushScheduled;
   private int outstandingCount;
@@ -146,7 +145,7 @@ final class ClientConnection extends FrameHandler {
       }
       try {
         int startPosition = reader.getPosition();
-        Request request = WireCodec.readRequest(reader, protocolVersion);
+        Request request = WireCodec.readRequest(reader);
         int byteCount = reader.getPosition() - startPosition + UnansweredRequests.OVERHEAD_BYTES;
         serveRequest(principal, request, byteCount, queuedRequests);
       } catch (UnknownRequestException exception) {
@@ -232,18 +231,22 @@ final class ClientConnection extends FrameHandler {
 
   private void answerHandshake(ByteReader reader) {
     ByteWriter reply = new ByteWriter();
+    int protocolVersion = Handshake.PROTOCOL_VERSION;
+    String error;
     try {
       Handshake.Hello hello = Handshake.readHello(reader);
       token = hello.authToken();
-      protocolVersion = hello.protocolVersion();
+      protocolVersion = hello.getReplyVersion();
+      error = hello.findVersionError();
     } catch (MalformedDataException exception) {
-      Handshake.writeReply(protocolVersion, exception.getMessage(), reply);
-      sendLastFrame(reply);
-      return;
+      error = String.valueOf(exception.getMessage());
     }
-    principal = authenticateClient();
+    principal = error == null ? authenticateClient() : null;
     if (principal == null) {
-      Handshake.writeReply(protocolVersion, Authenticator.describeInvalidToken(token), reply);
+      Handshake.writeReply(
+          protocolVersion,
+          error != null ? error : Authenticator.describeInvalidToken(token),
+          reply);
       sendLastFrame(reply);
       return;
     }
@@ -261,7 +264,7 @@ final class ClientConnection extends FrameHandler {
     if (responses.getSize() > 0 && isLargeAnswer(response)) {
       sendResponses();
     }
-    WireCodec.writeResponse(limitUnsentAnswers(response), responses, protocolVersion);
+    WireCodec.writeResponse(limitUnsentAnswers(response), responses);
     if (responses.getSize() >= TARGET_FRAME_BYTES) {
       sendResponses();
     } else if (!flushScheduled) {

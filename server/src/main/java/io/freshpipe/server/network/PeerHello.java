@@ -27,7 +27,7 @@ record PeerHello(
     @Nullable PeerIdentity identity) {
   private static final long MAGIC = 0x5245455050524646L;
   // Later versions append fields. Those of frames and files follow the feature level instead.
-  private static final VersionRange VERSIONS = new VersionRange(3, 3);
+  private static final VersionRange VERSIONS = new VersionRange(4, 4);
 
   private static final int IDENTITY_TAG = 1;
   private static final int RETIRED_TAG = 2;
@@ -77,7 +77,8 @@ record PeerHello(
         new VersionRange(minVersion, minVersion > 2 ? reader.readVarInt() : minVersion);
     if (VERSIONS.findHighestCommon(peerVersions).isEmpty()) {
       throw new MalformedDataException(
-          "peer protocol version " + peerVersions + " is not supported; expected " + VERSIONS);
+          "peer protocol version %s is not supported; expected %s. Upgrade the node with the lower version"
+              .formatted(peerVersions, VERSIONS));
     }
     return new PeerHello(
         reader.readString(),
