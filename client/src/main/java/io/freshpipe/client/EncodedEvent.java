@@ -24,6 +24,9 @@ public final class EncodedEvent {
   // Null if the event is invalid.
   private final @Nullable EventLayout layout;
   private final boolean hasConvertedValue;
+  private final boolean isExpired;
+  // The only entity that a write of the event reaches, or null for all.
+  private final @Nullable String selectedEntity;
 
   /** The event's copy for one key, in the format of {@code RecordCursor}. */
   @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
@@ -58,7 +61,9 @@ public final class EncodedEvent {
       int unknownFieldCount,
       @Nullable Input input,
       @Nullable EventLayout layout,
-      boolean hasConvertedValue) {
+      boolean hasConvertedValue,
+      boolean isExpired,
+      @Nullable String selectedEntity) {
     this.records = records;
     this.eventTime = eventTime;
     this.error = error;
@@ -66,13 +71,19 @@ public final class EncodedEvent {
     this.input = input;
     this.layout = layout;
     this.hasConvertedValue = hasConvertedValue;
+    this.isExpired = isExpired;
+    this.selectedEntity = selectedEntity;
   }
 
   /**
    * Creates an event that a write reports as {@code REJECTED}, such as a row that did not parse.
    */
   public static EncodedEvent createInvalid(String error) {
-    return new EncodedEvent(List.of(), 0, error, 0, null, null, false);
+    return new EncodedEvent(List.of(), 0, error, 0, null, null, false, false, null);
+  }
+
+  static EncodedEvent createExpired(String error) {
+    return new EncodedEvent(List.of(), 0, error, 0, null, null, false, true, null);
   }
 
   static EncodedEvent createValid(List<KeyRecord> records, long eventTime) {
@@ -85,12 +96,51 @@ public final class EncodedEvent {
       @Nullable EventLayout layout,
       boolean hasConvertedValue) {
     return new EncodedEvent(
-        List.copyOf(records), eventTime, null, 0, null, layout, hasConvertedValue);
+        List.copyOf(records), eventTime, null, 0, null, layout, hasConvertedValue, false, null);
   }
 
   EncodedEvent withInput(Input newInput, int newUnknownFieldCount) {
     return new EncodedEvent(
-        records, eventTime, error, newUnknownFieldCount, newInput, layout, hasConvertedValue);
+        records,
+        eventTime,
+        error,
+        newUnknownFieldCount,
+        newInput,
+        layout,
+        hasConvertedValue,
+        isExpired,
+        selectedEntity);
+  }
+
+  /**
+   * Returns the event with only its record for {@code entity}, so that keys can be resent apart.
+   */
+  public EncodedEvent selectEntity(String entity) {
+    for (int i = 0; i < records.size(); i++) {
+      if (records.get(i).entity().equals(entity)) {
+        return new EncodedEvent(
+            List.of(records.get(i)),
+            eventTime,
+            null,
+            i == 0 ? unknownFieldCount : 0,
+            input,
+            layout,
+            hasConvertedValue,
+            false,
+            entity);
+      }
+    }
+    return error == null ? createInvalid("the event has no key of entity '" + entity + "'") : this;
+  }
+
+  /** Applies this event's {@link #selectEntity} to {@code newEncoding}. */
+  EncodedEvent applySelection(EncodedEvent newEncoding) {
+    return selectedEntity == null ? newEncoding : newEncoding.selectEntity(selectedEntity);
+  }
+
+  /** Returns whether the event is invalid because it is older than its stream's retention. */
+  public boolean isExpired() {
+    return isExpired;
   }
 
   /** Returns why the event is invalid, or null if it is valid. */

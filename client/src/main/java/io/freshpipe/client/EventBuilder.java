@@ -120,7 +120,15 @@ public final class EventBuilder {
         throw new IllegalArgumentException(schema.eventIdField() + " must not be empty");
       }
       Limits.checkText(schema.eventIdField(), eventId, Limits.MAX_EVENT_ID_BYTES);
-      checkEventTime();
+      long clusterTime = encoder.getClusterTimeMillis();
+      checkTimeNotInFuture(clusterTime);
+      long retentionStart = clusterTime - encoder.getRetentionMillis(schema);
+      if (eventTime < retentionStart) {
+        return EncodedEvent.createExpired(
+            describeTimeError(
+                "is older than the stream's retention, which starts at "
+                    + Instant.ofEpochMilli(retentionStart)));
+      }
       clearEmptyKeys();
       recordWriter.beginEvent(eventId.getBytes(StandardCharsets.UTF_8), eventTime);
       for (int i = 0; i < isPresent.length; i++) {
@@ -210,25 +218,21 @@ public final class EventBuilder {
     return this;
   }
 
-  private void checkEventTime() {
-    long clusterTime = encoder.getClusterTimeMillis();
-    long retentionMillis = encoder.getRetentionMillis(schema);
+  private void checkTimeNotInFuture(long clusterTime) {
     if (importStartMillis.isPresent() && eventTime > importStartMillis.getAsLong()) {
-      throw createTimeError(
-          "is after the import began at " + Instant.ofEpochMilli(importStartMillis.getAsLong()));
+      throw new IllegalArgumentException(
+          describeTimeError(
+              "is after the import began at "
+                  + Instant.ofEpochMilli(importStartMillis.getAsLong())));
     } else if (eventTime > clusterTime + Limits.MAX_EVENT_TIME_LEAD_MILLIS) {
-      throw createTimeError(
-          "is over 5 minutes ahead of the cluster time " + Instant.ofEpochMilli(clusterTime));
-    } else if (eventTime < clusterTime - retentionMillis) {
-      throw createTimeError(
-          "is older than the stream's retention, which starts at "
-              + Instant.ofEpochMilli(clusterTime - retentionMillis));
+      throw new IllegalArgumentException(
+          describeTimeError(
+              "is over 5 minutes ahead of the cluster time " + Instant.ofEpochMilli(clusterTime)));
     }
   }
 
-  private IllegalArgumentException createTimeError(String reason) {
-    return new IllegalArgumentException(
-        schema.eventTimeField() + " " + Instant.ofEpochMilli(eventTime) + " " + reason);
+  private String describeTimeError(String reason) {
+    return schema.eventTimeField() + " " + Instant.ofEpochMilli(eventTime) + " " + reason;
   }
 
   private void encodeField(int fieldIndex) {

@@ -89,7 +89,8 @@ public final class EventEncoder {
     }
     return input == null
         ? event
-        : encode(input.stream(), input.properties(), input.importStartMillis());
+        : event.applySelection(
+            encode(input.stream(), input.properties(), input.importStartMillis()));
   }
 
   /** Throws {@link IllegalArgumentException} if the catalog has no such stream. */

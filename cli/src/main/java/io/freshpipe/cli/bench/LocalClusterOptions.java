@@ -89,7 +89,8 @@ final class LocalClusterOptions {
                 !faults.isEmpty(),
                 admissionPolicy,
                 cpuList,
-                memoryLimit == null ? null : DataSizes.parseSize(memoryLimit)))
+                memoryLimit == null ? null : DataSizes.parseSize(memoryLimit),
+                null))
         .withTls(isTls);
   }
 }

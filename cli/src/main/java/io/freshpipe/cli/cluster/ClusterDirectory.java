@@ -19,10 +19,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,6 +37,9 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 final class ClusterDirectory {
   private static final int FORMAT_VERSION = 1;
   private static final long MIB = 1 << 20;
+  private static final Set<String> GENERATED_KEYS =
+      Set.of(
+          "node_id", "cluster_id", "data_dir", "base_port", "role", "founding_nodes", "security");
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -184,12 +189,33 @@ final class ClusterDirectory {
         secrets.issueNodeFiles(manifest.clusterId(), nodeId, options.getEndpoint(nodeId).host());
       }
     }
+    addNodeConfig(options.runtime().nodeConfig(), config);
     Files.createDirectories(getNodeDirectory(nodeId));
     Files.writeString(
         getConfigFile(nodeId),
         "# Generated from cluster.json at each start of the node.\n"
             + YAML.writeValueAsString(config));
     return NodeConfigFile.readConfig(getConfigFile(nodeId));
+  }
+
+  private static void addNodeConfig(@Nullable String yaml, Map<String, @Nullable Object> config) {
+    JsonNode keys;
+    try {
+      keys = YAML.readTree(Objects.requireNonNullElse(yaml, ""));
+    } catch (JacksonException exception) {
+      throw new CommandException(
+          "--node-config is invalid YAML: " + exception.getOriginalMessage(), exception);
+    }
+    if (!keys.isObject() && !keys.isMissingNode()) {
+      throw new CommandException("--node-config must be a YAML mapping");
+    }
+    for (Map.Entry<String, JsonNode> entry : keys.properties()) {
+      if (GENERATED_KEYS.contains(entry.getKey())) {
+        throw new CommandException(
+            "--node-config must not set " + entry.getKey() + ", which the cluster generates");
+      }
+      config.put(entry.getKey(), entry.getValue());
+    }
   }
 
   record FoundingNode(int id, String host, int basePort, String role) {}

@@ -61,7 +61,21 @@ public record ClusterOptions(
   public ClusterOptions withFaultInjection(boolean enabled) {
     return withRuntime(
         new RuntimeOptions(
-            enabled, runtime.admissionPolicy(), runtime.cpuList(), runtime.memoryLimitBytes()));
+            enabled,
+            runtime.admissionPolicy(),
+            runtime.cpuList(),
+            runtime.memoryLimitBytes(),
+            runtime.nodeConfig()));
+  }
+
+  public ClusterOptions withNodeConfig(String yaml) {
+    return withRuntime(
+        new RuntimeOptions(
+            runtime.faultInjection(),
+            runtime.admissionPolicy(),
+            runtime.cpuList(),
+            runtime.memoryLimitBytes(),
+            yaml));
   }
 
   /** Appends {@code count} index nodes to the nodes of a new cluster. */

@@ -5,6 +5,8 @@ import io.freshpipe.server.config.DataSizes;
 import io.freshpipe.server.config.NodeConfigFile;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -81,6 +83,12 @@ final class ClusterUpCommand implements Callable<Integer> {
           "Each node's memory for rows, such as 2GiB. Default: a share of half the machine.")
   @Nullable String memoryLimit;
 
+  @Option(
+      names = "--node-config",
+      paramLabel = "FILE",
+      description = "Adds the file's keys to each node's node.yaml.")
+  @Nullable Path nodeConfigFile;
+
   // Off because a local cluster listens only on loopback, and every client would need a token. Turn
   // it on to rehearse a deployment, or if the machine has other users (journal/tls.md).
   @Option(
@@ -140,7 +148,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     return cluster;
   }
 
-  private ClusterOptions applyRuntimeOptions(ClusterOptions options) {
+  private ClusterOptions applyRuntimeOptions(ClusterOptions options) throws IOException {
     RuntimeOptions stored = options.runtime();
     return options.withRuntime(
         new RuntimeOptions(
@@ -149,7 +157,8 @@ final class ClusterUpCommand implements Callable<Integer> {
             cpuList == null ? stored.cpuList() : cpuList,
             memoryLimit == null
                 ? stored.memoryLimitBytes()
-                : Long.valueOf(DataSizes.parseSize(memoryLimit))));
+                : Long.valueOf(DataSizes.parseSize(memoryLimit)),
+            nodeConfigFile == null ? stored.nodeConfig() : Files.readString(nodeConfigFile)));
   }
 
   private void requireUnchanged(String option, @Nullable Integer requested, int stored) {

@@ -156,6 +156,8 @@ public final class LocalCluster {
 
   /** Stores options that take effect at each node's next start. */
   void updateOptions(ClusterOptions options) throws IOException {
+    // Validates the options before they are stored.
+    directory.writeConfig(directory.replaceOptions(directory.readManifest(), options), 1);
     directory.updateManifest(manifest -> directory.replaceOptions(manifest, options));
   }
 

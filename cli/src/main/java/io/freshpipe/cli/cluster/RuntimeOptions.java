@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param admissionPolicy the nodes' {@code admission_policy}, or null for the default
  * @param cpuList the CPUs of all nodes in the syntax of {@code taskset -c}, or null for any
  * @param memoryLimitBytes each node's {@code memory_limit}, or null for a share of the machine
+ * @param nodeConfig YAML with further keys of each {@code node.yaml}, or null
  */
 public record RuntimeOptions(
     boolean faultInjection,
     @Nullable String admissionPolicy,
     @Nullable String cpuList,
-    @Nullable Long memoryLimitBytes) {
-  public static final RuntimeOptions DEFAULT = new RuntimeOptions(false, null, null, null);
+    @Nullable Long memoryLimitBytes,
+    @Nullable String nodeConfig) {
+  public static final RuntimeOptions DEFAULT = new RuntimeOptions(false, null, null, null, null);
 
   // Checked here, so that an invalid value is never stored in cluster.json.
   public RuntimeOptions {

@@ -135,7 +135,7 @@ final class ExtremeInputTest {
             ClusterOptions.createDefault(
                     3, PARTITION_COUNT, LocalCluster.findFreeBasePort(3 + indexNodeCount))
                 .withAddedIndexNodes(indexNodeCount)
-                .withRuntime(new RuntimeOptions(false, null, null, 256L << 20)));
+                .withRuntime(new RuntimeOptions(false, null, null, 256L << 20, null)));
     cluster.setExtraJvmOptions(
         "-Xmx" + System.getProperty("extreme.heap", "384m"),
         "-Xms" + System.getProperty("extreme.heap", "384m"),

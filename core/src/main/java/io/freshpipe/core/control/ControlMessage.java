@@ -3,6 +3,8 @@ package io.freshpipe.core.control;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -78,6 +80,10 @@ sealed interface ControlMessage {
   record RejectedRequest(long requestId, RejectedCommand command) implements ControlMessage {}
 
   record RejectedReply(long requestId, RejectedResult result) implements ControlMessage {}
+
+  record TopicRequest(long requestId, TopicCommand command) implements ControlMessage {}
+
+  record TopicReply(long requestId, @Nullable TopicState state) implements ControlMessage {}
 
   /** A status without nodes and partitions, and those encoded, if the request asked for them. */
   record StatusReply(long requestId, ClusterStatus summary, @Nullable ByteBuffer topology)

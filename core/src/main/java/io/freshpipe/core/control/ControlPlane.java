@@ -69,6 +69,7 @@ public final class ControlPlane {
   private final ControlRelay relay;
   private final NodeReporter reporter;
   private final RejectedStoreService rejectedRecords;
+  private final TopicStoreService topics;
   private final RequestForwarder<AdminResult> adminRequests;
   private final RequestForwarder<ClusterStatus> statusRequests;
   private final ReplayProgress progress = new ReplayProgress();
@@ -138,6 +139,7 @@ public final class ControlPlane {
             envelope -> dispatchMessage(self.id(), self.id(), envelope));
     relay = new ControlRelay(channel);
     rejectedRecords = new RejectedStoreService(channel, host, runtime);
+    topics = new TopicStoreService(channel, host, runtime);
     reporter = new NodeReporter(self, seedIds, channel, relay, host, cache::getStoredVersion);
     adminRequests = new RequestForwarder<>(channel, CommandQueue.COMMAND_TIMEOUT_NANOS);
     statusRequests = new RequestForwarder<>(channel, STATUS_TIMEOUT_NANOS);
@@ -278,12 +280,16 @@ public final class ControlPlane {
     return rejectedRecords;
   }
 
+  public TopicStoreService getTopicStore() {
+    return topics;
+  }
+
   /** Applies committed metadata and runs the timers. Called every 10 ms. */
   public void onTick() {
     long nowNanos = runtime.clock().getMonotonicNanos();
     RaftGroup group = host.getMetadataGroup();
     if (group != null) {
-      store.applyLog(group, rejectedRecords);
+      store.applyLog(group, rejectedRecords, topics);
       publishMetadata();
     }
     if (store.getMetadata() == null) {
@@ -298,6 +304,7 @@ public final class ControlPlane {
     reporter.onTick(metadata, nowNanos);
     relay.onTick(nowNanos);
     rejectedRecords.onTick(metadata, reporter.getLeaderId(), nowNanos);
+    topics.onTick(metadata, reporter.getLeaderId(), nowNanos);
     adminRequests.onTick(reporter.getLeaderId(), nowNanos);
     statusRequests.onTick(reporter.getLeaderId(), nowNanos);
   }
@@ -440,6 +447,8 @@ public final class ControlPlane {
       case ControlMessage.RejectedRequest request ->
           rejectedRecords.onRequest(senderId, hopId, request);
       case ControlMessage.RejectedReply reply -> rejectedRecords.onReply(reply);
+      case ControlMessage.TopicRequest request -> topics.onRequest(senderId, hopId, request);
+      case ControlMessage.TopicReply reply -> topics.onReply(reply);
       case RelayRequest request -> relay.forwardMessage(senderId, envelope, request);
       case Relayed relayed ->
           dispatchMessage(

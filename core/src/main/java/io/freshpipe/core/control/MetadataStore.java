@@ -87,14 +87,15 @@ final class MetadataStore {
 
   /** Applies the group's newly committed entries, and compacts its log. */
   @SuppressWarnings("ReferenceEquality") // A replica that is hosted again is a new instance.
-  void applyLog(RaftGroup group, RejectedStoreService rejectedRecords) {
+  void applyLog(RaftGroup group, RejectedStoreService rejectedRecords, TopicStoreService topics) {
     if (group != appliedGroup) {
       appliedGroup = group;
       appliedIndex = 0;
     }
     LogSnapshot base = group.getSnapshot();
     if (appliedIndex < base.index()) {
-      byte[] encodedMetadata = rejectedRecords.installSnapshot(base.state());
+      byte[] encodedMetadata =
+          rejectedRecords.installSnapshot(topics.installSnapshot(base.state()));
       if (encodedMetadata.length > 0) {
         ClusterMetadata snapshot = MetadataCodec.decodeMetadata(encodedMetadata);
         installSnapshot(snapshot);
@@ -111,6 +112,7 @@ final class MetadataStore {
     while (appliedIndex < group.getCommitIndex()) {
       LogEntry entry = group.getEntry(++appliedIndex);
       if (entry.kind() == LogEntry.Kind.DATA
+          && !topics.tryApplyEntry(group, entry)
           && !rejectedRecords.tryApplyEntry(group, entry, metadata.catalog())) {
         applyDelta(MetadataCodec.decodeDelta(entry.payload()));
       }
@@ -130,7 +132,10 @@ final class MetadataStore {
       isBaseFromBeforeRestore = false;
       // The state may be newer than appliedIndex; the deltas that it includes are then skipped.
       group.compact(
-          appliedIndex, rejectedRecords.encodeSnapshot(MetadataCodec.encodeMetadata(metadata)));
+          appliedIndex,
+          topics.encodeSnapshot(
+              rejectedRecords.encodeSnapshot(MetadataCodec.encodeMetadata(metadata)),
+              metadata.catalog()));
     }
   }
 }

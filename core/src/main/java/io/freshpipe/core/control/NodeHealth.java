@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.topic.TopicReaderStatus;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,8 @@ public record NodeHealth(
     List<BlockedProducer> blockedProducers,
     Map<String, Integer> rejectedRecordCounts,
     @Nullable String clockProblem,
-    List<Integer> oversizedGroupIds) {
+    List<Integer> oversizedGroupIds,
+    List<TopicReaderStatus> topicReaders) {
   public static final NodeHealth HEALTHY =
-      new NodeHealth(null, List.of(), Map.of(), null, List.of());
+      new NodeHealth(null, List.of(), Map.of(), null, List.of(), List.of());
 }

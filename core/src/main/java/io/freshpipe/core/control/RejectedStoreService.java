@@ -11,9 +11,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +36,11 @@ public final class RejectedStoreService {
   private final ControlHost host;
   private final NodeRuntime runtime;
   private final RequestForwarder<RejectedResult> requests;
-  // By origin, the node from which its latest request arrived.
-  private final Map<Integer, Integer> returnHopIds = new HashMap<>();
+  private final LeaderRoute route;
   private RejectedStore store = new RejectedStore();
   private int leaderId = NodeAddress.NO_NODE;
   private long expiryDeadlineNanos;
   private long pendingBytes;
-  private List<Integer> peerHostIds = List.of();
 
   /** The payload of a log entry. */
   record Proposal(int originId, long requestId, long timeMillis, RejectedCommand command) {}
@@ -53,7 +49,9 @@ public final class RejectedStoreService {
     this.channel = channel;
     this.host = host;
     this.runtime = runtime;
-    requests = new RequestForwarder<>(this::sendRequest, TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS));
+    route = new LeaderRoute(channel, runtime.random());
+    requests =
+        new RequestForwarder<>(route::sendRequest, TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS));
   }
 
   /** Returns what this node's replica holds, or nothing if it has none. */
@@ -96,21 +94,8 @@ public final class RejectedStoreService {
         : 0;
   }
 
-  /** A node that hears no leader may only have a cut link, so a replica of the group relays. */
-  private void sendRequest(int recipientId, ControlMessage request) {
-    if (recipientId != NodeAddress.NO_NODE || peerHostIds.isEmpty()) {
-      channel.sendMessage(recipientId, request);
-      return;
-    }
-    int hopId = peerHostIds.get(runtime.random().nextInt(peerHostIds.size()));
-    channel.sendMessage(
-        hopId,
-        new ControlMessage.RelayRequest(
-            peerHostIds.stream().filter(id -> id != hopId).toList(), request));
-  }
-
   void onRequest(int originId, int hopId, ControlMessage.RejectedRequest request) {
-    returnHopIds.put(originId, hopId);
+    route.recordReturnHop(originId, hopId);
     proposeCommand(originId, request.requestId(), request.command());
   }
 
@@ -120,12 +105,7 @@ public final class RejectedStoreService {
 
   void onTick(@Nullable ClusterMetadata metadata, int newLeaderId, long nowNanos) {
     leaderId = newLeaderId;
-    if (metadata != null && leaderId == NodeAddress.NO_NODE) {
-      peerHostIds =
-          metadata.metadataPlacement().hosts().stream()
-              .filter(id -> id != channel.getNodeId())
-              .toList();
-    }
+    route.updateRelays(metadata, leaderId);
     requests.onTick(leaderId, nowNanos);
     if (metadata != null && leaderId == channel.getNodeId() && nowNanos >= expiryDeadlineNanos) {
       expiryDeadlineNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
@@ -148,12 +128,8 @@ public final class RejectedStoreService {
       result = new RejectedResult.Unavailable("their stream was dropped");
     }
     if (group.isLeader() && entry.term() == group.getTerm()) {
-      int originId = proposal.originId();
-      int hopId = returnHopIds.getOrDefault(originId, originId);
-      ControlMessage reply = new ControlMessage.RejectedReply(proposal.requestId(), result);
-      channel.sendMessage(
-          hopId,
-          hopId == originId ? reply : new ControlMessage.RelayRequest(List.of(originId), reply));
+      route.sendReply(
+          proposal.originId(), new ControlMessage.RejectedReply(proposal.requestId(), result));
     }
     return true;
   }

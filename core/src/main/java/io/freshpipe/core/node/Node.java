@@ -12,6 +12,7 @@ import io.freshpipe.core.control.ControlHost;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.indexnode.FeedMessage;
@@ -30,6 +31,7 @@ import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.core.transport.PeerAdmission;
 import io.freshpipe.core.transport.PeerChannel;
@@ -274,6 +276,20 @@ public final class Node {
 
   public void handleRejectedCommand(RejectedCommand command, Consumer<RejectedResult> reply) {
     control.getRejectedRecords().submitCommand(command, reply);
+  }
+
+  public TopicStoreService getTopicStore() {
+    return control.getTopicStore();
+  }
+
+  /** Sets what the node reports about its readers of Kafka topics. */
+  public void setTopicReaders(List<TopicReaderStatus> statuses) {
+    monitor.setTopicReaders(statuses);
+  }
+
+  public boolean isPartitionLeader(int partition) {
+    RaftGroup group = replicaSet.findGroup(partition);
+    return group != null && group.isLeader();
   }
 
   public void getClusterStatus(boolean includesTopology, Consumer<ClusterStatus> reply) {

@@ -18,6 +18,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -43,6 +44,7 @@ final class NodeMonitor {
   private final AdmissionController admission;
   private final Supplier<List<RejectedStore.Usage>> rejectedUsages;
   private final ProducerMonitor producers;
+  private List<TopicReaderStatus> topicReaders = List.of();
   private boolean hasBeenReady;
 
   NodeMonitor(
@@ -65,6 +67,10 @@ final class NodeMonitor {
 
   ProducerMonitor getProducers() {
     return producers;
+  }
+
+  void setTopicReaders(List<TopicReaderStatus> statuses) {
+    topicReaders = statuses;
   }
 
   @Nullable String findUnreadyReason() {
@@ -240,7 +246,8 @@ final class NodeMonitor {
         producers.listBlockedProducers(),
         rejectedCounts,
         findClockProblem(),
-        listOversizedGroupIds());
+        listOversizedGroupIds(),
+        topicReaders);
   }
 
   private List<Integer> listOversizedGroupIds() {

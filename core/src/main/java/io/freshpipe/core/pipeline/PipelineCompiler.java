@@ -115,9 +115,15 @@ public final class PipelineCompiler {
     if (previous == null) {
       streams.add(stream);
       changes.add("added stream " + stream.name());
+      if (stream.topic() != null) {
+        changes.add(TopicCompiler.describeTopic(stream));
+      }
       return;
     }
     streams.set(streams.indexOf(previous), stream);
+    if (!stream.getTopic().equals(previous.getTopic())) {
+      changes.add(TopicCompiler.describeTopic(stream));
+    }
     if (stream.rejectsInvalidBatch() != previous.rejectsInvalidBatch()) {
       changes.add("changed on_invalid of stream " + stream.name());
     }

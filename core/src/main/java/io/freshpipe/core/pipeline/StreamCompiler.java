@@ -9,6 +9,7 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamSchema.Field;
 import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
+import io.freshpipe.protocol.catalog.StreamTopic;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,6 +52,7 @@ final class StreamCompiler {
             "event_id_field",
             "event_time_field",
             "sources",
+            "topic",
             "retired_sources",
             "on_invalid");
     existing = catalog.findStream(name);
@@ -89,6 +91,7 @@ final class StreamCompiler {
     long retentionMillis =
         readSetting(
             "retention", YamlValue::readDurationMillis, StreamSchema::retentionMillis, null);
+    StreamTopic topic = mergeTopic();
     return new StreamSchema(
         existing == null ? catalog.nextStreamId() : existing.id(),
         name,
@@ -100,7 +103,22 @@ final class StreamCompiler {
         List.copyOf(sources),
         readRejectsInvalidBatch(),
         existing == null ? 0 : existing.retentionHorizon(),
-        existing == null ? 0 : existing.firstHorizon());
+        existing == null ? 0 : existing.firstHorizon(),
+        topic.equals(StreamTopic.NONE) ? null : topic);
+  }
+
+  /** Returns the stream's topic, and makes it one of the sources. */
+  private StreamTopic mergeTopic() {
+    StreamTopic previous = existing == null ? StreamTopic.NONE : existing.getTopic();
+    YamlValue value = section.findValue("topic");
+    StreamTopic topic = value == null ? previous : TopicCompiler.compileTopic(value, previous);
+    if (!topic.getSourceName().equals(previous.getSourceName())) {
+      sources.remove(previous.getSourceName());
+    }
+    if (topic.hasReader()) {
+      sources.add(topic.getSourceName());
+    }
+    return topic;
   }
 
   private boolean readRejectsInvalidBatch() {

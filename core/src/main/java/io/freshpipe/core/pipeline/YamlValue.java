@@ -80,6 +80,10 @@ final class YamlValue {
     return requireFieldName(key);
   }
 
+  boolean isScalar() {
+    return node instanceof ScalarNode;
+  }
+
   String readName() {
     return requireName(readText());
   }

@@ -42,7 +42,8 @@ class ReplacementTest {
       cluster.runFor(2500);
       node = cluster.restartNode(node);
       node.health =
-          new NodeHealth(becomesReady ? null : "catching up", List.of(), Map.of(), null, List.of());
+          new NodeHealth(
+              becomesReady ? null : "catching up", List.of(), Map.of(), null, List.of(), List.of());
       cluster.runFor(2000);
     }
 

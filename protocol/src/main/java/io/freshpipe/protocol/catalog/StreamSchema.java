@@ -1,6 +1,8 @@
 package io.freshpipe.protocol.catalog;
 
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream's definition. Ids start at 1. Fields are only appended, so a field's index is stable.
@@ -12,6 +14,7 @@ import java.util.List;
  * @param retentionHorizon replicas may delete events with an earlier event time; 0 if none may be
  *     deleted
  * @param firstHorizon the first {@code retentionHorizon} above 0, or 0
+ * @param topic null if the stream never had one, and in a client's catalog
  */
 public record StreamSchema(
     int id,
@@ -24,7 +27,8 @@ public record StreamSchema(
     List<String> sources,
     boolean rejectsInvalidBatch,
     long retentionHorizon,
-    long firstHorizon) {
+    long firstHorizon,
+    @Nullable StreamTopic topic) {
   /** Creates a stream with the default options. */
   public StreamSchema(
       int id,
@@ -46,7 +50,12 @@ public record StreamSchema(
         sources,
         false,
         0,
-        0);
+        0,
+        null);
+  }
+
+  public StreamTopic getTopic() {
+    return Objects.requireNonNullElse(topic, StreamTopic.NONE);
   }
 
   public StreamSchema withRetentionHorizon(long newHorizon) {
@@ -61,7 +70,8 @@ public record StreamSchema(
         sources,
         rejectsInvalidBatch,
         newHorizon,
-        firstHorizon == 0 ? newHorizon : firstHorizon);
+        firstHorizon == 0 ? newHorizon : firstHorizon,
+        topic);
   }
 
   /** Returns the least time by which the horizon trails the oldest event that can be accepted. */

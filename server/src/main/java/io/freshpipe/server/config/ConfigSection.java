@@ -3,6 +3,9 @@ package io.freshpipe.server.config;
 import io.freshpipe.core.expression.Suggestions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 
 /** Typed access to one YAML mapping. A key with a null value counts as absent. */
@@ -92,6 +95,41 @@ final class ConfigSection {
           new ConfigSection(element, keyPrefix + key + "[" + sections.size() + "].", knownKeys));
     }
     return sections;
+  }
+
+  /** Returns the sections of a mapping whose keys the user chooses. */
+  Map<String, ConfigSection> getNamedSections(String key, List<String> knownKeys) {
+    Map<String, ConfigSection> sections = new TreeMap<>();
+    getEntries(key)
+        .forEach(
+            entry ->
+                sections.put(
+                    entry.getKey(),
+                    new ConfigSection(
+                        entry.getValue(),
+                        keyPrefix + key + "." + entry.getKey() + ".",
+                        knownKeys)));
+    return sections;
+  }
+
+  /** Returns a mapping of scalars. An error quotes no value, since it may be a secret. */
+  Map<String, String> getStringMap(String key) {
+    Map<String, String> values = new TreeMap<>();
+    for (Map.Entry<String, JsonNode> entry : getEntries(key)) {
+      if (!entry.getValue().isValueNode() || entry.getValue().isNull()) {
+        throw new ConfigException(
+            keyPrefix + key + "." + entry.getKey() + " must be a single value");
+      }
+      values.put(entry.getKey(), entry.getValue().asString());
+    }
+    return values;
+  }
+
+  private Set<Map.Entry<String, JsonNode>> getEntries(String key) {
+    if (hasKey(key) && !getValue(key).isObject()) {
+      throw new ConfigException(keyPrefix + key + " must be a mapping");
+    }
+    return mapping.path(key).properties();
   }
 
   ConfigException createValueError(String key, String expectation) {

@@ -5,6 +5,7 @@ import io.freshpipe.protocol.message.NodeAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,8 @@ public record NodeConfig(
     AdmissionPolicy admissionPolicy,
     Duration replacementDelay,
     @Nullable Integer partitionCount,
-    @Nullable SecurityFiles security) {
+    @Nullable SecurityFiles security,
+    Map<String, KafkaClusterConfig> kafkaClusters) {
 
   public boolean isTls() {
     return security != null;

@@ -59,7 +59,8 @@ public final class NodeConfigFile {
           "admission_policy",
           "replacement_delay_seconds",
           "partitions",
-          "security");
+          "security",
+          "kafka_clusters");
   private static final List<String> SECURITY_KEYS =
       List.of("ca_file", "certificate_file", "key_file", "tokens_file");
   private static final List<String> ENDPOINT_KEYS =
@@ -180,7 +181,8 @@ public final class NodeConfigFile {
         section.hasKey("partitions")
             ? section.getInteger("partitions", 1, ClusterMetadata.MAX_PARTITION_COUNT)
             : null,
-        parseSecurity(section, listenHost, file));
+        parseSecurity(section, listenHost, file),
+        KafkaClusterConfig.parseClusters(section));
   }
 
   private static @Nullable SecurityFiles parseSecurity(

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +39,8 @@ class NodeConfigFileTest {
                 AdmissionPolicy.SLACK,
                 Duration.ofMinutes(10),
                 null,
-                null));
+                null,
+                Map.of()));
   }
 
   @Test
@@ -99,7 +101,8 @@ class NodeConfigFileTest {
                     directory.resolve("ca.pem"),
                     directory.resolve("n.pem"),
                     Path.of("/n.key"),
-                    directory.resolve("t.yaml"))));
+                    directory.resolve("t.yaml")),
+                Map.of()));
     assertThat(endpoint.toAddress(true))
         .isEqualTo(
             new NodeAddress(4, "[::1]:9003", "[::1]:9002", "https://[::1]:9000", "[::1]:9001"));

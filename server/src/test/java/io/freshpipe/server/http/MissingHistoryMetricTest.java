@@ -17,7 +17,8 @@ class MissingHistoryMetricTest {
   @ParameterizedTest
   @CsvSource({"the node has not yet heard from the cluster, NaN", ", 0"})
   void isZeroOnlyOnceTheNodeHasBeenReady(String startingReason, double expectedValue) {
-    NodeHealth health = new NodeHealth(startingReason, List.of(), Map.of(), null, List.of());
+    NodeHealth health =
+        new NodeHealth(startingReason, List.of(), Map.of(), null, List.of(), List.of());
     NodeMetrics sample =
         new NodeMetrics(
             List.of(),

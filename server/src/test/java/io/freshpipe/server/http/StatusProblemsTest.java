@@ -43,7 +43,8 @@ class StatusProblemsTest {
     assertThat(describeState(NodeState.DOWN, null)).isEqualTo("DOWN");
     assertThat(
             describeState(
-                NodeState.UP, new NodeHealth("catching up", List.of(), Map.of(), null, List.of())))
+                NodeState.UP,
+                new NodeHealth("catching up", List.of(), Map.of(), null, List.of(), List.of())))
         .isEqualTo("STARTING");
     assertThat(describeState(NodeState.UP, NodeHealth.HEALTHY)).isEqualTo("UP");
   }

@@ -168,7 +168,8 @@ class PipelineChangeTest {
             List.of(),
             rejectsBatch,
             0,
-            0);
+            0,
+            null);
     return new Catalog(List.of(stream), List.of(), 1);
   }
 }

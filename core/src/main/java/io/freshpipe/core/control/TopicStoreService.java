@@ -1,0 +1,122 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.raft.LogEntry;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.topic.TopicStore;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replicates the {@link TopicStore} in the metadata group's log, so that a backup has it. It
+ * changes no metadata version. A read is an entry too, so a deposed leader answers none.
+ */
+public final class TopicStoreService {
+  /** The first byte of entries and snapshots, distinct from those of the group's other contents. */
+  private static final int FORMAT_VERSION = 0x54;
+
+  private static final RecordCodec<Proposal> PROPOSALS =
+      new RecordCodec<>("topic command", FORMAT_VERSION, Proposal.class);
+  private static final RecordCodec<Snapshot> SNAPSHOTS =
+      new RecordCodec<>("topic snapshot", FORMAT_VERSION, Snapshot.class);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final ControlHost host;
+  private final NodeRuntime runtime;
+  private final LeaderRoute route;
+  private final RequestForwarder<Result> requests;
+  private TopicStore store = new TopicStore(List.of());
+  private int leaderId = NodeAddress.NO_NODE;
+
+  /**
+   * A command's result. Unless {@code isCommitted}, it has timed out, and may still take effect.
+   */
+  public record Result(boolean isCommitted, @Nullable TopicState state) {}
+
+  record Proposal(int originId, long requestId, TopicCommand command) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
+  record Snapshot(List<TopicState> states, byte[] otherState) {}
+
+  TopicStoreService(ControlChannel channel, ControlHost host, NodeRuntime runtime) {
+    this.host = host;
+    this.runtime = runtime;
+    route = new LeaderRoute(channel, runtime.random());
+    requests = new RequestForwarder<>(route::sendRequest, TIMEOUT_NANOS);
+  }
+
+  /** Runs a command at the metadata leader, perhaps repeatedly. {@code callback} runs once. */
+  public void submitCommand(TopicCommand command, Consumer<Result> callback) {
+    long requestId = runtime.random().nextLong();
+    long nowNanos = runtime.clock().getMonotonicNanos();
+    requests.addRequest(
+        requestId,
+        new ControlMessage.TopicRequest(requestId, command),
+        callback,
+        () -> new Result(false, null),
+        nowNanos);
+    requests.onTick(leaderId, nowNanos);
+  }
+
+  /** Proposes a command, or drops it for its origin to resend. */
+  void onRequest(int originId, int hopId, ControlMessage.TopicRequest request) {
+    route.recordReturnHop(originId, hopId);
+    RaftGroup group = host.getMetadataGroup();
+    if (group != null) {
+      group.propose(
+          PROPOSALS.encodeValue(new Proposal(originId, request.requestId(), request.command())));
+    }
+  }
+
+  void onReply(ControlMessage.TopicReply reply) {
+    requests.completeRequest(reply.requestId(), new Result(true, reply.state()));
+  }
+
+  void onTick(@Nullable ClusterMetadata metadata, int newLeaderId, long nowNanos) {
+    leaderId = newLeaderId;
+    route.updateRelays(metadata, leaderId);
+    requests.onTick(leaderId, nowNanos);
+  }
+
+  /** Applies a committed entry, and returns false if it is not a topic command. */
+  boolean tryApplyEntry(RaftGroup group, LogEntry entry) {
+    if (entry.payload()[0] != FORMAT_VERSION) {
+      return false;
+    }
+    Proposal proposal = PROPOSALS.decodeValue(entry.payload());
+    TopicState state = store.applyCommand(proposal.command());
+    if (group.isLeader() && entry.term() == group.getTerm()) {
+      route.sendReply(
+          proposal.originId(), new ControlMessage.TopicReply(proposal.requestId(), state));
+    }
+    return true;
+  }
+
+  /**
+   * Returns the state of a log snapshot: the store without dropped streams, and {@code otherState}.
+   */
+  byte[] encodeSnapshot(byte[] otherState, Catalog catalog) {
+    return SNAPSHOTS.encodeValue(
+        new Snapshot(
+            store.listStates().stream()
+                .filter(state -> !catalog.isStreamDropped(state.key().streamId()))
+                .toList(),
+            otherState));
+  }
+
+  /** Restores the store, and returns the other state, which is all that release 0.2.0 wrote. */
+  byte[] installSnapshot(byte[] state) {
+    Snapshot snapshot =
+        state.length > 0 && state[0] == FORMAT_VERSION
+            ? SNAPSHOTS.decodeValue(state)
+            : new Snapshot(List.of(), state);
+    store = new TopicStore(snapshot.states());
+    return snapshot.otherState();
+  }
+}

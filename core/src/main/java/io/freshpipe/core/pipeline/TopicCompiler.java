@@ -1,0 +1,70 @@
+package io.freshpipe.core.pipeline;
+
+import io.freshpipe.core.expression.Suggestions;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.StreamTopic;
+import io.freshpipe.protocol.catalog.StreamTopic.Format;
+import io.freshpipe.protocol.catalog.StreamTopic.Start;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Merges a stream's {@code topic} with the one in the catalog. */
+final class TopicCompiler {
+  private static final Pattern TOPIC_NAME = Pattern.compile("[\\w.-]{1,249}");
+
+  private TopicCompiler() {}
+
+  static StreamTopic compileTopic(YamlValue value, StreamTopic existing) {
+    if (value.isScalar()) {
+      if (!value.readText().equals("none")) {
+        throw value.createError(
+            "expected a mapping, such as {cluster: main, name: payments}, or none");
+      }
+      return new StreamTopic("", "", Format.JSON, Start.EARLIEST, existing.generation());
+    }
+    YamlValue.Section section = value.readSection("cluster", "name", "format", "start");
+    String cluster = section.getValue("cluster").readName();
+    YamlValue formatValue = section.findValue("format");
+    Format format =
+        formatValue == null ? Format.JSON : formatValue.readEnum("format", Format.values());
+    YamlValue startValue = section.findValue("start");
+    Start start =
+        startValue == null ? Start.EARLIEST : startValue.readEnum("start", Start.values());
+    if (section.findValue("name") == null && format != Format.JSON && startValue == null) {
+      // The cluster only supplies the schema registry for the Kafka port.
+      return new StreamTopic(cluster, "", format, start, existing.generation());
+    }
+    String name = readTopicName(section.getValue("name"));
+    if (!cluster.equals(existing.cluster()) || !name.equals(existing.name())) {
+      return new StreamTopic(cluster, name, format, start, existing.generation() + 1);
+    }
+    if (startValue != null && start != existing.start()) {
+      throw startValue.createError(
+          "the start of a topic that the stream already reads cannot change; apply 'topic: none' first");
+    }
+    return new StreamTopic(cluster, name, format, existing.start(), existing.generation());
+  }
+
+  /** Returns the line that {@code apply} prints for a stream's new {@code topic}. */
+  static String describeTopic(StreamSchema stream) {
+    StreamTopic topic = stream.getTopic();
+    return "stream %s reads %s, and decodes Kafka records as %s"
+        .formatted(
+            stream.name(),
+            topic.hasReader()
+                ? "topic " + topic.name() + " of Kafka cluster " + topic.cluster()
+                : "no topic",
+            topic.format().name().toLowerCase(Locale.ROOT));
+  }
+
+  private static String readTopicName(YamlValue value) {
+    String name = value.readText();
+    if (!TOPIC_NAME.matcher(name).matches()) {
+      throw value.createError(
+          "invalid topic name "
+              + Suggestions.quoteText(name)
+              + "; use 1 to 249 ASCII letters, digits, '_', '-' and '.'");
+    }
+    return name;
+  }
+}

@@ -1,0 +1,46 @@
+package io.freshpipe.core.topic;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An idempotent operation on the {@link TopicStore}. Any number of readers may send them in any
+ * order. The result is the new state, or none if the key has not started.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface TopicCommand {
+  TopicKey key();
+
+  record Load(TopicKey key) implements TopicCommand {}
+
+  /**
+   * Stores {@code state} if the stored topic id is {@code replacedTopicId}; null means no state.
+   */
+  record Start(TopicState state, @Nullable String replacedTopicId) implements TopicCommand {
+    @Override
+    public TopicKey key() {
+      return state.key();
+    }
+  }
+
+  /**
+   * Raises positions. The result omits the partitions, since every reader sends one each second.
+   */
+  record Advance(TopicKey key, String topicId, Map<Integer, TopicPosition> positions)
+      implements TopicCommand {}
+
+  /**
+   * Moves each partition that Kafka cannot serve at its {@code failedPositions} to its {@code
+   * newOffsets}, and records a loss. It ignores a partition that another reader has taken further.
+   */
+  record Reset(
+      TopicKey key,
+      String topicId,
+      Map<Integer, TopicPosition> failedPositions,
+      Map<Integer, Long> newOffsets)
+      implements TopicCommand {}
+
+  /** Clears the state's loss if it equals {@code loss}. */
+  record AcceptLoss(TopicKey key, String loss) implements TopicCommand {}
+}

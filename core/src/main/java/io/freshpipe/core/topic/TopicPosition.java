@@ -1,0 +1,24 @@
+package io.freshpipe.core.topic;
+
+import java.util.Comparator;
+
+/**
+ * How far a Kafka partition is stored: the events of all records below {@code offset} are
+ * acknowledged.
+ *
+ * @param leaderEpoch that of the record before {@code offset}, or -1. It reveals a truncation.
+ * @param resetCount how often the offset was moved because Kafka no longer had it
+ * @param expiredCount the records below {@code offset} that were past the stream's retention
+ */
+public record TopicPosition(long offset, int leaderEpoch, int resetCount, long expiredCount)
+    implements Comparable<TopicPosition> {
+  public static final int NO_EPOCH = -1;
+
+  private static final Comparator<TopicPosition> ORDER =
+      Comparator.comparingInt(TopicPosition::resetCount).thenComparingLong(TopicPosition::offset);
+
+  @Override
+  public int compareTo(TopicPosition other) {
+    return ORDER.compare(this, other);
+  }
+}

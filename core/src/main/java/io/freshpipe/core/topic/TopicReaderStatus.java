@@ -1,0 +1,24 @@
+package io.freshpipe.core.topic;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of one reader, or the sum of a topic's readers. Record counts are differences of
+ * offsets, so they include transaction markers and compacted records.
+ *
+ * @param partIndex which share of the topic's partitions the reader has, out of {@code partCount}
+ * @param lagRecordCount the records below the last known end offsets that are not yet read
+ * @param loadedRecordCount those of the initial load's {@code loadRecordCount} that are read
+ * @param expiredRecordCount the records that were skipped as past the stream's retention
+ * @param problem why the reader proves no bound, or null
+ */
+public record TopicReaderStatus(
+    String stream,
+    String topic,
+    int partIndex,
+    int partCount,
+    long lagRecordCount,
+    long loadedRecordCount,
+    long loadRecordCount,
+    long expiredRecordCount,
+    @Nullable String problem) {}

@@ -1,0 +1,52 @@
+package io.freshpipe.core.topic;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cluster stores about a stream's topic.
+ *
+ * @param topicId Kafka's id of the topic, or empty if the topic did not yet exist
+ * @param loadRanges by Kafka partition, the records of the initial load
+ * @param positions by Kafka partition, for those that have advanced
+ * @param loss which records Kafka deleted before they were stored, until an operator accepts that
+ */
+public record TopicState(
+    TopicKey key,
+    String topicId,
+    Map<Integer, LoadRange> loadRanges,
+    Map<Integer, TopicPosition> positions,
+    @Nullable String loss) {
+  /** The offsets from {@code start} to before {@code end}. */
+  public record LoadRange(long start, long end) {}
+
+  /** A partition that was added later has an empty range at offset 0. */
+  public LoadRange getLoadRange(int partition) {
+    return loadRanges.getOrDefault(partition, new LoadRange(0, 0));
+  }
+
+  public TopicPosition getPosition(int partition) {
+    return positions.getOrDefault(
+        partition,
+        new TopicPosition(getLoadRange(partition).start(), TopicPosition.NO_EPOCH, 0, 0));
+  }
+
+  TopicState mergePositions(Map<Integer, TopicPosition> newPositions) {
+    Map<Integer, TopicPosition> merged = new HashMap<>(positions);
+    newPositions.forEach(
+        (partition, position) ->
+            merged.put(partition, Collections.max(List.of(getPosition(partition), position))));
+    return new TopicState(key, topicId, loadRanges, merged, loss);
+  }
+
+  TopicState withLoss(@Nullable String newLoss) {
+    return new TopicState(key, topicId, loadRanges, positions, newLoss);
+  }
+
+  TopicState withoutPartitions() {
+    return new TopicState(key, topicId, Map.of(), Map.of(), loss);
+  }
+}

@@ -1,0 +1,85 @@
+package io.freshpipe.core.topic;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The deterministic state machine that holds the newest {@link TopicState} of each stream. */
+public final class TopicStore {
+  private final Map<Integer, TopicState> statesByStream = new TreeMap<>();
+
+  public TopicStore(List<TopicState> states) {
+    states.forEach(state -> statesByStream.put(state.key().streamId(), state));
+  }
+
+  public List<TopicState> listStates() {
+    return List.copyOf(statesByStream.values());
+  }
+
+  public @Nullable TopicState applyCommand(TopicCommand command) {
+    TopicState state = statesByStream.get(command.key().streamId());
+    if (state == null || state.key().generation() < command.key().generation()) {
+      if (!(command instanceof TopicCommand.Start start) || start.replacedTopicId() != null) {
+        return null;
+      }
+      state = start.state();
+    } else if (state.key().equals(command.key())) {
+      state = updateState(state, command);
+    } else {
+      return null;
+    }
+    statesByStream.put(command.key().streamId(), state);
+    return command instanceof TopicCommand.Advance ? state.withoutPartitions() : state;
+  }
+
+  private static TopicState updateState(TopicState state, TopicCommand command) {
+    return switch (command) {
+      case TopicCommand.Start start when state.topicId().equals(start.replacedTopicId()) ->
+          start.state();
+      case TopicCommand.Advance advance when state.topicId().equals(advance.topicId()) ->
+          state.mergePositions(advance.positions());
+      case TopicCommand.Reset reset when state.topicId().equals(reset.topicId()) ->
+          resetPositions(state, reset);
+      case TopicCommand.AcceptLoss accept when accept.loss().equals(state.loss()) ->
+          state.withLoss(null);
+      default -> state;
+    };
+  }
+
+  private static TopicState resetPositions(TopicState state, TopicCommand.Reset reset) {
+    TreeMap<Integer, TopicPosition> moved = new TreeMap<>();
+    reset
+        .failedPositions()
+        .forEach(
+            (partition, failed) -> {
+              TopicPosition stored = state.getPosition(partition);
+              if (stored.compareTo(failed) <= 0) {
+                long offset = Objects.requireNonNull(reset.newOffsets().get(partition));
+                moved.put(
+                    partition,
+                    new TopicPosition(
+                        offset,
+                        TopicPosition.NO_EPOCH,
+                        stored.resetCount() + 1,
+                        stored.expiredCount()));
+              }
+            });
+    if (moved.isEmpty()) {
+      return state;
+    }
+    int partition = moved.firstKey();
+    long oldOffset = state.getPosition(partition).offset();
+    long newOffset = moved.firstEntry().getValue().offset();
+    String loss =
+        newOffset > oldOffset
+            ? "offsets %d to %d of Kafka partition %d expired unread"
+                .formatted(oldOffset, newOffset - 1, partition)
+            : "Kafka partition %d was truncated, and is read again from offset %d"
+                .formatted(partition, newOffset);
+    return state
+        .mergePositions(moved)
+        .withLoss(moved.size() > 1 || state.loss() != null ? loss + ", among other losses" : loss);
+  }
+}
