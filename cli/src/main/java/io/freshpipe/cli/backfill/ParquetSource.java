@@ -217,7 +217,9 @@ final class ParquetSource implements RowSource {
         return null;
       }
     }
-    return struct.getValue(column.node().name());
+    Object value = struct.getValue(column.node().name());
+    // The library replaces invalid UTF-8, so such a string is decoded again from its bytes.
+    return value instanceof String text && text.indexOf('\uFFFD') >= 0 ? struct.getBinary(column.node().name()) : value;
   }
 
   private @Nullable Object[] convertValues(@Nullable Object[] values) {
@@ -245,7 +247,7 @@ final class ParquetSource implements RowSource {
       return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException e) {
       throw new InvalidInputException(
-          property.name() + " is binary data that is not UTF-8; cast the column to a string");
+          property.name() + " has bytes that are not UTF-8; convert the column to UTF-8 text");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.backfill;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,6 +89,15 @@ final class ParquetSourceTest {
   void repeatedNameIsRefused(String name, String expectedColumn) {
     assertThatThrownBy(() -> readAmounts(SAMPLE_DIRECTORY.resolve(name + ".parquet")))
         .hasMessageContaining("two columns are named '" + expectedColumn + "'");
+  }
+
+  @Test
+  void stringWithInvalidUtf8IsRejected() throws Exception {
+    Path file = writeFile("input", "if(range = 0, 'Malmo', chr(65533)) AS note", 2);
+    Files.writeString(file, Files.readString(file, ISO_8859_1).replace("Malmo", "Malm\u00f6"), ISO_8859_1);
+
+    assertThat(ImportFixture.readColumn(file, options, "note"))
+        .satisfiesExactly(error -> assertThat(error).contains("not UTF-8"), note -> assertThat(note).isEqualTo("\uFFFD"));
   }
 
   @Test
