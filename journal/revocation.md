@@ -37,3 +37,16 @@ The hosts were Debian 12 containers with systemd and sshd, each in its own netwo
   the revoked node's report, as the restart rule requires, until `recover --trust-disk`. The procedure now warns of this.
 - `add-node` took the highest directory's id plus one. After a removed node's directory was deleted, it issued that id
   again. It now counts revoked ids.
+
+## Revoking by rotation
+
+`# revoked:` lines in `ca.pem` protected only the bundled clients, and needed a parser in each. Every TLS client understands a
+missing authority, so `revoke-node` now replaces it, and nodes reload their certificates.
+
+| option | result |
+| --- | --- |
+| A new, unrelated authority | Not built. Removing a healthy node would lock out every client until it had the new file, and nodes could not connect while the files were being copied. |
+| The old authority signs the new one as an intermediate | Not built. Released authorities have a path length of 0. |
+| The new authority keeps the name, and the old key signs a self-issued link | Built. Such a certificate does not count against the path length. Nodes keep trusting the old authorities, since they refuse by node id. |
+
+Each revocation adds a link to the chain. The JDK accepts 8 certificates from a client, so the newest 7 links are kept.

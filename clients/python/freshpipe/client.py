@@ -15,7 +15,6 @@ from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from .results import Context, KeyRead, ReadResult, ReadStatus, WriteResult, WriteStatus
-from .tls import create_ssl_context
 from .transport import NodeConnection, NodeError, Reply, RequestError
 
 STALENESS_BUDGET_MS = 2000
@@ -63,7 +62,7 @@ class Client:
         if ca_file is not None:
             if ssl_context is not None:
                 raise ValueError("ca_file and ssl_context are both set, expected at most one")
-            ssl_context = create_ssl_context(ca_file)
+            ssl_context = ssl.create_default_context(cafile=os.fspath(ca_file))
         self._nodes = [NodeConnection(url, auth_token, ssl_context) for url in url_list]
         self._session_token = session_token
         self._locks_by_process_id: dict[int, threading.Lock] = {}

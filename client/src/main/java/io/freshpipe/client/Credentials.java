@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +45,7 @@ public final class Credentials {
     return new Credentials(newToken, caFile);
   }
 
-  /**
-   * Trusts only the PEM certificates in {@code file}, and refuses the nodes that it revokes. With
-   * null, it uses the JVM's trust store.
-   */
+  /** Trusts only the PEM certificates in {@code file}. With null, it uses the JVM's trust store. */
   public Credentials withCaFile(@Nullable Path file) {
     return new Credentials(token, file);
   }
@@ -92,11 +88,8 @@ public final class Credentials {
           SslContextBuilder.forClient()
               .sslProvider(provider)
               .endpointIdentificationAlgorithm("HTTPS");
-      return (caFile == null
-              ? builder
-              : builder.trustManager(CaFile.createTrustManagerFactory(caFile)))
-          .build();
-    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      return (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
+    } catch (IOException | IllegalArgumentException e) {
       throw new FreshpipeException(
           "the CA file "
               + caFile

@@ -257,6 +257,7 @@ public final class NodeServer {
         fileLoops.scheduleWithFixedDelay(
             () -> {
               store.reloadTokens();
+              tls.reloadCertificates();
               tls.closeRevokedConnections();
             },
             TOKEN_RELOAD_SECONDS,

@@ -219,7 +219,9 @@ final class ParquetSource implements RowSource {
     }
     Object value = struct.getValue(column.node().name());
     // The library replaces invalid UTF-8, so such a string is decoded again from its bytes.
-    return value instanceof String text && text.indexOf('\uFFFD') >= 0 ? struct.getBinary(column.node().name()) : value;
+    return value instanceof String text && text.indexOf('\uFFFD') >= 0
+        ? struct.getBinary(column.node().name())
+        : value;
   }
 
   private @Nullable Object[] convertValues(@Nullable Object[] values) {

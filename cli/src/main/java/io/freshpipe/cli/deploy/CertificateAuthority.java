@@ -53,6 +53,9 @@ final class CertificateAuthority {
   /** A certificate and its PKCS #8 private key, both in PEM. */
   record PemPair(String certificate, String key) {}
 
+  /** A new authority, and the certificate by which the previous one vouches for its key. */
+  record Successor(PemPair authority, String linkCertificate) {}
+
   /** Loads the first authority of {@code certificateFile}, which is the one that issues. */
   CertificateAuthority(Path certificateFile, Path keyFile) throws IOException {
     certificate = NodeTls.readCertificate(certificateFile);
@@ -71,18 +74,38 @@ final class CertificateAuthority {
   }
 
   static PemPair generateAuthority(String clusterId) throws IOException {
+    // Two authorities are trusted during a rotation, and verifiers look an issuer up by its name.
+    X500Principal subject =
+        new X500Principal(
+            "CN=freshpipe CA %08x,O=%s".formatted(new SecureRandom().nextInt(), clusterId));
+    KeyPair keys = generateKeys();
+    return certifyAuthority(subject, keys, keys);
+  }
+
+  /**
+   * Generates an authority with this one's name and a new key. With equal names, the link is
+   * self-issued, so it does not count against a path length constraint (RFC 5280, 4.2.1.9).
+   */
+  Successor generateSuccessor() throws IOException {
+    X500Principal subject = certificate.getSubjectX500Principal();
+    KeyPair keys = generateKeys();
+    PemPair link = certifyAuthority(subject, keys, new KeyPair(certificate.getPublicKey(), key));
+    return new Successor(certifyAuthority(subject, keys, keys), link.certificate());
+  }
+
+  private static PemPair certifyAuthority(X500Principal subject, KeyPair keys, KeyPair issuerKeys)
+      throws IOException {
     try {
-      KeyPair keys = generateKeys();
-      // Two authorities are trusted during a rotation, and verifiers look an issuer up by its name.
-      X500Principal subject =
-          new X500Principal(
-              "CN=freshpipe CA %08x,O=%s".formatted(new SecureRandom().nextInt(), clusterId));
       X509v3CertificateBuilder builder =
           startCertificate(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(true))
               .addExtension(
-                  Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
-      return signCertificate(builder, keys.getPrivate(), keys.getPrivate());
+                  Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuerKeys.getPublic()));
+      return signCertificate(builder, issuerKeys.getPrivate(), keys.getPrivate());
     } catch (GeneralSecurityException | OperatorCreationException exception) {
       throw new IOException("cannot generate the certificate authority: " + exception, exception);
     }
@@ -135,17 +158,26 @@ final class CertificateAuthority {
   }
 
   boolean isIssuerOf(X509Certificate nodeCertificate) {
-    return nodeCertificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal());
+    try {
+      nodeCertificate.verify(certificate.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   String encodeCertificate() throws IOException {
     return encodePem(certificate);
   }
 
-  private static KeyPair generateKeys() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
+  private static KeyPair generateKeys() throws IOException {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException exception) {
+      throw new IOException("cannot generate a P-256 key: " + exception, exception);
+    }
   }
 
   private static X509v3CertificateBuilder startCertificate(

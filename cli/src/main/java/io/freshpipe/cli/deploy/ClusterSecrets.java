@@ -1,7 +1,6 @@
 package io.freshpipe.cli.deploy;
 
 import io.freshpipe.cli.CommandException;
-import io.freshpipe.client.CaFile;
 import io.freshpipe.client.Credentials;
 import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.Role;
@@ -31,12 +30,17 @@ public final class ClusterSecrets {
   private static final String CERTIFICATE_FILE = "node.pem";
   private static final String KEY_FILE = "node.key";
   private static final String TOKENS_FILE = "tokens.yaml";
+  private static final String LINKS_FILE = "ca-links.pem";
+  private static final String OLD_AUTHORITIES_FILE = "ca-old.pem";
   private static final String LAST_ID_FILE = "last-node-id";
   private static final String NODE_PREFIX = "node-";
   private static final String SECRET_MODE = "rw-------";
   private static final String PUBLIC_MODE = "rw-r--r--";
   private static final int TOKEN_BYTES = 32;
   private static final int QUORUM_SIZE = 2;
+
+  /** The JDK refuses a client's chain of over 8 certificates. */
+  static final int MAX_LINK_COUNT = 7;
 
   private final Path root;
 
@@ -82,15 +86,19 @@ public final class ClusterSecrets {
     writeFile(root.resolve(LAST_ID_FILE), Math.max(nodeId, readLastNodeId()) + "\n", PUBLIC_MODE);
     Path directory = Files.createDirectories(getNodeDirectory(nodeId));
     writeFile(directory.resolve(KEY_FILE), pair.key(), SECRET_MODE);
-    writeFile(directory.resolve(CA_FILE), Files.readString(getCaFile()), PUBLIC_MODE);
+    writeFile(directory.resolve(CA_FILE), readNodeAuthorities(), PUBLIC_MODE);
     writeFile(directory.resolve(TOKENS_FILE), readTokens().formatYaml(), SECRET_MODE);
-    writeFile(directory.resolve(CERTIFICATE_FILE), pair.certificate(), PUBLIC_MODE);
+    writeFile(
+        directory.resolve(CERTIFICATE_FILE),
+        pair.certificate() + readOptionalFile(LINKS_FILE),
+        PUBLIC_MODE);
   }
 
   /** Generates the authority that issues from now on. The previous ones remain trusted. */
   void addAuthority(String clusterId) throws IOException {
     CertificateAuthority.PemPair authority = CertificateAuthority.generateAuthority(clusterId);
-    writeSharedFile(CA_FILE, authority.certificate() + Files.readString(getCaFile()), PUBLIC_MODE);
+    writeAuthorities(authority.certificate() + Files.readString(getCaFile()));
+    Files.deleteIfExists(root.resolve(LINKS_FILE));
     writeFile(getCaKeyFile(), authority.key(), SECRET_MODE);
   }
 
@@ -104,10 +112,14 @@ public final class ClusterSecrets {
             file + " is from an old authority; run 'freshpipe init renew' first");
       }
     }
+    Files.deleteIfExists(root.resolve(OLD_AUTHORITIES_FILE));
     writeAuthorities(authority.encodeCertificate());
   }
 
-  /** Revokes every certificate of a node id, and deletes its key. Its other files remain. */
+  /**
+   * Revokes a node id, deletes its key, and replaces the authority that issued its certificates.
+   * The other nodes then need {@link #issueNodeFiles}.
+   */
   void revokeNode(int nodeId, int highestId) throws IOException {
     List<Integer> nodeIds = listUnrevokedIds(highestId);
     if (nodeId < 1 || nodeId > highestId) {
@@ -119,7 +131,7 @@ public final class ClusterSecrets {
               .formatted(nodeId, nodeIds));
     }
     writeTokens(readTokens().withRevokedNode(nodeId));
-    writeAuthorities(Files.readString(getCaFile()));
+    replaceAuthority();
     Files.deleteIfExists(getNodeDirectory(nodeId).resolve(KEY_FILE));
   }
 
@@ -228,19 +240,38 @@ public final class ClusterSecrets {
     return Integer.parseInt(text);
   }
 
-  /** Writes {@code ca.pem}, with the certificates of {@code pemText} and all revoked nodes. */
-  private void writeAuthorities(String pemText) throws IOException {
-    String clusterId = CertificateAuthority.readClusterId(getCaFile());
-    Stream<String> revocations =
-        readTokens().revokedNodeIds().stream()
-            .map(id -> CaFile.REVOCATION_PREFIX + NodeTls.createSubject(clusterId, id).getName());
-    writeSharedFile(
-        CA_FILE,
-        Stream.concat(
-                revocations,
-                pemText.lines().filter(line -> !line.startsWith(CaFile.REVOCATION_PREFIX)))
-            .collect(Collectors.joining("\n", "", "\n")),
+  /**
+   * Leaves only a new authority in the clients' {@code ca.pem}. The files can be copied in any
+   * order: holders of an old one follow the links, and nodes still trust the old authorities.
+   */
+  private void replaceAuthority() throws IOException {
+    CertificateAuthority.Successor successor = loadAuthority().generateSuccessor();
+    String links = successor.linkCertificate() + readOptionalFile(LINKS_FILE);
+    writeFile(root.resolve(OLD_AUTHORITIES_FILE), readNodeAuthorities(), PUBLIC_MODE);
+    writeFile(
+        root.resolve(LINKS_FILE),
+        Stream.of(links.split("(?=-----BEGIN )"))
+            .limit(MAX_LINK_COUNT)
+            .collect(Collectors.joining()),
         PUBLIC_MODE);
+    writeFile(getCaKeyFile(), successor.authority().key(), SECRET_MODE);
+    writeAuthorities(successor.authority().certificate());
+  }
+
+  private void writeAuthorities(String pemText) throws IOException {
+    writeFile(getCaFile(), pemText, PUBLIC_MODE);
+    for (int nodeId : listNodeIds()) {
+      writeFile(getNodeDirectory(nodeId).resolve(CA_FILE), readNodeAuthorities(), PUBLIC_MODE);
+    }
+  }
+
+  /** Nodes can trust a revoked node's authority, since they refuse that node by its id. */
+  private String readNodeAuthorities() throws IOException {
+    return Files.readString(getCaFile()) + readOptionalFile(OLD_AUTHORITIES_FILE);
+  }
+
+  private String readOptionalFile(String name) throws IOException {
+    return Files.exists(root.resolve(name)) ? Files.readString(root.resolve(name)) : "";
   }
 
   private void writeTokens(TokenFile tokens) throws IOException {

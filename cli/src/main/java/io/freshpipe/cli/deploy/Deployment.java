@@ -185,6 +185,16 @@ final class Deployment {
     return endpoints;
   }
 
+  /** Issues new files to each node that has a directory, and returns their number. */
+  int renewCertificates() throws IOException {
+    List<NodeEndpoint> nodes = readEndpoints();
+    String clusterId = CertificateAuthority.readClusterId(secrets.getCaFile());
+    for (NodeEndpoint node : nodes) {
+      secrets.issueNodeFiles(clusterId, node.id(), node.host());
+    }
+    return nodes.size();
+  }
+
   String describeNode(NodeConfig config) {
     return "node %d  %s  %s"
         .formatted(

@@ -1,7 +1,6 @@
 package io.freshpipe.cli.deploy;
 
 import io.freshpipe.core.control.NodeRole;
-import io.freshpipe.server.config.NodeEndpoint;
 import io.freshpipe.server.security.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +20,7 @@ abstract class UpdateCommand implements Callable<Integer> {
   private static final String COPY_TOKENS =
       " Copy tokens.yaml to every node; a node reloads it within 2 s.";
   private static final String COPY_CA_FILE =
-      " Copy ca.pem to every client and node, and restart the nodes one at a time.";
+      " Copy ca.pem to every client and node; a node reloads it within 2 s.";
 
   @Spec CommandSpec spec;
 
@@ -75,7 +74,8 @@ abstract class UpdateCommand implements Callable<Integer> {
 
   @Command(
       name = "revoke-node",
-      description = "Revokes every certificate of a node, for good. Drain a healthy node first.",
+      description =
+          "Revokes every certificate of a node, for good, by rotating the authority. Drain a healthy node first.",
       footer = {"%nExample:", "  freshpipe init revoke-node 4 --output-dir kestrel"})
   static final class RevokeNode extends UpdateCommand {
     @Parameters(paramLabel = "NODE", description = "The node's id.")
@@ -83,12 +83,24 @@ abstract class UpdateCommand implements Callable<Integer> {
 
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      secrets.revokeNode(nodeId, new Deployment(secrets).findHighestNodeId());
-      return "Revoked node "
-          + nodeId
-          + "."
-          + COPY_TOKENS
-          + " Copy ca.pem to every client, and restart the clients.";
+      Deployment deployment = new Deployment(secrets);
+      int highestId = deployment.findHighestNodeId();
+      secrets.revokeNode(nodeId, highestId);
+      int renewedCount = deployment.renewCertificates();
+      List<Integer> missingIds =
+          secrets.listUnrevokedIds(highestId).stream()
+              .filter(id -> !secrets.hasNodeFiles(id))
+              .toList();
+      return "Revoked node %d, and renewed %d certificates with a new authority. Copy each other node's directory to it; a node reloads its files within 2 s.%s Then give every client %s."
+          .formatted(
+              nodeId,
+              renewedCount,
+              missingIds.isEmpty()
+                  ? ""
+                  : " The directories of the nodes "
+                      + missingIds
+                      + " are missing: copy them back, run 'freshpipe init renew', and copy again.",
+              secrets.getCaFile());
     }
   }
 
@@ -171,15 +183,10 @@ abstract class UpdateCommand implements Callable<Integer> {
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
       Deployment deployment = new Deployment(secrets);
-      String clusterId = deployment.readFirstConfig().clusterId();
       deployment.requireAllDirectories();
-      List<NodeEndpoint> nodes = deployment.readEndpoints();
-      for (NodeEndpoint node : nodes) {
-        secrets.issueNodeFiles(clusterId, node.id(), node.host());
-      }
       return "Renewed "
-          + nodes.size()
-          + " certificates. Copy node.pem and node.key to each node, and restart the nodes one at a time.";
+          + deployment.renewCertificates()
+          + " certificates. Copy node.pem and node.key to each node; a node reloads them within 2 s.";
     }
   }
 }

@@ -94,10 +94,13 @@ final class ParquetSourceTest {
   @Test
   void stringWithInvalidUtf8IsRejected() throws Exception {
     Path file = writeFile("input", "if(range = 0, 'Malmo', chr(65533)) AS note", 2);
-    Files.writeString(file, Files.readString(file, ISO_8859_1).replace("Malmo", "Malm\u00f6"), ISO_8859_1);
+    Files.writeString(
+        file, Files.readString(file, ISO_8859_1).replace("Malmo", "Malm\u00f6"), ISO_8859_1);
 
     assertThat(ImportFixture.readColumn(file, options, "note"))
-        .satisfiesExactly(error -> assertThat(error).contains("not UTF-8"), note -> assertThat(note).isEqualTo("\uFFFD"));
+        .satisfiesExactly(
+            error -> assertThat(error).contains("not UTF-8"),
+            note -> assertThat(note).isEqualTo("\uFFFD"));
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.freshpipe.cli.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.Credentials;
+import io.freshpipe.server.config.SecurityFiles;
+import io.freshpipe.server.security.NodeTls;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -12,65 +14,91 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevokedCertificateTest {
   private static final int REVOKED_ID = 4;
 
-  @Test
-  void clientRefusesTheCertificateOfARevokedNode(@TempDir Path directory) throws IOException {
-    Future<?> handshake = runHandshake(directory, REVOKED_ID);
+  @TempDir private Path directory;
+  private ClusterSecrets secrets;
 
-    assertThat(handshake.isSuccess()).isFalse();
-    assertThat(handshake.cause()).hasMessageContaining("revokes CN=node-4,O=test");
-  }
-
-  @Test
-  void clientAcceptsTheOtherNodes(@TempDir Path directory) throws IOException {
-    assertThat(runHandshake(directory, 1).isSuccess()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the JDK, which Kafka's producer uses, reads no revocation from a PEM file",
-      withExceptions = AssertionError.class)
-  void clientThatReadsOnlyCertificatesRefusesARevokedNode(@TempDir Path directory)
-      throws IOException {
-    SslContext nodeContext = createNodeContext(directory, REVOKED_ID);
-    SslContext clientContext =
-        SslContextBuilder.forClient()
-            .trustManager(directory.resolve("ca.pem").toFile())
-            .sslProvider(SslProvider.JDK)
-            .build();
-
-    assertThat(runHandshake(nodeContext, clientContext).isSuccess()).isFalse();
-  }
-
-  private static SslContext createNodeContext(Path directory, int serverId) throws IOException {
-    ClusterSecrets secrets = new ClusterSecrets(directory);
+  @BeforeEach
+  void generateSecrets() throws IOException {
+    secrets = new ClusterSecrets(directory);
     secrets.generateSecrets("test");
     for (int nodeId = 1; nodeId <= REVOKED_ID; nodeId++) {
       secrets.issueNodeFiles("test", nodeId, "localhost");
     }
-    Path nodeDirectory = secrets.getNodeDirectory(serverId);
-    SslContext nodeContext =
-        SslContextBuilder.forServer(
-                nodeDirectory.resolve("node.pem").toFile(),
-                nodeDirectory.resolve("node.key").toFile())
-            .sslProvider(SslProvider.JDK)
-            .build();
-    secrets.revokeNode(REVOKED_ID, secrets.findHighestNodeId());
-
-    return nodeContext;
   }
 
-  private static Future<?> runHandshake(Path directory, int serverId) throws IOException {
-    return runHandshake(
-        createNodeContext(directory, serverId),
-        Credentials.NONE.withCaFile(directory.resolve("ca.pem")).createSslContext(SslProvider.JDK));
+  @Test
+  void clientWithTheNewCaFileRefusesOnlyTheRevokedNode() throws IOException {
+    SslContext revokedNode = createNodeContext(REVOKED_ID);
+    revokeNode();
+
+    assertThat(runHandshake(revokedNode, createClientContext()).isSuccess()).isFalse();
+    assertThat(runHandshake(createNodeContext(1), createClientContext()).isSuccess()).isTrue();
+  }
+
+  @Test
+  void clientWithAnOldCaFileAcceptsRenewedNodes() throws IOException {
+    SslContext oldClient = createClientContext();
+    for (int count = 0; count < ClusterSecrets.MAX_LINK_COUNT; count++) {
+      revokeNode();
+    }
+
+    assertThat(runHandshake(createNodeContext(1), oldClient).isSuccess()).isTrue();
+  }
+
+  @Test
+  void nodeKeepsItsCertificateUntilTheMatchingKeyArrives() throws IOException {
+    Path node = secrets.getNodeDirectory(1);
+    Path keyFile = node.resolve("node.key");
+    NodeTls tls =
+        new NodeTls(
+            new SecurityFiles(
+                node.resolve("ca.pem"),
+                node.resolve("node.pem"),
+                keyFile,
+                node.resolve("tokens.yaml")),
+            "test",
+            1,
+            _ -> false);
+    SslContext ownClient = tls.getClientContext();
+    SslContext unrenewedPeer = createNodeContext(2);
+    String oldKey = Files.readString(keyFile);
+    revokeNode();
+    String newKey = Files.readString(keyFile);
+
+    Files.writeString(keyFile, oldKey);
+    tls.reloadCertificates();
+    assertThat(tls.hasReloadFailed()).isTrue();
+
+    Files.writeString(keyFile, newKey);
+    tls.reloadCertificates();
+    assertThat(tls.hasReloadFailed()).isFalse();
+    assertThat(runHandshake(unrenewedPeer, ownClient).isSuccess()).isTrue();
+  }
+
+  private void revokeNode() throws IOException {
+    secrets.revokeNode(REVOKED_ID, secrets.findHighestNodeId());
+    secrets.issueNodeFiles("test", 1, "localhost");
+  }
+
+  private SslContext createNodeContext(int nodeId) throws IOException {
+    Path node = secrets.getNodeDirectory(nodeId);
+    return SslContextBuilder.forServer(
+            node.resolve("node.pem").toFile(), node.resolve("node.key").toFile())
+        .sslProvider(SslProvider.JDK)
+        .build();
+  }
+
+  private SslContext createClientContext() {
+    return Credentials.NONE.withCaFile(secrets.getCaFile()).createSslContext(SslProvider.JDK);
   }
 
   private static Future<?> runHandshake(SslContext nodeContext, SslContext clientContext) {

@@ -8,7 +8,6 @@ import io.freshpipe.cli.Main;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
-import io.freshpipe.client.CaFile;
 import io.freshpipe.client.Credentials;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.FreshpipeException;
@@ -16,7 +15,6 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -228,8 +226,12 @@ class TlsClusterTest {
   }
 
   private static String sendRequest(String path, String body) throws Exception {
+    return sendRequest(cluster.getNode(3), path, body);
+  }
+
+  private static String sendRequest(LocalNode node, String path, String body) throws Exception {
     Credentials credentials = secrets.readCredentials("read");
-    URI uri = URI.create(cluster.getNode(3).httpUrl() + path);
+    URI uri = URI.create(node.httpUrl() + path);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(uri).header("Authorization", credentials.createAuthorization(uri));
     try (HttpClient http =
@@ -263,15 +265,31 @@ class TlsClusterTest {
   }
 
   @Test
-  void handshakeErrorNamesTheRevokedNode() throws IOException {
-    String subject =
-        NodeTls.createSubject(CertificateAuthority.readClusterId(secrets.getCaFile()), 1).getName();
-    Path caFile =
-        Files.writeString(
-            root.resolve("revoking.pem"),
-            Files.readString(secrets.getCaFile()) + CaFile.REVOCATION_PREFIX + subject + "\n");
+  void nodesLoadARotatedAuthorityWithoutARestart() throws Exception {
+    for (String command : List.of("add-authority", "renew", "remove-old-authorities")) {
+      assertThat(
+              Main.createCommandLine()
+                  .execute("init", command, "--output-dir", cluster.getDirectory().toString()))
+          .isZero();
+    }
 
-    assertThatThrownBy(() -> connectClient(secrets.readCredentials("read").withCaFile(caFile)))
-        .hasMessageContaining("revokes " + subject);
+    for (LocalNode node : cluster.getNodes()) {
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .ignoreExceptions()
+          .until(() -> sendRequest(node, "/v1/status", null).contains("nodes"));
+    }
+    assertThat(readCount("rotated")).contains("\"count_1d\":0");
+  }
+
+  @Test
+  void handshakeErrorNamesItsCause(@TempDir Path otherDirectory) throws IOException {
+    ClusterSecrets otherSecrets = new ClusterSecrets(otherDirectory);
+    otherSecrets.generateSecrets("other");
+
+    assertThatThrownBy(
+            () ->
+                connectClient(secrets.readCredentials("read").withCaFile(otherSecrets.getCaFile())))
+        .hasMessageContaining("certification path");
   }
 }

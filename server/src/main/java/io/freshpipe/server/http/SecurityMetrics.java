@@ -19,8 +19,14 @@ final class SecurityMetrics {
     GaugeWithCallback.builder()
         .name("freshpipe_tokens_reload_failed")
         .help(
-            "1 while the tokens file is invalid or unreadable, so that revocations have no effect.")
-        .callback(gauge -> gauge.call(security.authenticator().hasReloadFailed() ? 1 : 0))
+            "1 while the tokens file or a certificate file is invalid or unreadable, so that revocations have no effect.")
+        .callback(
+            gauge ->
+                gauge.call(
+                    security.authenticator().hasReloadFailed()
+                            || security.transport().hasReloadFailed()
+                        ? 1
+                        : 0))
         .register(registry);
   }
 

@@ -6,31 +6,20 @@ import io.freshpipe.server.config.SecurityFiles;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
-import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.PrivateKey;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -38,7 +27,6 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
@@ -50,13 +38,8 @@ import org.slf4j.LoggerFactory;
 /** TLS 1.3 with a node's certificate. Only the cluster's certificate authority is trusted. */
 public final class NodeTls implements TransportSecurity {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeTls.class);
-  private static final String PROTOCOL = "TLSv1.3";
-  private static final String HOST_NAME_VERIFICATION = "HTTPS";
-  private static final Pattern PRIVATE_KEY_PATTERN =
-      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
   // A connection to a silent peer must close promptly, with or without its close_notify.
   private static final long CLOSE_TIMEOUT_MILLIS = 100;
-  private static final Duration EXPIRY_WARNING_TIME = Duration.ofDays(30);
 
   /**
    * A handshake's signatures take up to 100 ms in cold code, which the node's event loop cannot
@@ -66,14 +49,13 @@ public final class NodeTls implements TransportSecurity {
 
   private final Pattern nodeSubjectPattern;
   private final IntPredicate isNodeRevoked;
-  private final Instant certificateExpiry;
+  private final SecurityFiles files;
+  private final X500Principal subject;
   // The open connections whose other end has a node certificate, with its node id.
   private final Map<Channel, Integer> nodeConnections = new ConcurrentHashMap<>();
-  private final SslContext publicContext;
-  private final SslContext clientListenerContext;
-  private final SslContext peerListenerContext;
-  private final SslContext dialerContext;
-  private final SSLContext socketContext;
+  private volatile TlsContexts contexts;
+  private List<String> loadedTexts;
+  private volatile @Nullable String lastFailure;
 
   /**
    * Loads the node's certificate and key.
@@ -85,30 +67,12 @@ public final class NodeTls implements TransportSecurity {
     this.nodeSubjectPattern =
         Pattern.compile("CN=node-([1-9]\\d{0,6}),O=" + Pattern.quote(clusterId));
     this.isNodeRevoked = isNodeRevoked;
-    certificateExpiry = checkCertificate(files, createSubject(clusterId, nodeId));
+    this.files = files;
+    this.subject = createSubject(clusterId, nodeId);
+    loadedTexts = readFileTexts(files);
+    contexts = TlsContexts.loadContexts(files, subject);
     if (Files.getPosixFilePermissions(files.keyFile()).contains(PosixFilePermission.OTHERS_READ)) {
       LOGGER.warn("Every user can read {}; set its mode to 0600", files.keyFile());
-    }
-    X509Certificate[] chain = readCertificates(files.certificateFile());
-    PrivateKey key = readPrivateKey(files.keyFile(), chain[0].getPublicKey().getAlgorithm());
-    try {
-      SslContextBuilder listener =
-          SslContextBuilder.forServer(key, chain)
-              .trustManager(files.caFile().toFile())
-              .protocols(PROTOCOL);
-      publicContext = listener.clientAuth(ClientAuth.NONE).build();
-      clientListenerContext = listener.clientAuth(ClientAuth.OPTIONAL).build();
-      peerListenerContext = listener.clientAuth(ClientAuth.REQUIRE).build();
-      SslContextBuilder dialer =
-          SslContextBuilder.forClient()
-              .keyManager(key, chain)
-              .trustManager(files.caFile().toFile())
-              .protocols(PROTOCOL)
-              .endpointIdentificationAlgorithm(HOST_NAME_VERIFICATION);
-      dialerContext = dialer.build();
-      socketContext = ((JdkSslContext) dialer.sslProvider(SslProvider.JDK).build()).context();
-    } catch (IllegalArgumentException exception) {
-      throw new IOException("security: " + exception.getMessage(), exception);
     }
   }
 
@@ -119,25 +83,29 @@ public final class NodeTls implements TransportSecurity {
 
   /** Reads the first certificate of a PEM file. */
   public static X509Certificate readCertificate(Path file) throws IOException {
-    return readCertificates(file)[0];
+    return TlsContexts.readCertificates(file)[0];
   }
 
   @Override
   public void acceptPublicConnection(ChannelPipeline pipeline) {
-    addHandler(pipeline, publicContext.newHandler(pipeline.channel().alloc()));
+    addHandler(pipeline, contexts.publicContext().newHandler(pipeline.channel().alloc()));
   }
 
   @Override
   public void acceptClientConnection(ChannelPipeline pipeline) {
     addHandler(
-        pipeline, clientListenerContext.newHandler(pipeline.channel().alloc(), HANDSHAKE_EXECUTOR));
+        pipeline,
+        contexts
+            .clientListenerContext()
+            .newHandler(pipeline.channel().alloc(), HANDSHAKE_EXECUTOR));
     trackNodeConnection(pipeline, /* isDialer= */ false);
   }
 
   @Override
   public void acceptPeerConnection(ChannelPipeline pipeline) {
     addHandler(
-        pipeline, peerListenerContext.newHandler(pipeline.channel().alloc(), HANDSHAKE_EXECUTOR));
+        pipeline,
+        contexts.peerListenerContext().newHandler(pipeline.channel().alloc(), HANDSHAKE_EXECUTOR));
     trackNodeConnection(pipeline, /* isDialer= */ false);
   }
 
@@ -145,11 +113,13 @@ public final class NodeTls implements TransportSecurity {
   public void dialPeer(ChannelPipeline pipeline, InetSocketAddress address) {
     addHandler(
         pipeline,
-        dialerContext.newHandler(
-            pipeline.channel().alloc(),
-            address.getHostString(),
-            address.getPort(),
-            HANDSHAKE_EXECUTOR));
+        contexts
+            .dialerContext()
+            .newHandler(
+                pipeline.channel().alloc(),
+                address.getHostString(),
+                address.getPort(),
+                HANDSHAKE_EXECUTOR));
     trackNodeConnection(pipeline, /* isDialer= */ true);
   }
 
@@ -157,12 +127,13 @@ public final class NodeTls implements TransportSecurity {
   public Socket wrapPeerSocket(Socket socket, InetSocketAddress address) throws IOException {
     SSLSocket tlsSocket =
         (SSLSocket)
-            socketContext
+            contexts
+                .socketContext()
                 .getSocketFactory()
                 .createSocket(socket, address.getHostString(), address.getPort(), true);
     SSLParameters parameters = tlsSocket.getSSLParameters();
-    parameters.setProtocols(new String[] {PROTOCOL});
-    parameters.setEndpointIdentificationAlgorithm(HOST_NAME_VERIFICATION);
+    parameters.setProtocols(new String[] {TlsContexts.PROTOCOL});
+    parameters.setEndpointIdentificationAlgorithm(TlsContexts.HOST_NAME_VERIFICATION);
     tlsSocket.setSSLParameters(parameters);
     return tlsSocket;
   }
@@ -186,12 +157,41 @@ public final class NodeTls implements TransportSecurity {
 
   @Override
   public Instant getCertificateExpiry() {
-    return certificateExpiry;
+    return contexts.certificateExpiry();
   }
 
   @Override
   public SslContext getClientContext() {
-    return dialerContext;
+    return new CurrentSslContext(() -> contexts.dialerContext());
+  }
+
+  @Override
+  public boolean hasReloadFailed() {
+    return lastFailure != null;
+  }
+
+  /**
+   * Uses changed files for new connections. Invalid or partly copied ones leave the previous
+   * certificates in force. One thread calls this.
+   */
+  public void reloadCertificates() {
+    try {
+      List<String> texts = readFileTexts(files);
+      if (!texts.equals(loadedTexts)) {
+        contexts = TlsContexts.loadContexts(files, subject);
+        loadedTexts = texts;
+        LOGGER.info(
+            "Loaded the certificates from {} and {}", files.certificateFile(), files.caFile());
+      }
+      lastFailure = null;
+    } catch (IOException | ConfigException exception) {
+      if (!exception.toString().equals(lastFailure)) {
+        lastFailure = exception.toString();
+        LOGGER.warn(
+            "Reloading the certificates failed; the last valid ones stay in force: {}",
+            lastFailure);
+      }
+    }
   }
 
   /** Closes the connections of the nodes that were revoked after they connected. */
@@ -252,55 +252,11 @@ public final class NodeTls implements TransportSecurity {
     pipeline.addFirst(handler);
   }
 
-  /** Returns at least one certificate. */
-  private static X509Certificate[] readCertificates(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      X509Certificate[] certificates =
-          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-              .map(X509Certificate.class::cast)
-              .toArray(X509Certificate[]::new);
-      if (certificates.length == 0) {
-        throw new CertificateException("the file is empty");
-      }
-      return certificates;
-    } catch (GeneralSecurityException exception) {
-      throw new IOException(file + " is not a PEM certificate", exception);
+  private static List<String> readFileTexts(SecurityFiles files) throws IOException {
+    List<String> texts = new ArrayList<>();
+    for (Path file : List.of(files.caFile(), files.certificateFile(), files.keyFile())) {
+      texts.add(Files.readString(file, StandardCharsets.ISO_8859_1));
     }
-  }
-
-  /** Netty's own reader would load BouncyCastle, which adds about a second to a node's start. */
-  private static PrivateKey readPrivateKey(Path file, String algorithm) throws IOException {
-    Matcher pem = PRIVATE_KEY_PATTERN.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
-    try {
-      byte[] encoding = Base64.getMimeDecoder().decode(pem.find() ? pem.group(1) : "");
-      return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoding));
-    } catch (GeneralSecurityException | IllegalArgumentException exception) {
-      throw new IOException(
-          "%s is not an unencrypted PKCS #8 PEM key for the certificate's algorithm %s"
-              .formatted(file, algorithm),
-          exception);
-    }
-  }
-
-  /** Checks the subject of the node's certificate, and returns its expiry. */
-  private static Instant checkCertificate(SecurityFiles files, X500Principal expectedSubject)
-      throws IOException {
-    X509Certificate certificate = readCertificate(files.certificateFile());
-    if (!certificate.getSubjectX500Principal().getName().equals(expectedSubject.getName())) {
-      throw new ConfigException(
-          "%s has the subject '%s', but node_id and cluster_id require '%s'"
-              .formatted(
-                  files.certificateFile(),
-                  certificate.getSubjectX500Principal().getName(),
-                  expectedSubject.getName()));
-    }
-    Instant expiry = certificate.getNotAfter().toInstant();
-    if (expiry.isBefore(Instant.now().plus(EXPIRY_WARNING_TIME))) {
-      LOGGER.warn(
-          "{} is valid only until {}; renew it with 'freshpipe init renew'",
-          files.certificateFile(),
-          expiry);
-    }
-    return expiry;
+    return texts;
   }
 }

@@ -48,6 +48,11 @@ public interface TransportSecurity {
     return null;
   }
 
+  /** Returns whether the certificate files are invalid, so that earlier ones are in force. */
+  default boolean hasReloadFailed() {
+    return false;
+  }
+
   /** Returns the context of the node's own client, or null for plaintext. */
   default @Nullable SslContext getClientContext() {
     return null;
