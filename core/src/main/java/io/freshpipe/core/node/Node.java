@@ -254,7 +254,7 @@ public final class Node {
       pacer.startFlush(nowNanos);
       context.writeWalBatch();
     }
-    if (pacer.isSendDue(context.getWal().getPendingBatchCount(), nowNanos)) {
+    if (pacer.isSendDue(context.getWal().getLatency().getPendingBatchCount(), nowNanos)) {
       pacer.finishFlush(context.sendFrames(), context.getLimits().getLiveRecordRate(nowNanos));
     }
     boolean hasBackfill = context.runBackfillAppend();

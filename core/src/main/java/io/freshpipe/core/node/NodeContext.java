@@ -54,8 +54,6 @@ final class NodeContext implements RaftHost, ServingHost {
   /** Covers a metadata leader that fails between committing a {@code READY} and announcing it. */
   private static final long READY_PROPAGATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final long DISK_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
   private final int nodeId;
   private final long replacementDelayNanos;
   private final NodeRuntime runtime;
@@ -84,7 +82,6 @@ final class NodeContext implements RaftHost, ServingHost {
   private final Queue<Runnable> stagedAppends = new ArrayDeque<>();
   private volatile @Nullable ClusterMetadata metadata;
   private boolean isShuttingDown;
-  private boolean isDiskStalled;
   private long readyPropagationDeadlineNanos;
 
   NodeContext(NodeSettings settings, NodeRuntime runtime) {
@@ -279,7 +276,7 @@ final class NodeContext implements RaftHost, ServingHost {
     if (isShuttingDown) {
       return TransferReason.SHUTDOWN;
     }
-    return isDiskStalled ? TransferReason.SLOW_WAL : null;
+    return heartbeats.hasPeerWithFasterWal() ? TransferReason.SLOW_WAL : null;
   }
 
   @Override
@@ -374,10 +371,6 @@ final class NodeContext implements RaftHost, ServingHost {
     return isShuttingDown;
   }
 
-  boolean isDiskStalled() {
-    return isDiskStalled;
-  }
-
   void recordConfirmationRound() {
     // The round ends only when every node has answered, or has been silent for the timeout.
     readyPropagationDeadlineNanos =
@@ -391,10 +384,6 @@ final class NodeContext implements RaftHost, ServingHost {
 
   void beginShutdown() {
     isShuttingDown = true;
-  }
-
-  void checkDiskStall(long nowNanos) {
-    isDiskStalled = wal.getPendingNanos(nowNanos) > DISK_STALL_NANOS;
   }
 
   boolean hasUnflushedWork() {

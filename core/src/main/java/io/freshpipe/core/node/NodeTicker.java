@@ -66,7 +66,7 @@ final class NodeTicker {
     }
     CyclePacer.Tick tick = pacer.startTick(replicas.size(), nowNanos);
     context.getHeartbeats().startTick(nowNanos, tick.latenessNanos());
-    context.checkDiskStall(nowNanos);
+    context.getHeartbeats().compareWalLatency(context.getWal(), nowNanos);
     WatermarkAggregator watermarks = new WatermarkAggregator();
     List<Replica> tickReplicas =
         node.replicaSet().selectTickReplicas(tick.intervalNanos() + tick.latenessNanos());
@@ -127,7 +127,7 @@ final class NodeTicker {
             Math.max(watermarks.getWorstAgeNanos(), indexNodeDelayNanos),
             watermarks.getWorstBacklogNanos(),
             tick.latenessNanos(),
-            context.getWal().takeMaxSyncNanos(nowNanos)),
+            context.getWal().getLatency().takeMaxNanos(nowNanos)),
         nowNanos);
     node.deferredScheduler().setAllowedWorkers(admission.getAllowedWorkers(), nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);

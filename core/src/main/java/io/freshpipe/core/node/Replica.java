@@ -409,7 +409,7 @@ final class Replica implements PartitionLog.Downstream {
     if (exceededLimit != null) {
       return exceededLimit;
     }
-    return context.isDiskStalled()
+    return context.getWal().getLatency().isStalled(context.getNowNanos())
         ? "the write-ahead log is stalled; the disk is slow or full"
         : context.getLimits().findPacingReason(context.getNowNanos());
   }

@@ -8,11 +8,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replica's part in elections: its own campaigns, with pre-vote, and its votes for others. */
+/**
+ * A replica's part in elections: its own campaigns, with pre-vote, and its votes for others.
+ *
+ * <p>The candidate and the voters sync their votes in parallel, and each vote counts once it is
+ * durable. A replica whose vote is not yet durable neither starts nor grants a pre-vote, so a slow
+ * sync cannot make an election fail that needs it.
+ */
 final class Election {
   private static final Logger LOGGER = LoggerFactory.getLogger(Election.class);
 
@@ -32,7 +39,10 @@ final class Election {
   private final Roles roles;
   private final ElectionTimer timer;
   private final int nodeId;
-  private @Nullable Campaign campaign;
+  private @Nullable Campaign preVote;
+  // It outlasts its timeout, so that late votes count until the term ends.
+  private @Nullable Campaign candidacy;
+  private int unsyncedVoteCount;
   private @Nullable Membership forcedMembership;
   private boolean isLeaderSlow;
   // The first and last of the latest series of pre-votes that arrived beside a live leader.
@@ -62,7 +72,7 @@ final class Election {
   }
 
   /** A pre-vote or an election for {@code term}, with the voters that have agreed. */
-  private record Campaign(long term, boolean preVote, Set<Integer> grants) {}
+  private record Campaign(long term, Set<Integer> grants) {}
 
   Election(RaftHost host, GroupStorage storage, RestartRecovery recovery, Roles roles) {
     this.host = host;
@@ -108,13 +118,14 @@ final class Election {
   }
 
   void cancelCampaign() {
-    campaign = null;
+    preVote = null;
+    candidacy = null;
   }
 
   void onPeerRestarted(int peerId) {
-    if (campaign != null) {
-      campaign.grants().remove(peerId);
-    }
+    Stream.of(preVote, candidacy)
+        .filter(Objects::nonNull)
+        .forEach(campaign -> campaign.grants().remove(peerId));
   }
 
   /**
@@ -122,10 +133,15 @@ final class Election {
    * replica must not be the leader.
    */
   void onTick(long nowNanos) {
+    if (unsyncedVoteCount > 0) {
+      return;
+    }
     if (timer.isExpired(
             host.getHeartbeats().computeSilenceEndNanos(nowNanos), roles::getStaggerCount)
         && recovery.isParticipating()) {
-      roles.clearRole();
+      if (candidacy == null) {
+        roles.clearRole();
+      }
       if (canCampaign()) {
         timer.startCampaignTimeout();
         startPreVote();
@@ -170,22 +186,20 @@ final class Election {
             && recovery.isVoteFloorReachedBy(request.position());
     boolean isVoteFree =
         request.preVote()
-            ? request.term() > term && !outranksCandidate(request, stamp)
+            ? request.term() > term && unsyncedVoteCount == 0 && !outranksCandidate(request, stamp)
             : request.term() == term && storage.getVotedFor() == NodeAddress.NO_NODE;
     if (!isLogRecent || !isVoteFree) {
       sendMessage(candidateId, new VoteReply(term, request.preVote(), false));
     } else if (request.preVote()) {
-      if (isPreVoting()) {
-        cancelCampaign();
-      }
+      preVote = null;
       sendMessage(candidateId, new VoteReply(request.term(), true, true));
     } else {
       storage.setVote(term, candidateId);
       roles.clearRole();
-      resetTimer();
-      storage.runWhenDurable(
+      runWhenVoteDurable(
           () -> {
             resetTimer();
+            timer.extendBySyncTime();
             sendMessage(candidateId, new VoteReply(request.term(), false, true));
           });
     }
@@ -199,10 +213,8 @@ final class Election {
       }
       return;
     }
-    if (campaign == null
-        || campaign.term() != reply.term()
-        || campaign.preVote() != reply.preVote()
-        || !getMembership().isVoter(voterId)) {
+    Campaign campaign = reply.preVote() ? preVote : candidacy;
+    if (campaign == null || campaign.term() != reply.term() || !getMembership().isVoter(voterId)) {
       return;
     }
     if (roles.hasLiveLeader(stamp.receivedNanos())
@@ -210,11 +222,16 @@ final class Election {
       // If this link is slow too, an election only adds to the delay.
       return;
     }
+    addGrant(campaign, voterId);
+  }
+
+  private void addGrant(Campaign campaign, int voterId) {
     campaign.grants().add(voterId);
-    if (campaign.grants().size() < getMembership().getQuorumSize()) {
+    if (!campaign.grants().contains(nodeId)
+        || campaign.grants().size() < getMembership().getQuorumSize()) {
       return;
     }
-    if (campaign.preVote()) {
+    if (campaign.term() > storage.getTerm()) {
       startElection(false);
     } else {
       roles.becomeLeader();
@@ -226,16 +243,12 @@ final class Election {
     return nowNanos - lastPreVoteNanos < CUT_LINK_NANOS / 2;
   }
 
-  private boolean isPreVoting() {
-    return campaign != null && campaign.preVote();
-  }
-
   /**
    * Of two simultaneous pre-votes with equal logs, only the lower node id's may succeed, or they
    * would split the vote. A candidate that has already received this replica's will not grant it.
    */
   private boolean outranksCandidate(VoteRequest request, FrameStamp stamp) {
-    return isPreVoting()
+    return preVote != null
         && stamp.echoNanos() <= preVoteStartNanos
         && nodeId < stamp.senderId()
         && request.position().equals(log.getLastPosition());
@@ -248,7 +261,7 @@ final class Election {
   private void startPreVote() {
     preVoteStartNanos = host.getNowNanos();
     long term = storage.getTerm() + 1;
-    campaign = new Campaign(term, true, new TreeSet<>(List.of(nodeId)));
+    preVote = new Campaign(term, new TreeSet<>(List.of(nodeId)));
     sendToVoters(new VoteRequest(term, log.getLastPosition(), true, false));
   }
 
@@ -258,11 +271,26 @@ final class Election {
       LOGGER.info("group {}: starting an election for term {}", storage.getGroupId(), term);
     }
     roles.enterTerm(term, nodeId);
-    campaign = new Campaign(term, false, new TreeSet<>(List.of(nodeId)));
+    candidacy = new Campaign(term, new TreeSet<>());
     timer.increaseBackoff();
-    timer.startCampaignTimeout();
-    VoteRequest request = new VoteRequest(term, log.getLastPosition(), false, isTransfer);
-    storage.runWhenDurable(() -> sendToVoters(request));
+    sendToVoters(new VoteRequest(term, log.getLastPosition(), false, isTransfer));
+    runWhenVoteDurable(
+        () -> {
+          if (candidacy != null && candidacy.term() == term) {
+            timer.startCampaignTimeout();
+            timer.extendBySyncTime();
+            addGrant(candidacy, nodeId);
+          }
+        });
+  }
+
+  private void runWhenVoteDurable(Runnable action) {
+    unsyncedVoteCount++;
+    storage.runWhenDurable(
+        () -> {
+          unsyncedVoteCount--;
+          action.run();
+        });
   }
 
   private void sendToVoters(RaftMessage message) {

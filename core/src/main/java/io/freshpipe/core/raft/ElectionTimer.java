@@ -34,6 +34,13 @@ final class ElectionTimer {
     isStaggerPending = true;
   }
 
+  /** Allows for a peer's sync of a vote. A peer whose disk is far slower is not awaited. */
+  void extendBySyncTime() {
+    deadlineNanos +=
+        WalLatency.computeTimeoutExtensionNanos(
+            host.getWal().getLatency().computePeakNanos(host.getNowNanos()));
+  }
+
   void startCampaignTimeout() {
     isStaggerPending = false;
     long timeoutNanos = CAMPAIGN_TIMEOUT_NANOS << Math.min(failedElectionCount, MAX_BACKOFF_SHIFT);

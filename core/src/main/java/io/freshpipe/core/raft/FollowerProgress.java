@@ -118,6 +118,10 @@ final class FollowerProgress {
     return reply != null && !reply.isWalLowOnSpace();
   }
 
+  long getWalPeakNanos() {
+    return link.getPeerWalPeakNanos();
+  }
+
   boolean hasFasterLink() {
     return link.isPeerFaster();
   }

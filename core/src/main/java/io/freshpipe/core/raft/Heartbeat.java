@@ -11,6 +11,7 @@ import io.freshpipe.protocol.ByteWriter;
  * @param sequence consecutive, so that a gap reveals a lost frame
  * @param gapCount how many gaps the sender has seen in the receiver's sequence
  * @param roundTripMillis the sender's shortest recent round trip to any peer
+ * @param walPeakMillis the sender's {@link WalLatency#computePeakNanos}
  * @param isRecovering whether the sender is rebuilding replicas, which leaves little CPU for
  *     leading
  * @param isWarmingUp whether the sender has started too recently to take over a peer's load
@@ -19,6 +20,7 @@ public record Heartbeat(
     long sequence,
     long gapCount,
     int roundTripMillis,
+    long walPeakMillis,
     boolean isRecovering,
     boolean requestsAnswer,
     boolean isWarmingUp) {
@@ -26,6 +28,7 @@ public record Heartbeat(
     writer.writeVarLong(sequence);
     writer.writeVarLong(gapCount);
     writer.writeVarLong(roundTripMillis);
+    writer.writeVarLong(walPeakMillis);
     writer.writeBoolean(isRecovering);
     writer.writeBoolean(requestsAnswer);
     writer.writeBoolean(isWarmingUp);
@@ -36,6 +39,7 @@ public record Heartbeat(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
+        reader.readVarLong(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean());

@@ -19,7 +19,7 @@ final class HeartbeatLink {
   private long sentCount;
   private long answerDeadlineNanos;
   private long gapCount;
-  private Heartbeat received = new Heartbeat(0, 0, 0, false, false, false);
+  private Heartbeat received = new Heartbeat(0, 0, 0, 0, false, false, false);
   private FrameStamp stamp;
   private long receivedCount;
   // The first heartbeat since which no frame is known to be lost, in either direction.
@@ -72,12 +72,22 @@ final class HeartbeatLink {
   }
 
   Heartbeat createHeartbeat(
-      int roundTripMillis, boolean isRecovering, boolean isWarmingUp, long nowNanos) {
+      int roundTripMillis,
+      long walPeakMillis,
+      boolean isRecovering,
+      boolean isWarmingUp,
+      long nowNanos) {
     boolean requestsAnswer =
         nowNanos >= answerDeadlineNanos && nowNanos - lastUsedNanos < Heartbeats.UNUSED_LINK_NANOS;
     answerDeadlineNanos = requestsAnswer ? nowNanos + ANSWER_INTERVAL_NANOS : answerDeadlineNanos;
     return new Heartbeat(
-        ++sentCount, gapCount, roundTripMillis, isRecovering, requestsAnswer, isWarmingUp);
+        ++sentCount,
+        gapCount,
+        roundTripMillis,
+        walPeakMillis,
+        isRecovering,
+        requestsAnswer,
+        isWarmingUp);
   }
 
   /**
@@ -113,8 +123,15 @@ final class HeartbeatLink {
   }
 
   boolean isPeerWarmingUp(long nowNanos) {
-    return received.isWarmingUp()
-        && nowNanos - stamp.receivedNanos() < Heartbeats.UNUSED_LINK_NANOS;
+    return received.isWarmingUp() && hasRecentHeartbeat(nowNanos);
+  }
+
+  boolean hasRecentHeartbeat(long nowNanos) {
+    return receivedCount > 0 && nowNanos - stamp.receivedNanos() < Heartbeats.UNUSED_LINK_NANOS;
+  }
+
+  long getPeerWalPeakNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(received.walPeakMillis());
   }
 
   /** The two nodes' windows are not aligned, so only a difference that outlasts one counts. */

@@ -25,6 +25,8 @@ public final class Heartbeats {
   private long stallEndNanos = Long.MIN_VALUE;
   private boolean hasLoss;
   private boolean isWarmingUp;
+  private long walPeakMillis;
+  private boolean hasPeerWithFasterWal;
 
   public void setWarmingUp(boolean isWarmingUp) {
     this.isWarmingUp = isWarmingUp;
@@ -52,6 +54,28 @@ public final class Heartbeats {
     }
   }
 
+  /**
+   * Samples the latency of {@code wal} for the next heartbeats, and compares it with the peers'.
+   */
+  public void compareWalLatency(SharedWal wal, long nowNanos) {
+    walPeakMillis = TimeUnit.NANOSECONDS.toMillis(wal.getLatency().computePeakNanos(nowNanos));
+    hasPeerWithFasterWal = false;
+    for (HeartbeatLink link : links.values()) {
+      if (link.hasRecentHeartbeat(nowNanos)) {
+        hasPeerWithFasterWal |= wal.getLatency().isSlowerThan(link.getPeerWalPeakNanos(), nowNanos);
+        if (WalLatency.isNearStall(link.getPeerWalPeakNanos())) {
+          // The peer may soon select a successor, and an idle disk would seem fast.
+          wal.probeLatency();
+        }
+      }
+    }
+  }
+
+  /** Returns whether the WAL was stalled at the last comparison, and a peer's was far faster. */
+  public boolean hasPeerWithFasterWal() {
+    return hasPeerWithFasterWal;
+  }
+
   public boolean hasDueHeartbeats() {
     return !dueLinks.isEmpty();
   }
@@ -75,7 +99,8 @@ public final class Heartbeats {
     for (HeartbeatLink link : dueLinks) {
       link.isDue = false;
       sender.accept(
-          link.createHeartbeat(roundTrips.getMinMillis(), isRecovering, isWarmingUp, nowNanos),
+          link.createHeartbeat(
+              roundTrips.getMinMillis(), walPeakMillis, isRecovering, isWarmingUp, nowNanos),
           link.peerId);
     }
     dueLinks.clear();

@@ -91,7 +91,7 @@ final class LeaderPlanner {
     } else if (transfer.canStart(leader, nowNanos)) {
       LeadershipPolicy.Transfer selected =
           LeadershipPolicy.selectTransfer(
-              host.getNodeId(), listener.findImpairment(), leader, target, log, nowNanos);
+              host, listener.findImpairment(), leader, target, log, nowNanos);
       if (selected != null) {
         transfer.start(selected.successor(), selected.reason(), nowNanos);
       }

@@ -17,12 +17,13 @@ final class LeadershipPolicy {
    * @param impairment the leader's {@link RaftListener#findImpairment}
    */
   static @Nullable Transfer selectTransfer(
-      int leaderId,
+      RaftHost host,
       @Nullable TransferReason impairment,
       Leadership leadership,
       Reconfiguration target,
       RaftLog log,
       long nowNanos) {
+    int leaderId = host.getNodeId();
     Transfer best = null;
     for (FollowerProgress follower : leadership.getFollowers()) {
       int rank = target.getRank(follower.nodeId);
@@ -36,12 +37,28 @@ final class LeadershipPolicy {
       if (reason != null
           && !(reason == TransferReason.FASTER_LINK && log.getMembership().isPair())
           && log.getMembership().isVoter(follower.nodeId)
+          && isWalFastEnough(follower, reason, host, target)
           && Reconfiguration.isCaughtUp(follower, leadership, log)
           && (best == null || rank < target.getRank(best.successor().nodeId))) {
         best = new Transfer(follower, reason);
       }
     }
     return best;
+  }
+
+  /** A transfer stops writes for up to three of the successor's syncs, so it must gain more. */
+  private static boolean isWalFastEnough(
+      FollowerProgress successor, TransferReason reason, RaftHost host, Reconfiguration target) {
+    long peakNanos = successor.getWalPeakNanos();
+    return switch (reason) {
+      case SLOW_WAL ->
+          host.getWal().isLowOnSpace()
+              || host.getWal().getLatency().isSlowerThan(peakNanos, host.getNowNanos());
+      // A move cannot end while the leaving voter leads.
+      case PREFERRED_LEADER ->
+          !WalLatency.isNearStall(peakNanos) || !target.voters().contains(host.getNodeId());
+      default -> true;
+    };
   }
 
   private static @Nullable TransferReason findReason(

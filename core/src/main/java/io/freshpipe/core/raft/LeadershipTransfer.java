@@ -82,7 +82,10 @@ final class LeadershipTransfer {
   }
 
   void cancelIfExpired(long nowNanos) {
-    if (nowNanos - startedNanos > TIMEOUT_NANOS) {
+    if (successor != null
+        && nowNanos - startedNanos
+            > TIMEOUT_NANOS
+                + WalLatency.computeTimeoutExtensionNanos(successor.getWalPeakNanos())) {
       cancel();
     }
   }

@@ -7,7 +7,6 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,13 +46,12 @@ public final class SharedWal {
   private final NodeClock clock;
   private final Map<Integer, Pin> pins = new TreeMap<>();
   private final ByteWriter batch = new ByteWriter();
-  private final ArrayDeque<Long> pendingBatchNanos = new ArrayDeque<>();
+  private final WalLatency latency = new WalLatency();
   private List<Runnable> batchCallbacks = new ArrayList<>();
   private List<Pin> batchPins = new ArrayList<>();
   private long submittedBytes;
   private long durableBytes;
   private long releasedBeforeFile;
-  private long maxSyncNanos;
 
   /** The oldest file that a group needs. */
   private static final class Pin {
@@ -133,15 +131,13 @@ public final class SharedWal {
     byte[] bytes = batch.toByteArray();
     batch.clearAndTrim();
     submittedBytes += bytes.length;
-    pendingBatchNanos.addLast(clock.getMonotonicNanos());
+    latency.recordSubmittedBatch(clock.getMonotonicNanos());
     long fileNumber =
         device.appendBatch(
             bytes,
             () -> {
               durableBytes += bytes.length;
-              maxSyncNanos =
-                  Math.max(
-                      maxSyncNanos, clock.getMonotonicNanos() - pendingBatchNanos.removeFirst());
+              latency.recordDurableBatch(clock.getMonotonicNanos());
               callbacks.forEach(Runnable::run);
             });
     // The older copy of a group is needed until the new one is durable.
@@ -181,20 +177,15 @@ public final class SharedWal {
     return device.isLowOnSpace();
   }
 
-  public int getPendingBatchCount() {
-    return pendingBatchNanos.size();
+  public WalLatency getLatency() {
+    return latency;
   }
 
-  /** Returns how long the oldest batch that is not yet durable has waited, or 0. */
-  public long getPendingNanos(long nowNanos) {
-    return pendingBatchNanos.isEmpty() ? 0 : nowNanos - pendingBatchNanos.getFirst();
-  }
-
-  /** Returns the longest wait for a sync since the previous call, a pending one included. */
-  public long takeMaxSyncNanos(long nowNanos) {
-    long syncNanos = Math.max(maxSyncNanos, getPendingNanos(nowNanos));
-    maxSyncNanos = 0;
-    return syncNanos;
+  /** Makes an idle WAL sync an empty batch, so that its latency is known. */
+  void probeLatency() {
+    if (latency.getPendingBatchCount() == 0 && !isLowOnSpace()) {
+      beginBatch();
+    }
   }
 
   void writeVote(GroupStorage storage) {

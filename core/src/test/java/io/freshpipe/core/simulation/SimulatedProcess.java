@@ -38,6 +38,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private long timerDueNanos = Long.MAX_VALUE;
   private long workerDueNanos = Long.MAX_VALUE;
   private long lastSyncNanos;
+  private long syncDurationNanos;
   private byte[] lastSentFrame = new byte[0];
 
   SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine) {
@@ -122,6 +123,11 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   void setWalStalled(boolean stalled) {
     isWalStalled = stalled;
     finishSyncs();
+  }
+
+  /** Makes the WAL run one sync at a time, each for {@code durationNanos}. */
+  void setSyncDurationNanos(long durationNanos) {
+    syncDurationNanos = durationNanos;
   }
 
   private void finishSyncs() {
@@ -269,7 +275,12 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   }
 
   private void scheduleSync(Runnable onSynced) {
-    lastSyncNanos = Math.max(lastSyncNanos, timeline.getNowNanos() + machine.drawDiskNanos());
+    long nowNanos = timeline.getNowNanos();
+    // A batch joins the last sync unless that has started, as in a group commit.
+    if (lastSyncNanos - syncDurationNanos <= nowNanos) {
+      lastSyncNanos = Math.max(lastSyncNanos, nowNanos) + syncDurationNanos;
+    }
+    lastSyncNanos = Math.max(lastSyncNanos, nowNanos + machine.drawDiskNanos());
     timeline.schedule(
         lastSyncNanos - timeline.getNowNanos(),
         () -> {
