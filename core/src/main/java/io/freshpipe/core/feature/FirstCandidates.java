@@ -134,7 +134,7 @@ final class FirstCandidates extends RowSection {
     Long fingerprint = Objects.requireNonNull(extension.replacedFingerprints).get(input.index());
     long rank = updates.ranks[index];
     if (fingerprint != null) {
-      long rowTime = RecordTimes.computeTruncatedCopyTime(Updates.extractEventTime(rank), false);
+      long rowTime = RecordTimes.computeMinCopyTime(Updates.extractEventTime(rank));
       removeValue(Updates.computeRank(rowTime, true), extension.idHash, fingerprint);
     }
     // A correction that is kept thus precedes the other live values of its rank.

@@ -101,9 +101,7 @@ final class RecentValues extends RowSection {
     UpdateExtension extension = Objects.requireNonNull(updates.extensions[index]);
     Long fingerprint = Objects.requireNonNull(extension.replacedFingerprints).get(input.index());
     if (limit > 1 && fingerprint != null && updates.hasValueOrNull(input, index)) {
-      long rowTime =
-          RecordTimes.computeTruncatedCopyTime(
-              Updates.extractEventTime(updates.ranks[index]), false);
+      long rowTime = RecordTimes.computeMinCopyTime(Updates.extractEventTime(updates.ranks[index]));
       removeValue(Updates.computeRank(rowTime, true), extension.idHash, fingerprint);
     }
     addUpdates(updates, index, index + 1, scratch);

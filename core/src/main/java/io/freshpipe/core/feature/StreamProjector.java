@@ -8,7 +8,6 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBlock;
 import io.freshpipe.protocol.record.RecordKind;
-import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -77,7 +76,7 @@ final class StreamProjector {
     long eventTime = event.getTimeMillis();
     long age = Window.computeAge(eventTime, evictionTime);
     updates.clearExtensions();
-    setTimes(0, eventTime, event.getSourceTimeMillis(), backfill);
+    setTimes(0, eventTime, event.getOrderCapMillis(), backfill);
     if (event.getKind() != RecordKind.EVENT) {
       projectKind(0, event);
     }
@@ -125,7 +124,7 @@ final class StreamProjector {
     updates.clearExtensions();
     if (newBlock.hasSourceTimes()) {
       for (int i = 0; i < count; i++) {
-        setTimes(i, times[i], newBlock.getSourceTime(i), (positions[i] & 1) != 0);
+        setTimes(i, times[i], newBlock.getOrderCap(i), (positions[i] & 1) != 0);
         if (newBlock.getKind(i) != RecordKind.EVENT) {
           projectKind(i, newBlock.selectRecord(i));
         }
@@ -185,10 +184,9 @@ final class StreamProjector {
     return Math.min(end, projectedEnd);
   }
 
-  private void setTimes(int update, long eventTime, long sourceTime, boolean backfill) {
+  private void setTimes(int update, long eventTime, long maxOrderTime, boolean backfill) {
     updates.ranks[update] = Updates.computeRank(eventTime, backfill);
 
-    long maxOrderTime = RecordTimes.computeOrderTime(Long.MAX_VALUE, sourceTime, backfill);
     if (eventTime >= maxOrderTime) {
       UpdateExtension extension = updates.openExtension(update);
       extension.isOrderTimeCapped = true;

@@ -7,7 +7,7 @@ import io.freshpipe.protocol.record.RecordTimes;
 record TruncatedEvent(FieldValues correction) implements FieldValues {
   @Override
   public long getTimeMillis() {
-    return RecordTimes.computeTruncatedCopyTime(correction.getTimeMillis(), false);
+    return RecordTimes.computeMinCopyTime(correction.getTimeMillis());
   }
 
   @Override

@@ -27,7 +27,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   private final LookupCache cache;
   private final @Nullable SlowReadMeter meter;
   private final BitSet candidates;
-  private final boolean isBackfill;
+
   private final long maxMissingEventTime;
   private final RecordCursor cursor = new RecordCursor();
   private final NavigableMap<Long, List<EventProbe>> probesBySection = new TreeMap<>();
@@ -47,13 +47,12 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       @Nullable SlowReadMeter meter,
       byte[] records,
       BitSet candidates,
-      boolean isBackfill,
       long maxMissingEventTime) {
     this.snapshot = snapshot;
     this.cache = cache;
     this.meter = meter;
     this.candidates = candidates;
-    this.isBackfill = isBackfill;
+
     this.maxMissingEventTime = maxMissingEventTime;
     cursor.reset(records, 0, records.length);
   }
@@ -100,7 +99,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       }
       if (candidates.get(recordIndex)) {
         long id = SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId());
-        EventProbe probe = new EventProbe(cursor, recordIndex, isBackfill);
+        EventProbe probe = new EventProbe(cursor, recordIndex);
         probesBySection.computeIfAbsent(id, _ -> new ArrayList<>()).add(probe);
       }
     }
@@ -111,9 +110,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       StoredCopy copy = probe.getCopy();
       if (copy != null) {
         copies.put(probe.getRecordIndex(), copy);
-      }
-      // The missing history may have the correction of a truncated row.
-      if ((copy == null || copy.isTruncatedRow()) && probe.getMinTime() <= maxMissingEventTime) {
+      } else if (probe.getMinTime() <= maxMissingEventTime) {
         throw new IOException(
             "history is being fetched, and may lack an event with time " + probe.getEventTime());
       }

@@ -20,11 +20,11 @@ final class EventProbe {
   private final int fieldsHash;
   private @Nullable StoredCopy copy;
 
-  EventProbe(RecordCursor record, int recordIndex, boolean isBackfill) {
+  EventProbe(RecordCursor record, int recordIndex) {
     this.recordIndex = recordIndex;
     eventTime = record.getTimeMillis();
-    minTime = RecordTimes.computeTruncatedCopyTime(eventTime, isBackfill);
-    maxTime = RecordTimes.computeMaxLiveCopyTime(eventTime);
+    minTime = RecordTimes.computeMinCopyTime(eventTime);
+    maxTime = RecordTimes.computeMaxCopyTime(eventTime);
     int keyStart = record.getKeyStart();
     key = Arrays.copyOfRange(record.getArray(), keyStart, keyStart + record.getKeyLength());
     int idStart = record.getEventIdStart();
@@ -63,7 +63,7 @@ final class EventProbe {
 
   /** Returns whether no further copy can change the result. */
   boolean isResolved() {
-    return copy != null && !copy.isConflict() && !copy.isTruncatedRow();
+    return copy != null && !copy.isConflict();
   }
 
   boolean overlapsTimes(long lowestTime, long highestTime) {
@@ -84,20 +84,14 @@ final class EventProbe {
 
   /** Returns false if a copy in {@code section} may have another hash than the probe's. */
   boolean canUseFilter(SectionSummary section) {
-    return !section.hashesExactTimes()
-        || maxTime == eventTime
-        || section.maxLiveTime() <= eventTime;
+    return !section.hashesExactTimes() || maxTime == eventTime || section.maxTime() <= eventTime;
   }
 
   /** Records {@code record} of {@code section} as the probe's copy, if it is a closer one. */
   void compareRecord(SortedRecords record, SectionSummary section, FieldHasher hasher) {
     long time = record.getTimeMillis();
     int idStart = record.getEventIdStart();
-    boolean matchesTime =
-        record.isBackfill()
-            ? time == eventTime || time == minTime
-            : time >= eventTime && time <= maxTime;
-    if (matchesTime
+    if (RecordTimes.areCopyTimes(time, eventTime)
         && Arrays.equals(
             record.getEventIdArray(),
             idStart,
@@ -115,7 +109,6 @@ final class EventProbe {
               new StoredCopy(
                   isConflict,
                   record.getSourceTimeMillis(),
-                  time < eventTime || (isConflict && record.getKind().isConflict()),
                   time == eventTime && !record.isBackfill(),
                   RecordBatch.NO_BATCH_ID));
     }

@@ -184,13 +184,7 @@ public final class PartitionHistory {
           SlowReadMeter meter = isBackfill ? null : resources.createSlowReadMeter(runtime.clock());
           DuplicateLookupTask task =
               new DuplicateLookupTask(
-                  pinSnapshot(),
-                  resources.getCache(),
-                  meter,
-                  records,
-                  copy,
-                  isBackfill,
-                  maxMissingTime);
+                  pinSnapshot(), resources.getCache(), meter, records, copy, maxMissingTime);
           tasks.submitTask(
               resources.getExecutor(),
               isBackfill ? WorkClass.REPLAY : WorkClass.LIVE,

@@ -2,7 +2,6 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.record.RecordTimes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -82,10 +81,7 @@ final class RetainedRecords {
   /** The order is that of {@code last}: order time, then backfilled before live, then offset. */
   private void updateNewest(SortedRecords record) {
     long time = record.getOrderTimeMillis();
-    boolean isCapped =
-        time
-            == RecordTimes.computeOrderTime(
-                Long.MAX_VALUE, record.getSourceTimeMillis(), record.isBackfill());
+    boolean isCapped = record.isCapped();
     updateNewest(record, time, isCapped ? CAPPED : UNCAPPED);
     if (!isCapped && !record.isBackfill()) {
       updateNewest(record, time, UNCAPPED_LIVE);

@@ -90,13 +90,8 @@ public final class RunScanner implements RecordBlock, Closeable {
   }
 
   @Override
-  public long getOrderTime(int recordIndex) {
-    return records.getOrderTime(recordIndex);
-  }
-
-  @Override
-  public long getSourceTime(int recordIndex) {
-    return records.getSourceTime(recordIndex);
+  public long getOrderCap(int recordIndex) {
+    return records.getOrderCap(recordIndex);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.record.RecordTimes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,11 +57,7 @@ final class SectionEncoder {
     maxTime = Math.max(maxTime, time);
     if (!record.isBackfill()) {
       maxLiveTime = Math.max(maxLiveTime, time);
-      long sourceTime = record.getSourceTimeMillis();
-      hasFutureDatedRecords |= record.isCorrection();
-      hasFutureDatedRecords |=
-          sourceTime != RecordTimes.UNKNOWN_SOURCE_TIME
-              && time >= sourceTime + RecordTimes.MAX_ORDER_LEAD_MILLIS;
+      hasFutureDatedRecords |= record.isCorrection() || record.isCapped();
     }
   }
 

@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordKind;
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ValueTag;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -45,6 +46,9 @@ final class SegmentFormat {
   /** Replaces a column's common tag when each value has its own. */
   static final int MIXED_TAGS = 255;
 
+  /** The position of the order cap in a value of {@link #SOURCE_TIME_COLUMN}. */
+  private static final int ORDER_CAP_SHIFT = 52;
+
   private static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -69,19 +73,31 @@ final class SegmentFormat {
   }
 
   /**
-   * Returns the value of {@link #SOURCE_TIME_COLUMN}, which is negative unless the kind is {@link
-   * RecordKind#EVENT}.
+   * Returns the value of {@link #SOURCE_TIME_COLUMN}. It is negative if it also has a kind or an
+   * order cap.
    */
   static long encodeSourceTime(FieldValues record) {
     long sourceTime = record.getSourceTimeMillis();
-    RecordKind kind = record.getKind();
-    return kind == RecordKind.EVENT
-        ? sourceTime
-        : -((sourceTime << RecordKind.CODE_BITS) + kind.getCode());
+    long capReduction =
+        record.isCapped()
+            ? sourceTime + RecordTimes.MAX_ORDER_LEAD_MILLIS - record.getOrderCapMillis()
+            : 0;
+    long attributes = capReduction << ORDER_CAP_SHIFT | record.getKind().getCode();
+    return attributes == 0 ? sourceTime : -(attributes | sourceTime << RecordKind.CODE_BITS);
   }
 
   static long decodeSourceTime(long encodedTime) {
-    return encodedTime < 0 ? -encodedTime >> RecordKind.CODE_BITS : encodedTime;
+    return encodedTime < 0
+        ? (-encodedTime & ((1L << ORDER_CAP_SHIFT) - 1)) >> RecordKind.CODE_BITS
+        : encodedTime;
+  }
+
+  static long decodeOrderCap(long encodedTime, boolean isBackfill) {
+    if (isBackfill || encodedTime == RecordTimes.UNKNOWN_SOURCE_TIME) {
+      return RecordTimes.NO_ORDER_CAP;
+    }
+    long capReduction = encodedTime < 0 ? -encodedTime >> ORDER_CAP_SHIFT : 0;
+    return decodeSourceTime(encodedTime) + RecordTimes.MAX_ORDER_LEAD_MILLIS - capReduction;
   }
 
   static RecordKind decodeKind(long encodedTime) {

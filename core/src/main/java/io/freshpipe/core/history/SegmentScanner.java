@@ -1,7 +1,6 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.record.RecordKind;
-import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ValueTag;
 import java.io.Closeable;
 import java.io.IOException;
@@ -171,7 +170,12 @@ public final class SegmentScanner implements SortedRecords, Closeable {
 
   @Override
   public long getSourceTimeMillis() {
-    return getSourceTime(row);
+    return SegmentFormat.decodeSourceTime(sourceTimes[row]);
+  }
+
+  @Override
+  public long getOrderCapMillis() {
+    return getOrderCap(row);
   }
 
   @Override
@@ -248,13 +252,9 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     return sourceTimes != NULL_COLUMN.numbers;
   }
 
-  long getSourceTime(int recordIndex) {
-    return SegmentFormat.decodeSourceTime(sourceTimes[recordIndex]);
-  }
-
-  long getOrderTime(int recordIndex) {
-    return RecordTimes.computeOrderTime(
-        times[recordIndex], getSourceTime(recordIndex), (positions[recordIndex] & 1) != 0);
+  long getOrderCap(int recordIndex) {
+    return SegmentFormat.decodeOrderCap(
+        sourceTimes[recordIndex], (positions[recordIndex] & 1) != 0);
   }
 
   /** Moves to a record of the current block, whether or not it is in the range. */

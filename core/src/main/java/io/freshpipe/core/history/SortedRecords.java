@@ -1,7 +1,6 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.record.FieldValues;
-import io.freshpipe.protocol.record.RecordTimes;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -27,11 +26,6 @@ interface SortedRecords extends FieldValues {
   long getOffset();
 
   boolean isBackfill();
-
-  @Override
-  default long getOrderTimeMillis() {
-    return RecordTimes.computeOrderTime(getTimeMillis(), getSourceTimeMillis(), isBackfill());
-  }
 
   /** Returns a count from which on all fields are null. */
   int getFieldCount();

@@ -206,6 +206,11 @@ final class SortedRun implements SortedRecords {
   }
 
   @Override
+  public long getOrderCapMillis() {
+    return SegmentFormat.decodeOrderCap(sourceTime, isBackfill());
+  }
+
+  @Override
   public RecordKind getKind() {
     return SegmentFormat.decodeKind(sourceTime);
   }

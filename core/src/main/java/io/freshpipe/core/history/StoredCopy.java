@@ -8,20 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isConflict whether their fields differ
  * @param maxSourceTime an upper bound of its source time, or 0 if it was stored without one
- * @param isTruncatedRow whether it is a backfill row at the start of a live record's second, and no
- *     other kind of copy was found. A conflicting alias prevents no correction, so it is true for
- *     that too
  * @param hasExactLiveCopy whether any copy that was found is live, and has the same event time
  * @param batchId its {@link RecordBatch#batchId}, which history does not keep
  */
 public record StoredCopy(
-    boolean isConflict,
-    long maxSourceTime,
-    boolean isTruncatedRow,
-    boolean hasExactLiveCopy,
-    int batchId) {
-  public StoredCopy(boolean isConflict, long maxSourceTime, boolean isTruncatedRow) {
-    this(isConflict, maxSourceTime, isTruncatedRow, false, RecordBatch.NO_BATCH_ID);
+    boolean isConflict, long maxSourceTime, boolean hasExactLiveCopy, int batchId) {
+
+  public StoredCopy(boolean isConflict, long maxSourceTime) {
+    this(isConflict, maxSourceTime, false, RecordBatch.NO_BATCH_ID);
   }
 
   /** Returns a copy with equal fields if there is one, and otherwise any. */
@@ -34,7 +28,6 @@ public record StoredCopy(
     return new StoredCopy(
         closest.isConflict,
         closest.maxSourceTime,
-        left.isTruncatedRow && right.isTruncatedRow,
         left.hasExactLiveCopy || right.hasExactLiveCopy,
         Math.max(left.batchId, right.batchId));
   }

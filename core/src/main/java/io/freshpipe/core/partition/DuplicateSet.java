@@ -21,17 +21,13 @@ final class DuplicateSet {
     historyCopies = copiesByIndex;
   }
 
-  /** Returns the closer of {@code recentCopy} and the record's copy in history. */
-  @Nullable StoredCopy selectCopy(int recordIndex, @Nullable StoredCopy recentCopy) {
-    return historyCopies.isEmpty()
-        ? recentCopy
-        : StoredCopy.selectClosest(historyCopies.get(recordIndex), recentCopy);
-  }
-
   /** Returns the stored copy of the next record, which arrives at {@code nowMillis}, or null. */
   @Nullable StoredCopy checkRecord(
       int recordIndex, @Nullable StoredCopy recentCopy, long nowMillis, Write request) {
-    StoredCopy copy = selectCopy(recordIndex, recentCopy);
+    StoredCopy copy =
+        historyCopies.isEmpty()
+            ? recentCopy
+            : StoredCopy.selectClosest(historyCopies.get(recordIndex), recentCopy);
     if (copy != null) {
       long ageMillis =
           copy.maxSourceTime() == RecordTimes.UNKNOWN_SOURCE_TIME

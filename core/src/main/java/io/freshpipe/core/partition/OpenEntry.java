@@ -1,5 +1,7 @@
 package io.freshpipe.core.partition;
 
+import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
+
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -13,13 +15,12 @@ import java.util.Map;
 
 /** The records of an entry that is not yet in the log. It lasts for one step of the event loop. */
 final class OpenEntry {
-  final long baseTime;
+
   final long sourceTime;
   private final PartitionLog log;
-  private final PartitionHost host;
   private final OrderCaps orderCaps;
   private final boolean isBackfill;
-  private final boolean usesRevisedOrder;
+  private final long maxPlausibleTime;
   private final List<PendingWrite> writes = new ArrayList<>();
   private final ByteWriter records;
   private final RecordBatch.Options options = new RecordBatch.Options();
@@ -34,45 +35,39 @@ final class OpenEntry {
       long expectedBytes,
       Collection<PendingWrite> candidates) {
     this.log = log;
-    this.host = host;
     this.orderCaps = orderCaps;
     this.isBackfill = isBackfill;
-    usesRevisedOrder = host.usesRevisedOrder();
-    baseTime = SourceTimes.computeBaseTime(host);
-    long minTime = Math.max(log.getLastSourceTime(), baseTime);
+    long maxTime = 0;
     for (PendingWrite write : candidates) {
-      minTime = Math.max(minTime, write.sourceTimes.computeMinTime());
+      maxTime = Math.max(maxTime, write.maxPlausibleTime);
     }
-    sourceTime = minTime;
-    orderCaps.startEntry(
-        log.getGroup().getTerm(),
-        log.getLastSourceTime(),
-        usesRevisedOrder ? baseTime : sourceTime);
+    maxPlausibleTime = maxTime;
+    // A plausible event time can show that cluster time lags, by at most its uncertainty.
+    sourceTime =
+        Math.max(
+            Math.max(log.getLastSourceTime(), host.getClusterClock().getTimeMillis()),
+            maxPlausibleTime + 1 - MAX_ORDER_LEAD_MILLIS);
+    orderCaps.startEntry(log, sourceTime);
     // Later heartbeats prove nothing until this entry commits.
     log.getGroup().applyHeartbeats(host.getNowNanos());
     records = new ByteWriter((int) Math.min(expectedBytes, 1 << 16));
-    if (isBackfill && usesRevisedOrder) {
-      options.kind = RecordKind.REPLACEABLE_ROW;
-    }
   }
 
   /**
    * Returns what {@link RecordBatch#getBatchIdOrTag} will give for the records of {@code write}.
    */
   int computeBatchIdOrTag(PendingWrite write) {
-    if (!usesRevisedOrder) {
-      return RecordBatch.NO_BATCH_ID;
-    }
+
     return isBackfill
         ? write.request.batchId()
         : RecordBatch.computeBatchTag(write.request.batchId());
   }
 
-  void addRecord(RecordCursor record, PendingWrite write, int recordIndex) {
+  void addRecord(RecordCursor record, PendingWrite write) {
     if (isBackfill) {
       options.batchId = computeBatchIdOrTag(write);
-    } else if (usesRevisedOrder) {
-      selectRecordSourceTime(record, write, recordIndex);
+    } else {
+      selectOrderCap(record);
       options.addBatchTag((char) computeBatchIdOrTag(write));
     }
     records.writeRaw(record.getArray(), record.getRecordStart(), record.getRecordLength());
@@ -98,7 +93,7 @@ final class OpenEntry {
     // A duplicate's first copy is at or below the log's end, so a write waits for that to commit.
     for (PendingWrite write : writes) {
       write.index = log.getGroup().getLastIndex();
-      write.sourceTime = write.sourceTimes.computeAcknowledgedTime(log.getLastSourceTime(), host);
+      write.sourceTime = sourceTime;
       commitQueue.addLast(write);
       if (write.index == write.arrivalIndex) {
         log.getGroup().requestProof();
@@ -107,22 +102,20 @@ final class OpenEntry {
     log.onProgress();
   }
 
-  /** The records of a log entry share a source time, so another one starts a new entry. */
-  private void selectRecordSourceTime(RecordCursor record, PendingWrite write, int recordIndex) {
-    long uncappedTime = OrderCaps.computeUncappedSourceTime(record);
-    long lagMillis = options.sourceTimeLagMillis;
-    if (uncappedTime > sourceTime) {
-      lagMillis = sourceTime - orderCaps.selectSourceTime(record);
-      if (lagMillis > 0) {
-        write.sourceTimesByIndex.put(recordIndex, sourceTime - lagMillis);
-      }
+  /** The records of a log entry share an order cap, so another one starts a new entry. */
+  private void selectOrderCap(RecordCursor record) {
+    long eventTime = record.getTimeMillis();
+    long leadMillis = options.orderLeadMillis;
+    if (eventTime > maxPlausibleTime) {
+      // Cluster time may have decreased since a step that stored no record.
+      leadMillis = Math.min(orderCaps.selectCap(record) - sourceTime, MAX_ORDER_LEAD_MILLIS);
     } else {
-      orderCaps.raiseKeyCap(record, sourceTime);
-      lagMillis = uncappedTime > sourceTime - lagMillis ? 0 : lagMillis;
+      orderCaps.raiseKeyCap(record, eventTime + 1);
+      leadMillis = eventTime < sourceTime + leadMillis ? leadMillis : MAX_ORDER_LEAD_MILLIS;
     }
-    if (lagMillis != options.sourceTimeLagMillis) {
+    if (leadMillis != options.orderLeadMillis) {
       appendToLog();
-      options.sourceTimeLagMillis = lagMillis;
+      options.orderLeadMillis = leadMillis;
     }
   }
 

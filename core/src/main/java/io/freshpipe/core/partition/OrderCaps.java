@@ -3,56 +3,85 @@ package io.freshpipe.core.partition;
 import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.transport.ClusterClock;
+import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * A leader's source times for future-dated records. An entry's source time puts the order cap above
- * every key's plausible event times, but a record needs only to follow those of its own key. See
- * journal/bug-other-keys-clock-hides-events.md.
+ * A leader's order times for future-dated records. Such a record is ordered at its source time, or
+ * just after its key's earlier live records if that is later. No order time exceeds its source time
+ * by more than {@code MAX_ORDER_LEAD_MILLIS}. See journal/bug-other-keys-clock-hides-events.md.
  */
 final class OrderCaps {
-  // The source times above minSourceTime that a key needs. A collision can only raise one.
-  private final Map<Long, Long> sourceTimesByKeyHash = new HashMap<>();
-  private long minSourceTime;
-  private long prunedSourceTime;
+  // The caps above minCap that a key needs. A collision can only raise one.
+  private final Map<Long, Long> capsByKeyHash = new HashMap<>();
+  private long minCap;
+  private long prunedCap;
   private long term = -1;
 
-  /**
-   * Must precede each entry. The keys of earlier terms are unknown, so a new term starts from the
-   * log's {@code lastSourceTime}.
-   */
-  void startEntry(long currentTerm, long lastSourceTime, long baseTime) {
-    minSourceTime = Math.max(baseTime, currentTerm == term ? minSourceTime : lastSourceTime);
-    if (currentTerm != term) {
-      term = currentTerm;
-      sourceTimesByKeyHash.clear();
-      prunedSourceTime = minSourceTime;
-    } else if (minSourceTime - prunedSourceTime >= MAX_ORDER_LEAD_MILLIS) {
-      sourceTimesByKeyHash.values().removeIf(time -> time <= minSourceTime);
-      prunedSourceTime = minSourceTime;
+  /** Returns the highest event time of an arriving live write that is not future-dated, or 0. */
+  static long findMaxPlausibleTime(RecordCursor records, ClusterClock clock) {
+    // Cluster time is behind by a link's delay if this node's clock is wrong.
+    long limit = clock.getMaxPlausibleTimeMillis() + MAX_ORDER_LEAD_MILLIS;
+    long maxTime = 0;
+    while (records.next()) {
+      if (records.getTimeMillis() < limit) {
+        maxTime = Math.max(maxTime, records.getTimeMillis());
+      }
+    }
+    return maxTime;
+  }
+
+  /** Must precede each entry. */
+  void startEntry(PartitionLog log, long sourceTime) {
+    if (log.getGroup().getTerm() != term) {
+      term = log.getGroup().getTerm();
+      loadKeyCaps(log, sourceTime);
+    }
+    advanceTo(sourceTime);
+  }
+
+  void advanceTo(long sourceTime) {
+    minCap = Math.max(minCap, sourceTime);
+    if (minCap - prunedCap >= MAX_ORDER_LEAD_MILLIS) {
+      capsByKeyHash.values().removeIf(cap -> cap <= minCap);
+      prunedCap = minCap;
     }
   }
 
-  /** Returns the lowest source time that leaves {@code record} ordered by its event time. */
-  static long computeUncappedSourceTime(RecordCursor record) {
-    return record.getTimeMillis() + 1 - MAX_ORDER_LEAD_MILLIS;
-  }
-
-  /**
-   * Makes the key's later future-dated records follow {@code record}, which has {@code sourceTime}.
-   */
-  void raiseKeyCap(RecordCursor record, long sourceTime) {
-    long requiredTime = Math.min(sourceTime, computeUncappedSourceTime(record));
-    if (requiredTime > minSourceTime) {
-      sourceTimesByKeyHash.merge(hashKey(record), requiredTime, Math::max);
+  /** Orders the later future-dated records of {@code record}'s key at {@code cap} or above. */
+  void raiseKeyCap(RecordCursor record, long cap) {
+    if (cap > minCap) {
+      capsByKeyHash.merge(hashKey(record), cap, Math::max);
     }
   }
 
-  /** Returns the source time of a future-dated {@code record}. For one key it never decreases. */
-  long selectSourceTime(RecordCursor record) {
-    return Math.max(minSourceTime, sourceTimesByKeyHash.getOrDefault(hashKey(record), 0L));
+  /** Returns the order cap of a future-dated {@code record}. For one key it never decreases. */
+  long selectCap(RecordCursor record) {
+    return Math.max(minCap, capsByKeyHash.getOrDefault(hashKey(record), 0L));
+  }
+
+  /** Reads the records of earlier terms whose order time can be above {@code sourceTime}. */
+  private void loadKeyCaps(PartitionLog log, long sourceTime) {
+    IndexedWatermark sealed = log.getSealedMark();
+    capsByKeyHash.clear();
+    minCap = Math.max(sourceTime, sealed.getSourceTime() + MAX_ORDER_LEAD_MILLIS);
+    RecordCursor record = new RecordCursor();
+    for (long index = log.getGroup().getLastIndex(); index > sealed.index(); index--) {
+      RecordBatch batch = log.getBatch(index);
+      if (batch == null || batch.backfill() || batch.kind().isAlias()) {
+        continue;
+      }
+      if (batch.sourceTime() + MAX_ORDER_LEAD_MILLIS <= minCap) {
+        return;
+      }
+      for (batch.resetCursor(record); record.next(); ) {
+        raiseKeyCap(record, Math.min(record.getTimeMillis() + 1, batch.orderCap()));
+      }
+    }
   }
 
   private static long hashKey(RecordCursor record) {

@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A write at its partition's leader, until it is answered. */
@@ -19,9 +18,10 @@ final class PendingWrite {
   final long arrivalNanos;
   final DuplicateSet duplicates = new DuplicateSet();
   final BitSet deferred = new BitSet();
-  final SourceTimes sourceTimes = new SourceTimes();
-  final Map<Integer, Long> sourceTimesByIndex = new TreeMap<>();
+
   int recordCount;
+  // The highest event time that is not future-dated, or 0 for a backfill.
+  long maxPlausibleTime;
   // The metadata version and the log's last index when the write arrived.
   long validatedVersion;
   long arrivalIndex;
@@ -64,7 +64,7 @@ final class PendingWrite {
             duplicates.getIndexes(),
             duplicates.getDetails(),
             deferred,
-            sourceTimesByIndex,
+            Map.of(),
             log.findCommittedSourceTime(index),
             request.sessionSourceTime() == SourceTimeGaps.NO_TIME
                 ? SourceTimeGaps.NONE

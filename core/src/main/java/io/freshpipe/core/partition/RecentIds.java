@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A record stays until it is sealed and, if live, until its source time is older than the resend
  * window. The horizon rises before a record becomes evictable, so an absent record's event time is
  * at or below it, or else is in {@link FutureEventTimes}. An identity is a 76-bit hash of stream,
- * entity, key and event id. A backfill record's hash also covers its event time, since any number
- * of them can share an id, and would otherwise share one probe sequence. So can aliases that start
- * no resend window, whose hash covers a bucket of event times. The table is sharded so that no
- * rebuild pauses the event loop for long. See journal/live-path.md.
+ * entity, key and event id. A backfill record's hash also covers a bucket of event times, since any
+ * number of them can share an id, and would otherwise share one probe sequence. So can aliases that
+ * start no resend window. The table is sharded so that no rebuild pauses the event loop for long.
+ * See journal/live-path.md.
  */
 final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
@@ -35,8 +35,11 @@ final class RecentIds {
   /** A slot of 20 bytes at a load of one half. A steady stream's mean load is higher. */
   static final long BYTES_PER_ID = 40;
 
-  /** Bounds the probe sequence of an id's retry aliases. A whole second takes 50 probes. */
-  private static final int RETRY_BUCKET_MILLIS = 20;
+  /** Bounds the probe sequence of an id's rows or retry aliases. A whole second takes 50 probes. */
+  private static final int TIME_BUCKET_MILLIS = 20;
+
+  /** The bits of a backfill slot's hash that hold the event time's position in its bucket. */
+  private static final long BUCKET_POSITION_MASK = 31;
 
   private static final Hasher128 HASHER = Hashing.xxh3_128();
   private static final int SHARD_COUNT = 32;
@@ -92,8 +95,12 @@ final class RecentIds {
   // The hash of the selected identity's live slots, or of its backfill slots of one event time.
   private long slotHashHigh;
   private long slotHashLow;
+  private long ignoredHashBits;
   private int fieldsHash;
   private long maxBackfillTime = Long.MIN_VALUE;
+  // The range of the backfill rows that are not on a whole second.
+  private long minFractionalRowTime = Long.MAX_VALUE;
+  private long maxFractionalRowTime = Long.MIN_VALUE;
   private long minRetryTime = Long.MAX_VALUE;
   private long maxRetryTime = Long.MIN_VALUE;
   private @Nullable LiveCounts liveCounts;
@@ -223,50 +230,69 @@ final class RecentIds {
    */
   @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
     selectSlotHash(eventTime, /* isLive= */ true);
-    StoredCopy copy = probeSlots(eventTime, isLive, nowMillis, /* isTruncatedRow= */ false);
-    long maxTime = Math.min(maxRetryTime, RecordTimes.computeMaxLiveCopyTime(eventTime));
+    StoredCopy copy = probeSlots(null, eventTime, isLive, nowMillis);
+    long secondStart = RecordTimes.computeMinCopyTime(eventTime);
+    long maxTime = RecordTimes.computeMaxCopyTime(eventTime);
+    if (secondStart != eventTime && secondStart >= minRetryTime && secondStart <= maxRetryTime) {
+      selectRetrySlotHash(secondStart);
+      copy = probeSlots(copy, eventTime, isLive, nowMillis);
+    }
     for (long time = Math.max(minRetryTime, eventTime);
-        time <= maxTime;
-        time += RETRY_BUCKET_MILLIS - Math.floorMod(time, RETRY_BUCKET_MILLIS)) {
+        time <= Math.min(maxRetryTime, maxTime);
+        time = computeNextBucketStart(time)) {
       selectRetrySlotHash(time);
-      copy =
-          StoredCopy.selectClosest(
-              copy, probeSlots(eventTime, isLive, nowMillis, /* isTruncatedRow= */ false));
+      copy = probeSlots(copy, eventTime, isLive, nowMillis);
     }
-    long truncatedTime = RecordTimes.computeTruncatedCopyTime(eventTime, !isLive);
-    if (eventTime <= maxBackfillTime) {
-      selectSlotHash(eventTime, /* isLive= */ false);
-      copy =
-          StoredCopy.selectClosest(
-              copy, probeSlots(eventTime, isLive, nowMillis, /* isTruncatedRow= */ false));
+    if (secondStart <= maxBackfillTime) {
+      selectSlotHash(secondStart, /* isLive= */ false);
+      copy = probeSlots(copy, eventTime, isLive, nowMillis);
     }
-    if (truncatedTime != eventTime && truncatedTime <= maxBackfillTime) {
-      selectSlotHash(truncatedTime, /* isLive= */ false);
-      copy =
-          StoredCopy.selectClosest(
-              copy, probeSlots(eventTime, isLive, nowMillis, /* isTruncatedRow= */ true));
+    for (long time = Math.max(minFractionalRowTime, eventTime);
+        time <= Math.min(maxFractionalRowTime, maxTime);
+        time = computeNextBucketStart(time)) {
+      selectSlotHash(time, /* isLive= */ false);
+      ignoredHashBits = eventTime == secondStart ? BUCKET_POSITION_MASK : 0;
+      copy = probeSlots(copy, eventTime, isLive, nowMillis);
     }
     return copy;
   }
 
+  private static long computeNextBucketStart(long eventTime) {
+    return eventTime + TIME_BUCKET_MILLIS - Math.floorMod(eventTime, TIME_BUCKET_MILLIS);
+  }
+
   private void selectSlotHash(long eventTime, boolean isLive) {
-    slotHashHigh = isLive ? hashHigh : HASHER.hashLongLongToLong(hashHigh, eventTime) | 1;
-    slotHashLow = isLive ? hashLow : HASHER.hashLongLongToLong(hashLow, eventTime);
+    if (isLive) {
+      slotHashHigh = hashHigh;
+      slotHashLow = hashLow;
+      ignoredHashBits = 0;
+    } else {
+      selectBucketHash(eventTime / TIME_BUCKET_MILLIS);
+      slotHashHigh ^= Math.floorMod(eventTime, TIME_BUCKET_MILLIS);
+    }
   }
 
   private void selectRetrySlotHash(long eventTime) {
     // No backfill record has a negative event time.
-    selectSlotHash(-1 - eventTime / RETRY_BUCKET_MILLIS, /* isLive= */ false);
+    selectBucketHash(-1 - eventTime / TIME_BUCKET_MILLIS);
   }
 
+  private void selectBucketHash(long bucket) {
+    // A position clears only some of the mask's bits, so the hash is never 0.
+    slotHashHigh = HASHER.hashLongLongToLong(hashHigh, bucket) | BUCKET_POSITION_MASK;
+    slotHashLow = HASHER.hashLongLongToLong(hashLow, bucket);
+    ignoredHashBits = 0;
+  }
+
+  /** Returns the closest of {@code knownCopy} and the copies with the selected slot hash. */
   private @Nullable StoredCopy probeSlots(
-      long eventTime, boolean isLive, long nowMillis, boolean isTruncatedRow) {
+      @Nullable StoredCopy knownCopy, long eventTime, boolean isLive, long nowMillis) {
     int shardIndex = getShardIndex(slotHashLow);
     long[] slots = shards[shardIndex];
     if (slots.length == 0) {
-      return null;
+      return knownCopy;
     }
-    StoredCopy copy = null;
+    StoredCopy copy = knownCopy;
     for (int slot = getHomeSlot(slotHashHigh, slots);
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
@@ -280,7 +306,6 @@ final class RecentIds {
                 new StoredCopy(
                     isConflict,
                     getTimeMillis(slots[slot + 1]),
-                    isTruncatedRow || (isLive(slots[slot + 1]) && batchId == CONFLICT_TAG),
                     isLive(slots[slot + 1]) && hasEventTime(slots[slot + 1], eventTime),
                     batchId));
       }
@@ -400,6 +425,10 @@ final class RecentIds {
     storeLateTag(shardIndex, slot, isLive && !isPacked ? batchId : RecordBatch.NO_BATCH_ID);
     if (!isLive) {
       maxBackfillTime = Math.max(maxBackfillTime, eventTime);
+      if (eventTime != RecordTimes.computeMinCopyTime(eventTime)) {
+        minFractionalRowTime = Math.min(minFractionalRowTime, eventTime);
+        maxFractionalRowTime = Math.max(maxFractionalRowTime, eventTime);
+      }
       raiseHorizon(eventTime);
     } else if (eventTime / 1000 > seconds) {
       futureTimes.addRecord(eventTime, sourceTime);
@@ -481,7 +510,7 @@ final class RecentIds {
 
   /** Returns whether a copy of a live record with this event time could be in history only. */
   boolean needsHistoryLookup(long eventTime) {
-    return RecordTimes.computeTruncatedCopyTime(eventTime, false) <= horizonMillis
+    return RecordTimes.computeMinCopyTime(eventTime) <= horizonMillis
         || futureTimes.mayContain(eventTime, horizonMillis);
   }
 
@@ -578,7 +607,8 @@ final class RecentIds {
   }
 
   private boolean matchesIdentity(long[] slots, int slot) {
-    return slots[slot] == slotHashHigh && ((slots[slot + 1] ^ slotHashLow) & HASH_MASK) == 0;
+    return ((slots[slot] ^ slotHashHigh) & ~ignoredHashBits) == 0
+        && ((slots[slot + 1] ^ slotHashLow) & HASH_MASK) == 0;
   }
 
   /**
@@ -592,7 +622,8 @@ final class RecentIds {
   private boolean matchesTime(long fields, long eventTime, boolean isLive, long nowMillis) {
     return !isLive(fields)
         || (isLive && hasOpenWindow(fields, nowMillis))
-        || decodeEventTime(fields, eventTime) <= RecordTimes.computeMaxLiveCopyTime(eventTime);
+        || decodeEventTime(fields, eventTime) <= RecordTimes.computeMaxCopyTime(eventTime)
+        || hasEventTime(fields, RecordTimes.computeMinCopyTime(eventTime));
   }
 
   private void reinsertSlot(

@@ -189,7 +189,7 @@ final class WriteQueue {
       backfillQueue.addLast(write);
     } else {
       resetCursor(write);
-      write.sourceTimes.scanRecords(cursor, host.getClusterClock());
+      write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(cursor, host.getClusterClock());
       liveQueue.addLast(write);
       waitingBytes += write.getByteCount();
       admitLiveWrites();
@@ -588,10 +588,7 @@ final class WriteQueue {
       OpenEntry entry =
           new OpenEntry(
               log, host, orderCaps, write.request.backfill(), write.getByteCount(), List.of(write));
-      if (host.usesRevisedOrder() && !write.request.backfill()) {
-        // A live record in the second of any backfill row has a lookup, so it takes this path.
-        TimeCorrections.appendCorrections(write, entry.sourceTime, log, orderCaps);
-      }
+
       addRecords(write, entry);
       entry.close(commitQueue);
     }
@@ -614,13 +611,13 @@ final class WriteQueue {
           write.duplicates.checkRecord(
               i,
               recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime),
-              entry.baseTime,
+              sourceTime,
               write.request);
       if (copy != null) {
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
         }
-        if (isLive && !copy.hasExactLiveCopy() && host.usesRevisedOrder()) {
+        if (isLive && !copy.hasExactLiveCopy()) {
           RecordKind kind =
               RecordKind.selectAliasKind(copy.isConflict(), recentIds.isInResendWindow(sourceTime));
           recentIds.addAlias(cursor.getTimeMillis(), sourceTime, kind);
@@ -633,7 +630,7 @@ final class WriteQueue {
       if (isLive) {
         host.getIngestStatistics().addRecord(write.request.partition(), cursor, nowMillis);
       }
-      entry.addRecord(cursor, write, i);
+      entry.addRecord(cursor, write);
     }
     entry.addWrite(write);
   }

@@ -34,9 +34,8 @@ class HistoryLookupTest {
     for (TestEvent stored : log.events) {
       int change = random.nextInt(10);
       candidates.set(probes.size(), change != 5);
-      boolean isTruncatedRow =
-          log.backfillOffsets.get(probes.size() + 1) && stored.time() % 1000 == 0;
-      expected.set(probes.size(), change > 5 || (change == 4 && isTruncatedRow));
+
+      expected.set(probes.size(), change > 5 || (change == 4 && (stored.time() % 1000 == 0)));
       probes.add(
           new TestEvent(
               change == 0 ? 3 - stored.streamId() : stored.streamId(),

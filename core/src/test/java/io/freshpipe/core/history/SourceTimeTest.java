@@ -144,7 +144,7 @@ class SourceTimeTest {
       while (merger.nextKey() > 0) {
         for (RunScanner run = merger.nextRun(); run != null; run = merger.nextRun()) {
           for (int i = run.getRunStart(); i < run.getRunEnd(); i++) {
-            orderTimes.add(run.getOrderTime(i));
+            orderTimes.add(Math.min(run.getEventTimes()[i], run.getOrderCap(i)));
           }
         }
       }

@@ -2,7 +2,6 @@ package io.freshpipe.core.history;
 
 import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
@@ -21,8 +20,7 @@ class StoredCopyTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void matchesBackfillOnAWholeSecondWithLiveRecordsOfThatSecondOnly(int version)
-      throws IOException {
+  void matchesAWholeSecondWithRecordsOfThatSecondOnly(int version) throws IOException {
     TestReplica replica = SourceTimeTest.createVersion2Replica(log);
     if (version == 3) {
       replica = new TestReplica();
@@ -30,13 +28,14 @@ class StoredCopyTest {
     }
 
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 5L), true))
-        .isEqualTo(new StoredCopy(false, 0, false));
+        .isEqualTo(new StoredCopy(false, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 6L), true))
-        .isEqualTo(new StoredCopy(true, 0, false));
+        .isEqualTo(new StoredCopy(true, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START), false))
-        .isEqualTo(new StoredCopy(true, 0, false));
-    assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), false)).isNull();
-    assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), true)).isNull();
+        .isEqualTo(new StoredCopy(true, 0));
+    assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), false))
+        .isNotNull();
+    assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), true)).isNotNull();
     for (long difference : new long[] {-1000, 1, 1000}) {
       assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START + difference), true))
           .isNull();
@@ -103,7 +102,7 @@ class StoredCopyTest {
 
     for (long amount = 1; amount <= 2; amount++) {
       assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START, amount, null), true))
-          .isEqualTo(new StoredCopy(false, START_MILLIS + amount, false));
+          .isEqualTo(new StoredCopy(false, START_MILLIS + amount));
     }
     assertThat(
             replica.findCopy(TestEvent.create("a", "1", SECOND_START, 1L, 0L), true).isConflict())
@@ -136,26 +135,22 @@ class StoredCopyTest {
   }
 
   @Test
-  void truncatedRowIsNoResultWhileItsCorrectionMayBeMissing() {
-    TestReplica replica = new TestReplica();
-    TestEvent live = TestEvent.create("a", "1", SECOND_START + 900);
-    replica.sealBatches(
-        log.appendBatch(START_MILLIS, true, List.of(TestEvent.create("a", "1", SECOND_START))));
-    assertThat(replica.findCopy(live, false).isTruncatedRow()).isTrue();
-
-    replica.runTicks(1, 2, START_MILLIS);
-
-    assertThatThrownBy(() -> replica.findCopy(live, false)).hasCauseInstanceOf(IOException.class);
-  }
-
-  @Test
-  void matchesLiveEventWithABackfillRowAtTheStartOfItsSecond() {
+  void matchesACopyAtTheStartOfItsSecond() {
     TestReplica replica = new TestReplica();
     replica.sealBatches(
-        log.appendBatch(START_MILLIS, true, List.of(TestEvent.create("a", "1", SECOND_START))));
+        log.appendBatch(START_MILLIS, true, List.of(TestEvent.create("a", "row", SECOND_START))));
+    replica.sealBatches(
+        log.appendBatch(START_MILLIS, false, List.of(TestEvent.create("a", "live", SECOND_START))));
 
-    assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START + 999), false)).isNotNull();
-    assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START + 1000), false)).isNull();
-    assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START - 1), false)).isNull();
+    for (String id : List.of("row", "live")) {
+      for (boolean isBackfill : new boolean[] {false, true}) {
+        assertThat(replica.findCopy(TestEvent.create("a", id, SECOND_START + 999), isBackfill))
+            .isNotNull();
+        assertThat(replica.findCopy(TestEvent.create("a", id, SECOND_START + 1000), isBackfill))
+            .isNull();
+        assertThat(replica.findCopy(TestEvent.create("a", id, SECOND_START - 1), isBackfill))
+            .isNull();
+      }
+    }
   }
 }

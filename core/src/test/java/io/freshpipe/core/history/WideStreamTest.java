@@ -84,7 +84,7 @@ class WideStreamTest {
       cursor.reset(records, 0, records.length);
       List<EventProbe> probes = new ArrayList<>();
       while (cursor.next()) {
-        probes.add(new EventProbe(cursor, probes.size(), false));
+        probes.add(new EventProbe(cursor, probes.size()));
       }
       lookups.add(
           new SectionLookup(

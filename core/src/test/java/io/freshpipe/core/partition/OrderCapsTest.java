@@ -9,19 +9,16 @@ import org.junit.jupiter.api.Test;
 
 class OrderCapsTest {
   @Test
-  void keyFollowsItsOwnRecordsAndAllOfEarlierTerms() {
+  void keyFollowsOnlyItsOwnRecords() {
     OrderCaps caps = new OrderCaps();
-    caps.startEntry(1, 0, 1000);
-    caps.raiseKeyCap(createRecord('a', 1189), 1090);
-    caps.startEntry(1, 1090, 1010);
-    assertThat(caps.selectSourceTime(createRecord('a', 9000))).isEqualTo(1090);
-    assertThat(caps.selectSourceTime(createRecord('b', 9000))).isEqualTo(1010);
+    caps.advanceTo(1000);
+    caps.raiseKeyCap(createRecord('a', 1089), 1090);
+    caps.advanceTo(1010);
+    assertThat(caps.selectCap(createRecord('a', 9000))).isEqualTo(1090);
+    assertThat(caps.selectCap(createRecord('b', 9000))).isEqualTo(1010);
 
-    caps.startEntry(1, 1090, 1005);
-    assertThat(caps.selectSourceTime(createRecord('b', 9000))).isEqualTo(1010);
-
-    caps.startEntry(3, 1090, 1020);
-    assertThat(caps.selectSourceTime(createRecord('b', 9000))).isEqualTo(1090);
+    caps.advanceTo(1005);
+    assertThat(caps.selectCap(createRecord('b', 9000))).isEqualTo(1010);
   }
 
   private static RecordCursor createRecord(char key, long eventTime) {

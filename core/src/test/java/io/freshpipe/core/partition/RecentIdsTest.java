@@ -149,7 +149,7 @@ class RecentIdsTest {
       selectIdentity("c-1", "p-" + i);
       long eventTime = NOW - 400_000 + 101L * i;
       assertThat(ids.findCopy(eventTime, true, NOW + 200_000).batchId()).isEqualTo(i + 1);
-      assertThat(containsCopy(eventTime + 1, true, NOW + 200_000)).isFalse();
+      assertThat(containsCopy(eventTime + 1, true, NOW + 200_000)).isEqualTo(eventTime % 1000 == 0);
       assertThat(containsCopy(eventTime + (1 << 19), true, NOW + 200_000)).isFalse();
       ids.discardRecord(eventTime);
     }
@@ -179,7 +179,7 @@ class RecentIdsTest {
   }
 
   @Test
-  void matchesBackfillOnAWholeSecondWithLiveRecordsOfThatSecondOnly() {
+  void matchesAWholeSecondWithRecordsOfThatSecondOnly() {
     selectIdentity("c-1", "live");
     ids.addRecord(NOW + 999, true, NOW);
     assertThat(containsCopy(NOW, false, NOW)).isTrue();
@@ -192,9 +192,15 @@ class RecentIdsTest {
     }
 
     selectIdentity("c-1", "backfilled");
-    ids.addRecord(NOW + 5, false, NOW);
-    assertThat(containsCopy(NOW, true, NOW)).isFalse();
-    assertThat(containsCopy(NOW, false, NOW)).isFalse();
+    ids.addRecord(NOW + 505, false, NOW);
+    assertThat(containsCopy(NOW, true, NOW)).isTrue();
+    assertThat(containsCopy(NOW, false, NOW)).isTrue();
+    assertThat(containsCopy(NOW + 1000, false, NOW)).isFalse();
+
+    selectIdentity("c-1", "truncated");
+    ids.addRecord(NOW, false, NOW);
+    assertThat(containsCopy(NOW + 999, false, NOW)).isTrue();
+    assertThat(containsCopy(NOW + 1001, false, NOW)).isFalse();
   }
 
   @Test

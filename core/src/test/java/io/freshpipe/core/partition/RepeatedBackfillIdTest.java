@@ -18,7 +18,7 @@ class RepeatedBackfillIdTest {
     byte[] text = {'m'};
     ids.selectIdentity(1, 1, text, 0, 1, text, 0, 1, 0);
     for (int i = 0; i < ROW_COUNT; i++) {
-      ids.addRecord(NOW - i, false, NOW);
+      ids.addRecord(NOW - 2L * i - 1, false, NOW);
     }
   }
 
@@ -59,11 +59,11 @@ class RepeatedBackfillIdTest {
   @Test
   void discardingOneRowKeepsTheOthers() {
     for (int i = 0; i < ROW_COUNT; i += 2) {
-      ids.discardRecord(NOW - i);
+      ids.discardRecord(NOW - 2L * i - 1);
     }
 
     for (int i = 0; i < ROW_COUNT; i++) {
-      assertThat(ids.findCopy(NOW - i, false, NOW) != null).isEqualTo(i % 2 == 1);
+      assertThat(ids.findCopy(NOW - 2L * i - 1, false, NOW) != null).isEqualTo(i % 2 == 1);
     }
   }
 }

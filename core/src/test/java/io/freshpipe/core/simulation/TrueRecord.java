@@ -15,6 +15,7 @@ record TrueRecord(
     long offset,
     long acceptedNanos,
     long sourceTime,
+    long orderCap,
     boolean backfill,
     boolean isAlias,
     int streamId,
@@ -37,7 +38,8 @@ record TrueRecord(
           new TrueRecord(
               firstOffset + records.size(),
               acceptedNanos,
-              batch.recordSourceTime(),
+              batch.sourceTime(),
+              batch.orderCap(),
               batch.backfill(),
               batch.kind().isAlias(),
               cursor.getStreamId(),
@@ -53,7 +55,7 @@ record TrueRecord(
   }
 
   long getOrderTime() {
-    return backfill ? eventTime : Math.min(eventTime, sourceTime + 100);
+    return backfill ? eventTime : Math.min(eventTime, orderCap);
   }
 
   Object getValue(int fieldIndex) {

@@ -13,9 +13,20 @@ public interface FieldValues {
     return RecordTimes.UNKNOWN_SOURCE_TIME;
   }
 
-  /** Returns the {@linkplain RecordTimes order time} of a record of the log or of history. */
+  /**
+   * Returns the highest order time of a stored record. It is capped if its event time is not lower.
+   */
+  default long getOrderCapMillis() {
+    return RecordTimes.NO_ORDER_CAP;
+  }
+
+  /** Returns the time by which a stored record is older or newer than its key's other records. */
   default long getOrderTimeMillis() {
-    return getTimeMillis();
+    return Math.min(getTimeMillis(), getOrderCapMillis());
+  }
+
+  default boolean isCapped() {
+    return getTimeMillis() >= getOrderCapMillis();
   }
 
   /** Returns the array that holds the event id of a record of the log or of history. */

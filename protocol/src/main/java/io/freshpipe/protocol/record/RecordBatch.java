@@ -1,5 +1,7 @@
 package io.freshpipe.protocol.record;
 
+import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
+
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 
@@ -9,9 +11,10 @@ import io.freshpipe.protocol.ByteWriter;
  *
  * @param sourceTime the cluster time at which the leader appended the batch; it never decreases
  * @param batchId the positive id that a client gives all attempts of one backfill batch, or {@link
- *     #NO_BATCH_ID}. A log stores it from feature level 2
- * @param recordSourceTime the source time of its records, which sets their order cap. From feature
- *     level 2, it can be below {@code sourceTime}
+ *     #NO_BATCH_ID}
+ * @param recordSourceTime that of its records. It is below {@code sourceTime} only for future-dated
+ *     records from a56d9d96
+ * @param orderCap the order time of each live record whose event time is not lower
  * @param kind that of its records. {@link RecordKind#REPLACEABLE_ROW} applies only to those on a
  *     whole second
  * @param hasBatchTags whether the header ends with each live record's {@link #computeBatchTag}
@@ -27,6 +30,7 @@ public record RecordBatch(
     boolean backfill,
     int batchId,
     long recordSourceTime,
+    long orderCap,
     RecordKind kind,
     boolean hasBatchTags,
     boolean keepsSourceTime,
@@ -40,18 +44,18 @@ public record RecordBatch(
 
   private static final int BACKFILL_FLAG = 1;
   private static final int SOURCE_TIME_FLAG = 2;
-  private static final int RECORD_TIME_FLAG = 4;
+  private static final int ORDER_CAP_FLAG = 4;
   private static final int BATCH_ID_FLAG = 8;
   private static final int BATCH_TAGS_FLAG = 16;
   private static final int KIND_SHIFT = Byte.SIZE - RecordKind.CODE_BITS;
 
-  /** The fields of a batch's header that need feature level 2 unless they keep their defaults. */
+  /** The optional fields of a batch's header. */
   public static final class Options {
     public RecordKind kind = RecordKind.EVENT;
     public int batchId = NO_BATCH_ID;
 
-    /** The batch's source time minus that of its records. */
-    public long sourceTimeLagMillis;
+    /** The order cap minus the source time. */
+    public long orderLeadMillis = MAX_ORDER_LEAD_MILLIS;
 
     private final ByteWriter batchTags = new ByteWriter(0);
 
@@ -102,15 +106,16 @@ public record RecordBatch(
     writer.writeByte(
         SOURCE_TIME_FLAG
             | (backfill ? BACKFILL_FLAG : 0)
-            | (options.sourceTimeLagMillis == 0 ? 0 : RECORD_TIME_FLAG)
+            | (options.orderLeadMillis == MAX_ORDER_LEAD_MILLIS ? 0 : ORDER_CAP_FLAG)
             | (options.batchId == NO_BATCH_ID ? 0 : BATCH_ID_FLAG)
             | (tags.getSize() == 0 ? 0 : BATCH_TAGS_FLAG)
             | (options.kind.getCode() << KIND_SHIFT));
     if (options.batchId != NO_BATCH_ID) {
       writer.writeVarLong(options.batchId);
     }
-    if (options.sourceTimeLagMillis != 0) {
-      writer.writeVarLong(options.sourceTimeLagMillis);
+    if (options.orderLeadMillis != MAX_ORDER_LEAD_MILLIS) {
+      writer.writeVarLong(0);
+      writer.writeVarLong(options.orderLeadMillis);
     }
     writer.writeRaw(tags.getArray(), 0, tags.getSize());
     writer.writeRaw(records.getArray(), 0, records.getSize());
@@ -124,7 +129,10 @@ public record RecordBatch(
     long sourceTime = reader.readVarLong();
     int flags = reader.readByte();
     int batchId = (flags & BATCH_ID_FLAG) == 0 ? NO_BATCH_ID : reader.readVarInt();
-    long lagMillis = (flags & RECORD_TIME_FLAG) == 0 ? 0 : reader.readVarLong();
+    boolean hasOrderCap = (flags & ORDER_CAP_FLAG) != 0;
+    // a56d9d96 stored no lead, but a positive lag of the records' source time.
+    long lagMillis = hasOrderCap ? reader.readVarLong() : 0;
+    long leadMillis = hasOrderCap && lagMillis == 0 ? reader.readVarLong() : MAX_ORDER_LEAD_MILLIS;
     boolean hasBatchTags = (flags & BATCH_TAGS_FLAG) != 0;
     if (hasBatchTags) {
       reader.skipBytes(recordCount * Character.BYTES);
@@ -136,6 +144,7 @@ public record RecordBatch(
         (flags & BACKFILL_FLAG) != 0,
         batchId,
         sourceTime - lagMillis,
+        sourceTime - lagMillis + leadMillis,
         RecordKind.decode(flags >>> KIND_SHIFT),
         hasBatchTags,
         (flags & SOURCE_TIME_FLAG) != 0,

@@ -32,14 +32,11 @@ public interface RecordBlock {
   /** Returns each record's offset times 2, plus 1 if it was backfilled. */
   long[] getPositions();
 
-  /** Returns false if every {@link #getSourceTime} is unknown. */
+  /** Returns false if no record is capped, and all are events. */
   boolean hasSourceTimes();
 
-  /** Returns a record's {@linkplain RecordTimes order time}. */
-  long getOrderTime(int recordIndex);
-
-  /** Returns a record's source time. It may be unknown unless it determines the order time. */
-  long getSourceTime(int recordIndex);
+  /** Returns a record's order cap. It may be absent unless the record is capped. */
+  long getOrderCap(int recordIndex);
 
   /** Returns a record's kind. A block with a correction or an alias has source times. */
   RecordKind getKind(int recordIndex);

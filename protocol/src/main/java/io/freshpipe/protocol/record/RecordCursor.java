@@ -34,7 +34,7 @@ public final class RecordCursor implements FieldValues {
   private int eventIdLength;
   private long eventTime;
   private long sourceTime;
-  private boolean backfill;
+  private long orderCap;
   private RecordKind kind = RecordKind.EVENT;
   private int decodedFieldCount;
   private byte[] tags = new byte[16];
@@ -45,6 +45,7 @@ public final class RecordCursor implements FieldValues {
   public void reset(byte[] array, int start, int length) {
     records.reset(array, start, length);
     sourceTime = RecordTimes.UNKNOWN_SOURCE_TIME;
+    orderCap = RecordTimes.NO_ORDER_CAP;
     kind = RecordKind.EVENT;
   }
 
@@ -53,7 +54,8 @@ public final class RecordCursor implements FieldValues {
     records.reset(batch.payload(), start, length);
     sourceTime =
         batch.keepsSourceTime() ? batch.recordSourceTime() : RecordTimes.UNKNOWN_SOURCE_TIME;
-    backfill = batch.backfill();
+    orderCap =
+        batch.keepsSourceTime() && !batch.backfill() ? batch.orderCap() : RecordTimes.NO_ORDER_CAP;
     kind = batch.kind();
   }
 
@@ -151,8 +153,8 @@ public final class RecordCursor implements FieldValues {
   }
 
   @Override
-  public long getOrderTimeMillis() {
-    return RecordTimes.computeOrderTime(eventTime, sourceTime, backfill);
+  public long getOrderCapMillis() {
+    return orderCap;
   }
 
   @Override

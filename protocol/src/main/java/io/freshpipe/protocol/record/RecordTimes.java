@@ -8,26 +8,26 @@ public final class RecordTimes {
   /** How far a producer's clock may be ahead before a live event's time counts as wrong. */
   public static final long MAX_ORDER_LEAD_MILLIS = 100;
 
+  /** The order cap of a backfill row, and of a record without a source time. */
+  public static final long NO_ORDER_CAP = Long.MAX_VALUE;
+
   private RecordTimes() {}
 
   /**
-   * Returns the highest event time of a live record that a new one can duplicate. Warehouses
-   * truncate times, so a backfill row on a whole second stands for any time in that second. So does
-   * a live record, which may be that row, sent again.
+   * Returns whether two records with one stream, key and id are copies of one event. Warehouses
+   * truncate times, so a whole second stands for any time in that second.
    */
-  public static long computeMaxLiveCopyTime(long eventTime) {
+  public static boolean areCopyTimes(long left, long right) {
+    return left == right || left == computeMinCopyTime(right) || right == computeMinCopyTime(left);
+  }
+
+  /** Returns the lowest event time of a copy, which is the start of the second. */
+  public static long computeMinCopyTime(long eventTime) {
+    return eventTime - Math.floorMod(eventTime, 1000);
+  }
+
+  /** Returns the highest event time of a copy. */
+  public static long computeMaxCopyTime(long eventTime) {
     return eventTime % 1000 == 0 ? eventTime + 999 : eventTime;
-  }
-
-  /** Returns the time, apart from its own, of a backfill row that a new record duplicates. */
-  public static long computeTruncatedCopyTime(long eventTime, boolean backfill) {
-    return backfill ? eventTime : eventTime - Math.floorMod(eventTime, 1000);
-  }
-
-  /** Returns the time by which a record is older or newer than its key's other records. */
-  public static long computeOrderTime(long eventTime, long sourceTime, boolean backfill) {
-    return backfill || sourceTime == UNKNOWN_SOURCE_TIME
-        ? eventTime
-        : Math.min(eventTime, sourceTime + MAX_ORDER_LEAD_MILLIS);
   }
 }

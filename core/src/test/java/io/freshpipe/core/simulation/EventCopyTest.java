@@ -18,8 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Live events that arrive after their backfill rows, whose times are whole seconds. */
-class TimeCorrectionTest {
+/** Copies of one event, live and imported. The first stored one wins, with its time. */
+class EventCopyTest {
   private static final String PIPELINE =
       """
       streams: {accounts: {retention: 1h, fields: {step: long, card: string}, keys: {card: card}}}
@@ -40,7 +40,7 @@ class TimeCorrectionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 140})
-  void resendsRestartsAndRebuildsKeepOneCopyAtTheLiveTime(int delaySeconds) {
+  void resendsRestartsAndRebuildsKeepOneCopyAtTheRowsTime(int delaySeconds) {
     startCluster();
     writeSteps(List.of(100L));
     importSteps(List.of(900L));
@@ -51,15 +51,15 @@ class TimeCorrectionTest {
     assertThat(results)
         .extracting(WriteResult::status)
         .containsExactly(WriteStatus.ACCEPTED, WriteStatus.DUPLICATE, WriteStatus.DUPLICATE);
-    assertThat(results.getFirst().offsets()).containsEntry("card", 4L);
-    assertSteps(List.of(900L, 500L, 100L));
+    assertThat(results.getFirst().offsets()).containsEntry("card", 3L);
+    assertSteps(List.of(500L, 100L, 900L));
 
     nodes.timeline.runFor(delaySeconds * SECOND);
     nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
     nodes.cluster.getMachines().forEach(SimulatedMachine::startProcess);
     nodes.timeline.runFor(5 * SECOND);
     writeSteps(List.of(900L));
-    assertSteps(List.of(900L, 500L, 100L));
+    assertSteps(List.of(500L, 100L, 900L));
 
     assertRebuildIsEqual();
   }
@@ -70,6 +70,12 @@ class TimeCorrectionTest {
     "live 100, live 1300, 140, row 1300",
     "live 100, live 1300, 140, live 1300",
     "row 0, live 300, 0, row 300",
+    "row 0, row 0, 0, row 307",
+    "row 0, row 307, 140, row 307",
+    "row 307, row 0, 140, row 0",
+    "row 307, row 307, 0, live 0",
+    "row 307, row 307, 140, live 0",
+    "live 0, row 307, 140, live 307",
     "live 100, live 1990, 0, row 1000",
     "live 100, live 1990, 140, live 1000",
     "row 300, live 300, 0, live 1300",
@@ -173,7 +179,7 @@ class TimeCorrectionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 140})
-  void conflictPreventsNoCorrection(int delaySeconds) {
+  void rowKeepsItsTimeAfterAConflictAndALiveCopy(int delaySeconds) {
     startCluster();
     writeSteps(List.of(100L));
     sendCopy("row 0");
@@ -182,7 +188,7 @@ class TimeCorrectionTest {
 
     sendCopy("live 900");
 
-    assertSteps(List.of(1L, 100L));
+    assertSteps(List.of(100L, 1L));
   }
 
   @ParameterizedTest
@@ -204,29 +210,14 @@ class TimeCorrectionTest {
   }
 
   @Test
-  void correctionsOfOneWriteCanExceedALogEntry() {
+  void aliasesOfOneWriteCanExceedALogEntry() {
     startCluster();
     List<Long> steps = IntStream.range(1, 600).mapToObj(step -> (long) step).toList();
     importSteps(steps.reversed());
 
     writeSteps(steps);
 
-    assertSteps(steps.reversed());
-  }
-
-  @Test
-  void correctionRemovesItsOwnRowAmongEqualValues() {
-    startCluster();
-    nodes.applyPipeline(1, PIPELINE.formatted(2).replace("value: step", "value: step % 2"));
-    nodes.waitUntilReady("account", 2);
-    importSteps(List.of(900L, 1L, 2L));
-    writeSteps(List.of(900L));
-
-    var values =
-        nodes.readKey(nodes.connectClient(), new KeyRead("account", 2, "c")).features().getValues();
-    if (values.get("oldest").equals(0L)) {
-      throw new InvariantViolation("event order", "first has the replaced row's value");
-    }
+    assertSteps(steps);
   }
 
   @Test
@@ -240,18 +231,6 @@ class TimeCorrectionTest {
         .allMatch(WriteResult::conflict);
 
     assertSteps(List.of(900L));
-  }
-
-  @Test
-  void firstFollowsTheLiveTime() {
-    startCluster();
-    writeSteps(List.of(100L));
-    importSteps(List.of(900L));
-    writeSteps(List.of(900L));
-
-    if (readValues().get("oldest").equals(900L)) {
-      throw new InvariantViolation("event order", "first has the newer event's value");
-    }
   }
 
   private void startCluster() {
