@@ -38,28 +38,40 @@ class SourceProber:
         self.unsent_kafka_events: list[Json] = []
         self.kafka_producer: subprocess.Popen[bytes] | None = None
         self.false_bound_count = 0
+        self.barriers = {name: self.fetch_barrier(name) for name in INTERFACES}
+        self.held_barriers: dict[int, str] = {}
         self.kafka_config_file = cluster.drill.directory / "kcat.properties"
         self.kafka_config_file.touch(mode=0o600)
         self.kafka_config_file.write_text(KAFKA_PROPERTIES + (KAFKA_TLS_PROPERTIES if TOKEN else ""))
 
-    def write_over_http(self, new_events: list[Json]) -> None:
+    def fetch_barrier(self, stream: str) -> str:
+        return str(self.cluster.fetch_json(1, f"/v1/streams/{stream}/sources/switch/barrier")["barrier"])
+
+    def report_barrier(self, stream: str, held_barriers: dict[int, str]) -> None:
+        self.cluster.fetch_json(1, f"/v1/streams/{stream}/sources/switch/watermark", {
+            "event_time": get_time_ms(), "barrier": self.barriers[stream],
+            "partitions": [{"partition": partition, "barrier": held} for partition, held in held_barriers.items()]})
+
+    def write_over_http(self, new_events: list[Json], barrier: str) -> None:
         events = self.unknown_events + new_events
         answer = self.cluster.send_request(1, "/v1/streams/http/events?source=switch&timeout_ms=300", events)[1]
         self.unknown_events = []
-        held_times: dict[int, int] = {}
+        held_barriers: dict[int, str] = {}
         for event, result in zip(events, json.loads(answer)["results"]):
             if result["status"] == "UNKNOWN":
                 self.unknown_events.append(event)
                 for partition in result["pending_partitions"]:
-                    held_times.setdefault(partition, event["event_time"] - 1)
-        self.cluster.fetch_json(1, "/v1/streams/http/sources/switch/watermark", {
-            "event_time": self.event_times[-1],
-            "partitions": [{"partition": partition, "event_time": held} for partition, held in held_times.items()]})
+                    held_barriers[partition] = self.held_barriers.get(partition, self.barriers["http"])
+        self.barriers["http"], self.held_barriers = barrier, held_barriers
+        self.report_barrier("http", held_barriers)
 
-    def write_over_kafka(self, new_events: list[Json]) -> None:
+    def write_over_kafka(self, new_events: list[Json], barrier: str) -> None:
         """Runs one kcat at a time, since it would buffer the input of a pipe."""
         self.unsent_kafka_events += new_events
         if self.kafka_producer is None or self.kafka_producer.poll() is not None:
+            if self.kafka_producer and self.kafka_producer.returncode == 0:
+                self.report_barrier("kafka", {})
+            self.barriers["kafka"] = barrier
             input_file = self.cluster.drill.directory / "kafka-input.jsonl"
             input_file.write_text("".join(json.dumps(event) + "\n" for event in self.unsent_kafka_events))
             self.unsent_kafka_events = []
@@ -83,10 +95,11 @@ class SourceProber:
         stale_keys: dict[str, set[str]] = {name: set() for name in INTERFACES}
         end_time = time.monotonic() + duration_seconds
         while time.monotonic() < end_time:
+            barriers = {name: self.fetch_barrier(name) for name in INTERFACES}
             self.event_times.append(event_time := get_time_ms())
             events = [{"event_id": str(event_time), "event_time": event_time, "probe_id": key} for key in KEYS]
-            self.write_over_kafka(events)
-            self.write_over_http(events)
+            self.write_over_kafka(events, barriers["kafka"])
+            self.write_over_http(events, barriers["http"])
             for name in INTERFACES:
                 stale_keys[name] |= self.read_stale_keys(name)
             time.sleep(0.1)

@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Writes one declared source's events to its stream, and reports its watermark every 50 ms.
  * Thread-safe. Only one instance at a time may use a source's name.
  *
- * <p>The watermark follows the written events' times, less the {@code maxDisorder} of {@link
- * FreshpipeClient#openSource}, and in no partition passes an unacknowledged event. It does not
- * follow the clock: an idle producer calls {@link #advanceTo}, or the stream's views become stale.
+ * <p>Only {@link #advanceTo} makes the source current, so a producer calls it whenever it has
+ * caught up with its input. In no partition does a report pass an unacknowledged event.
  */
 public final class DeclaredSource implements AutoCloseable {
   private final FreshpipeClient client;
@@ -76,8 +75,9 @@ public final class DeclaredSource implements AutoCloseable {
   }
 
   /**
-   * States that every event up to and including {@code eventTime}, in epoch milliseconds, has been
-   * passed to {@code write}.
+   * States that all input that existed at {@code eventTime} on this machine's clock, and every
+   * event up to that time, has been passed to {@code write}. The source then echoes the newest
+   * barrier that arrived before {@code eventTime}, which is in epoch milliseconds.
    *
    * @throws IllegalArgumentException if {@code eventTime} is over 5 minutes ahead of cluster time
    */

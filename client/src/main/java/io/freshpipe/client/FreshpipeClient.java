@@ -6,6 +6,7 @@ import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.client.routing.SourceReporter;
 import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.PartitionedWatermark;
@@ -13,6 +14,8 @@ import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.protocol.message.SourceProgress;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -316,9 +319,7 @@ public final class FreshpipeClient implements AutoCloseable {
    * @throws IllegalArgumentException if the stream does not declare the source
    */
   public DeclaredSource openSource(String stream, String source, Duration maxDisorder) {
-    SourceTracker tracker =
-        new SourceTracker(
-            maxDisorder, () -> Math.max(getClusterTimeMillis(), System.currentTimeMillis()));
+    SourceTracker tracker = new SourceTracker(maxDisorder, System::currentTimeMillis);
     awaitResult(
         refreshRouting(
             table -> {
@@ -328,33 +329,37 @@ public final class FreshpipeClient implements AutoCloseable {
     SourceReporter reporter =
         awaitResult(
             driver.submit(
-                future ->
-                    future.complete(
-                        core.startReporter(stream, source, tracker, System::currentTimeMillis))));
-    StreamSchema declaringStream = core.getRoutingTable().catalog().findStream(stream);
-    if (declaringStream != null
-        && awaitResult(reportSource(declaringStream.id(), source, 0))
-            instanceof Response.SourceWatermark reported) {
-      tracker.inheritWatermark(reported.watermark());
-    }
+                future -> {
+                  SourceReporter started = core.startReporter(stream, source, tracker);
+                  started.awaitFirstResult(() -> future.complete(started));
+                }));
     return new DeclaredSource(this, stream, tracker, reporter);
   }
 
+  /** Fetches a barrier for {@link #reportSource(int, String, SourceProgress)}, with its result. */
+  public CompletableFuture<Response> fetchBarrier(int streamId, String source) {
+    return reportSource(streamId, source, SourceProgress.NONE);
+  }
+
   /**
-   * Reports a watermark that the caller tracks itself; most producers use {@link #openSource}. The
+   * Reports progress that the caller tracks itself; most producers use {@link #openSource}. The
    * result is a {@link Response.SourceWatermark}, or a {@link Response.Failure} after at most 2 s.
    */
+  public CompletableFuture<Response> reportSource(
+      int streamId, String source, SourceProgress progress) {
+    return driver.submit(future -> core.reportSource(streamId, source, progress, future::complete));
+  }
+
+  /** Has no barrier, so its result is a {@link Response.Failure} that names the replacement. */
   public CompletableFuture<Response> reportSource(int streamId, String source, long eventTime) {
     return reportSource(streamId, source, PartitionedWatermark.of(eventTime));
   }
 
-  /** Reports a watermark that is lower in the partitions with unacknowledged events. */
+  /** Has no barrier, so its result is a {@link Response.Failure} that names the replacement. */
   public CompletableFuture<Response> reportSource(
       int streamId, String source, PartitionedWatermark<Long> watermark) {
-    return driver.submit(
-        future ->
-            core.reportSource(
-                streamId, source, watermark, Limits.STALENESS_BUDGET, future::complete));
+    return reportSource(
+        streamId, source, new SourceProgress(SourcePart.WHOLE, watermark, Barrier.NONE, Map.of()));
   }
 
   /**

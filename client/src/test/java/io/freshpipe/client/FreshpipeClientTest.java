@@ -8,6 +8,7 @@ import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -243,7 +244,8 @@ class FreshpipeClientTest {
   @Test
   void cancelledWriteOfARejectedBatchDoesNotHoldTheWatermark() throws Exception {
     try (FreshpipeClient client = createBuilder().connect()) {
-      SourceTracker tracker = new SourceTracker(Duration.ZERO, client::getClusterTimeMillis);
+      SourceTracker tracker = new SourceTracker(Duration.ZERO, () -> 0);
+      tracker.addBarrier(new Barrier(1, 1, 1, 1), 0);
       DeclaredSource source = new DeclaredSource(client, "payments", tracker, null);
       EncodedEvent event = client.encode("payments", createEvent("a"));
       List<EncodedEvent> batch = List.of(event, EncodedEvent.createInvalid("invalid"));
@@ -257,7 +259,11 @@ class FreshpipeClientTest {
       client.writeBlocking("payments", createEvent("b"));
       tracker.advanceTo(event.getEventTime());
 
-      assertThat(tracker.publishWatermark().getValue(event.getRecords().get(0).partition()))
+      assertThat(
+              tracker
+                  .publishProgress()
+                  .eventTimes()
+                  .getValue(event.getRecords().get(0).partition()))
           .isEqualTo(event.getEventTime());
     }
   }

@@ -4,18 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.record.ValueTag;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceTrackerTest {
   private static final WriteResult ACCEPTED =
       new WriteResult(WriteStatus.ACCEPTED, 1, Map.of(), null);
 
-  private long nowMillis = 40_000;
+  private long nowMillis;
+  private long nowNanos;
+  private Barrier firstBarrier;
   private final SourceTracker tracker = new SourceTracker(Duration.ofMillis(10), () -> nowMillis);
 
   private static List<EncodedEvent> createEvent(int id, long eventTime) {
@@ -24,15 +31,82 @@ class SourceTrackerTest {
             List.of(new EncodedEvent.KeyRecord("card", 0, encodeRecord(id, 0))), eventTime));
   }
 
+  @BeforeEach
+  void finishFirstBarrier() {
+    firstBarrier = receiveBarrier(0);
+    tracker.advanceTo(1);
+    advanceClocks(40_000);
+  }
+
+  @Test
+  void echoesTheNewestBarrierThatArrivedBeforeTheStatedTime() {
+    Barrier second = receiveBarrier(50);
+    Barrier third = receiveBarrier(50);
+    recordWrite(createEvent(1, nowMillis), WriteStatus.ACCEPTED);
+    assertThat(tracker.publishProgress().barrier()).as("after a write").isEqualTo(firstBarrier);
+
+    tracker.advanceTo(nowMillis);
+    assertThat(tracker.publishProgress().barrier()).isEqualTo(second);
+    tracker.advanceTo(nowMillis + 1);
+    assertThat(tracker.publishProgress().barrier()).isEqualTo(third);
+  }
+
+  @Test
+  void timeFromBeforeAStepBackOfTheClockFinishesNoLaterBarrier() {
+    Barrier beforePoll = receiveBarrier(50);
+    advanceClocks(30);
+    long pollMillis = nowMillis;
+    nowMillis -= 5000;
+    for (int index = 0; index < 50; index++) {
+      receiveBarrier(50);
+    }
+    tracker.advanceTo(pollMillis);
+    assertThat(tracker.publishProgress().barrier()).isEqualTo(beforePoll);
+
+    Barrier afterRepeatedTimes = receiveBarrier(3000);
+    tracker.advanceTo(nowMillis + 1);
+    assertThat(tracker.publishProgress().barrier()).isEqualTo(afterRepeatedTimes);
+  }
+
+  @Test
+  void sourceThatIsHoursBehindEchoesNoLaterBarrier() {
+    for (int index = 0; index < 200_000; index++) {
+      receiveBarrier(50);
+    }
+    for (long timeMillis = 1; timeMillis < nowMillis; timeMillis += 1000) {
+      tracker.advanceTo(timeMillis);
+      assertThat(tracker.publishProgress().barrier().clusterMillis()).isLessThan(timeMillis);
+    }
+    assertThat(tracker.publishProgress().barrier().clusterMillis()).isGreaterThan(nowMillis - 1100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 40_000, 200_000})
+  void unacknowledgedEventHoldsItsPartitionsBarrierWhateverItsTime(long eventTime) {
+    tracker.publishProgress();
+    recordWrite(createEvent(1, eventTime), WriteStatus.UNKNOWN);
+    Barrier newest = firstBarrier;
+    for (int index = 0; index < 10; index++) {
+      newest = receiveBarrier(50);
+      tracker.advanceTo(nowMillis + 1);
+      recordWrite(createEvent(1, eventTime), WriteStatus.UNKNOWN);
+      assertThat(tracker.publishProgress().getBarrier(0)).isEqualTo(firstBarrier);
+    }
+    assertThat(tracker.publishProgress().getBarrier(1)).isEqualTo(newest);
+
+    recordWrite(createEvent(1, eventTime), WriteStatus.DUPLICATE);
+    assertThat(tracker.publishProgress().getBarrier(0)).isEqualTo(newest);
+  }
+
   @Test
   void followsEventTimesLessDisorderButNotClock() {
-    assertThat(tracker.publishWatermark()).isNull();
+    assertThat(tracker.publishProgress().eventTimes().commonValue()).isEqualTo(1);
     tracker.addEvents(createEvent(1, 1000));
     tracker.recordResults(createEvent(1, 1000), List.of(ACCEPTED));
 
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(989);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(989);
     tracker.advanceTo(2000);
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(2000);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(2000);
   }
 
   @Test
@@ -43,22 +117,22 @@ class SourceTrackerTest {
     tracker.recordResults(
         createEvent(1, 1000), List.of(WriteResult.createFailure(WriteStatus.UNKNOWN, "no quorum")));
     tracker.recordResults(createEvent(2, 1000), List.of(ACCEPTED));
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(999);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(999);
 
     assertThat(tracker.addEvents(createEvent(1, 1000)).isEmpty()).isTrue();
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(999);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(999);
     tracker.recordResults(createEvent(1, 1000), List.of(ACCEPTED));
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(5000);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(5000);
   }
 
   @Test
-  void lateEventIsFlaggedAndHoldsNothing() {
+  void lateEventIsFlaggedAndHoldsNoEventTime() {
     tracker.advanceTo(1000);
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(1000);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(1000);
 
     assertThat(tracker.addEvents(createEvent(1, 1000)).get(0)).isTrue();
     tracker.advanceTo(3000);
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(3000);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(3000);
   }
 
   @Test
@@ -73,7 +147,7 @@ class SourceTrackerTest {
     tracker.addEvents(events);
     tracker.advanceTo(5000);
     tracker.createKeyListener(events).onKeyAcknowledged(0, "card");
-    assertThat(tracker.publishWatermark())
+    assertThat(tracker.publishProgress().eventTimes())
         .isEqualTo(new PartitionedWatermark<>(5000L, Map.of(7, 999L)));
     assertThat(tracker.addEvents(events).isEmpty()).as("a resend is not late").isTrue();
   }
@@ -88,65 +162,31 @@ class SourceTrackerTest {
                   1001 + partition)));
     }
     tracker.advanceTo(5000);
-    PartitionedWatermark<Long> watermark = tracker.publishWatermark();
+    PartitionedWatermark<Long> watermark = tracker.publishProgress().eventTimes();
     assertThat(watermark.lowerValues()).hasSize(PartitionedWatermark.MAX_LISTED_PARTITIONS);
     assertThat(watermark.commonValue())
         .isEqualTo(1000 + PartitionedWatermark.MAX_LISTED_PARTITIONS);
   }
 
   @Test
-  void futureDatedEventsCountOnlyOnceAllEventsOfASecondAre() {
-    recordWrite(createEvent(1, 1000), WriteStatus.ACCEPTED);
-    recordWrite(createEvent(2, 200_000), WriteStatus.ACCEPTED);
-    nowMillis += 1000;
-    recordWrite(createEvent(3, 2000), WriteStatus.ACCEPTED);
-    recordWrite(createEvent(4, 200_000), WriteStatus.ACCEPTED);
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(1989);
-
-    nowMillis += 1000;
-    recordWrite(createEvent(5, 201_000), WriteStatus.ACCEPTED);
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(200_989);
-  }
-
-  @Test
-  void futureDatedEventsOfLessThanASecondAdvanceNothing() {
-    recordWrite(createEvent(1, 1000), WriteStatus.ACCEPTED);
-    recordWrite(createEvent(2, 200_000), WriteStatus.ACCEPTED);
-    nowMillis += 999;
-    recordWrite(createEvent(3, 200_999), WriteStatus.ACCEPTED);
-
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(989);
-  }
-
-  @Test
-  void resentFutureDatedEventAdvancesNothing() {
-    recordWrite(createEvent(1, 1000), WriteStatus.ACCEPTED);
-    recordWrite(createEvent(2, 200_000), WriteStatus.UNKNOWN);
-    nowMillis += 1000;
-    recordWrite(createEvent(2, 200_000), WriteStatus.ACCEPTED);
-
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(989);
-  }
-
-  @Test
-  void resentBatchOfFutureDatedEventsAdvancesNothing() {
+  void futureDatedEventsAdvanceNothing() {
     recordWrite(createEvent(1, 1000), WriteStatus.ACCEPTED);
     for (int attempt = 0; attempt < 100; attempt++) {
       recordWrite(createEvent(2, 200_000), WriteStatus.DUPLICATE);
       recordWrite(createEvent(3, 1000), WriteStatus.DUPLICATE);
-      recordWrite(createEvent(4, 200_001), WriteStatus.DUPLICATE);
+      recordWrite(createEvent(4 + attempt, nowMillis + 5000), WriteStatus.ACCEPTED);
       nowMillis += 1000;
-      assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(989);
+      assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(989);
     }
   }
 
   @Test
   void watermarkReturnsFromTheFutureWithACorrectedClock() {
     tracker.advanceTo(200_000);
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(200_000);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(200_000);
 
     tracker.advanceTo(nowMillis);
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(nowMillis);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(nowMillis);
   }
 
   @Test
@@ -154,7 +194,7 @@ class SourceTrackerTest {
     tracker.advanceTo(200_000);
     tracker.advanceTo(nowMillis + 300);
 
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(nowMillis + 300);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(nowMillis + 300);
   }
 
   @Test
@@ -172,7 +212,7 @@ class SourceTrackerTest {
     recordWrite(createEvent(2, 1000), WriteStatus.REJECTED);
     tracker.advanceTo(5000);
 
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(999);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(999);
   }
 
   @Test
@@ -182,46 +222,19 @@ class SourceTrackerTest {
     recordWrite(List.of(EncodedEvent.createValid(List.of(resent), 1000)), WriteStatus.DUPLICATE);
     tracker.advanceTo(5000);
 
-    assertThat(tracker.publishWatermark().getMinimum()).isEqualTo(5000);
+    assertThat(tracker.publishProgress().eventTimes().getMinimum()).isEqualTo(5000);
   }
 
-  @Test
-  void fastClockDoesNotExcuseAnEventFurtherAhead() {
-    recordWrite(createEvent(1, nowMillis + 5000), WriteStatus.ACCEPTED);
-    nowMillis += 1000;
-    recordWrite(createEvent(2, nowMillis + 5000), WriteStatus.ACCEPTED);
-    recordWrite(createEvent(3, nowMillis + 240_000), WriteStatus.ACCEPTED);
-
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(nowMillis + 4989);
-    assertThat(tracker.addEvents(createEvent(4, nowMillis + 2000)).get(0)).as("late").isTrue();
+  private Barrier receiveBarrier(long delayMillis) {
+    advanceClocks(delayMillis);
+    Barrier barrier = new Barrier(1, 1, nowNanos, nowMillis);
+    tracker.addBarrier(barrier, nowNanos);
+    return barrier;
   }
 
-  @Test
-  void lateEventsOfAFastClockAreMarkedAndStallNothing() {
-    for (int index = 1; index <= 500; index++) {
-      nowMillis += 10;
-      boolean isLate = index % 50 == 0;
-      List<EncodedEvent> events = createEvent(index, nowMillis + (isLate ? -10_000 : 1500));
-      boolean isMarked = tracker.addEvents(events).get(0);
-      tracker.recordResults(events, List.of(ACCEPTED));
-      if (index > 110) {
-        assertThat(isMarked).isEqualTo(isLate);
-        assertThat(tracker.publishWatermark().getValue(0)).isGreaterThan(nowMillis + 1400);
-      }
-    }
-  }
-
-  @Test
-  void eventsOfACorrectedClockLowerTheWatermarkAfterASecond() {
-    tracker.advanceTo(200_000);
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(200_000);
-
-    recordWrite(createEvent(1, nowMillis), WriteStatus.ACCEPTED);
-    nowMillis += 1000;
-    recordWrite(createEvent(2, nowMillis), WriteStatus.UNKNOWN);
-    tracker.advanceTo(nowMillis + 50);
-
-    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(nowMillis - 1);
+  private void advanceClocks(long elapsedMillis) {
+    nowMillis += elapsedMillis;
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
   }
 
   private void recordWrite(List<EncodedEvent> events, WriteStatus status) {

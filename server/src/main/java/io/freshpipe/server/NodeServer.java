@@ -220,11 +220,6 @@ public final class NodeServer {
             new ClientBackend(
                 config.getNodeId(),
                 () -> publishedMetadata,
-                // The client's estimate is behind for several refreshes after a suspension.
-                () ->
-                    node.getClusterClock()
-                        .findTrustedTimeMillis()
-                        .orElseGet(client::getClusterTimeMillis),
                 client,
                 gateway,
                 new KafkaMetrics(httpServer.getMetrics().getRegistry()),

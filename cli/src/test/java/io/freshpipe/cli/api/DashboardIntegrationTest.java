@@ -179,11 +179,15 @@ class DashboardIntegrationTest {
     fixture.runSuccessfully(
         "apply", fixture.writeFile("sources.yaml", "streams: {payments: {sources: [east]}}"));
     waitForText("problems", "Source payments/east has not reported");
+    String route = "/v1/streams/payments/sources/east/";
     fixture.callRoute(
         1,
         "POST",
-        "/v1/streams/payments/sources/east/watermark",
-        "{\"event_time\":" + (System.currentTimeMillis() - 145_000) + "}");
+        route + "watermark",
+        "{\"event_time\":%d,\"barrier\":%s}"
+            .formatted(
+                System.currentTimeMillis() - 145_000,
+                fixture.callRoute(1, "GET", route + "barrier", "").json().path("barrier")));
     waitForText("problems", "s behind in all partitions");
     await()
         .untilAsserted(

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.client.DeclaredSource;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.protocol.message.Barrier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +45,7 @@ class DeclaredSourcesIntegrationTest {
       assertThat(reportWatermark("east", laggingTime - 1).json().path("event_time").asLong())
           .isEqualTo(laggingTime);
       checkBadReports();
+      checkBadBarriers();
       checkLateEvents(laggingTime);
       checkJavaSource();
 
@@ -73,6 +75,7 @@ class DeclaredSourcesIntegrationTest {
               + stalledPartition
               + ",\"delay_ms\":60000,\"duration_ms\":60000}");
     }
+    String heldBarrier = fetchBarrier();
     long eventTime = System.currentTimeMillis() - 10_000;
     String event = createPayment("s-1", eventTime, cardId).put("device_id", "d-1").toString();
     assertThat(
@@ -82,8 +85,7 @@ class DeclaredSourcesIntegrationTest {
                 .json()
                 .at("/results/0/pending_partitions"))
         .hasToString("[" + stalledPartition + "]");
-    String heldPartitions =
-        ",\"partitions\":[{\"partition\":%d,\"event_time\":" + (eventTime - 1) + "}]";
+    String heldPartitions = ",\"partitions\":[{\"partition\":%d,\"barrier\":" + heldBarrier + "}]";
     assertThat(
             reportWatermark(
                     "east", eventTime + heldPartitions.formatted(ClusterFixture.PARTITION_COUNT))
@@ -138,6 +140,28 @@ class DeclaredSourcesIntegrationTest {
         .json()
         .path("partition")
         .asInt();
+  }
+
+  private void checkBadBarriers() throws Exception {
+    String body = "{\"event_time\":" + System.currentTimeMillis() + ",\"barrier\":%s}";
+    for (String barrier :
+        List.of("null", "\"\"", "\"no barrier\"", fetchBarrier().replaceFirst("\"", "\"A"))) {
+      ClusterFixture.Answer answer = postReport("east", body.formatted(barrier));
+      assertThat(answer.status()).isEqualTo(400);
+      assertThat(answer.json().path("error").asString())
+          .contains("GET /v1/streams/payments/sources/east/barrier");
+    }
+    String foreignBarrier =
+        new Barrier(2, 1, System.nanoTime(), System.currentTimeMillis()).toToken();
+    assertThat(
+            postReport("east", body.formatted('"' + foreignBarrier + '"')).json().propertyNames())
+        .contains("barrier", "warning");
+    assertThat(
+            fixture.callRoute(2, "GET", "/v1/sources", "").json().at("/sources/0/age_ms").asLong())
+        .isGreaterThan(30_000);
+    assertThat(
+            fixture.callRoute(1, "GET", "/v1/streams/payments/sources/north/barrier", "").status())
+        .isEqualTo(404);
   }
 
   private void checkBadReports() throws Exception {
@@ -228,10 +252,21 @@ class DeclaredSourcesIntegrationTest {
   }
 
   private ClusterFixture.Answer reportWatermark(String source, Object eventTime) throws Exception {
+    return postReport(
+        source, "{\"barrier\":" + fetchBarrier() + ",\"event_time\":" + eventTime + "}");
+  }
+
+  /** Returns a JSON string from node 2, although node 1 takes the reports. */
+  private String fetchBarrier() throws Exception {
+    return fixture
+        .callRoute(2, "GET", "/v1/streams/payments/sources/east/barrier", "")
+        .json()
+        .path("barrier")
+        .toString();
+  }
+
+  private ClusterFixture.Answer postReport(String source, String body) throws Exception {
     return fixture.callRoute(
-        1,
-        "POST",
-        "/v1/streams/payments/sources/" + source + "/watermark",
-        "{\"event_time\":" + eventTime + "}");
+        1, "POST", "/v1/streams/payments/sources/" + source + "/watermark", body);
   }
 }

@@ -13,11 +13,11 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.SourceProgress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -227,37 +227,30 @@ public final class RoutingCore {
   }
 
   /**
-   * Reports a declared source's watermark once. The callback gets a {@link
-   * Response.SourceWatermark} or a {@link Response.Failure}. Throws {@link FreshpipeException}
-   * until the first table has arrived.
+   * Reports a declared source's progress once. The callback gets a {@link Response.SourceWatermark}
+   * or a {@link Response.Failure}. Throws {@link FreshpipeException} until the first table has
+   * arrived.
    */
   public void reportSource(
-      int streamId,
-      String source,
-      PartitionedWatermark<Long> watermark,
-      Duration timeout,
-      Consumer<Response> callback) {
-    reportSource(streamId, source, watermark, timeout, preferredNodeId, callback);
+      int streamId, String source, SourceProgress progress, Consumer<Response> callback) {
+    reportSource(streamId, source, progress, preferredNodeId, callback);
   }
 
   void reportSource(
       int streamId,
       String source,
-      PartitionedWatermark<Long> watermark,
-      Duration timeout,
+      SourceProgress progress,
       int firstNodeId,
       Consumer<Response> callback) {
     checkOpen();
     getRoutingTable();
-    new SourceReport(context, streamId, source, watermark, callback)
-        .start(firstNodeId, random, timeout.toNanos());
+    new SourceReport(context, streamId, source, progress, callback).start(firstNodeId, random);
   }
 
   /**
    * Starts to report a watermark. Throws {@link IllegalArgumentException} for an undeclared source.
    */
-  public SourceReporter startReporter(
-      String stream, String source, SourceTracker tracker, LongSupplier wallClockMillis) {
+  public SourceReporter startReporter(String stream, String source, SourceTracker tracker) {
     checkOpen();
     StreamSchema schema = getRoutingTable().catalog().findStream(stream);
     if (schema == null) {
@@ -266,7 +259,7 @@ public final class RoutingCore {
     if (!schema.sources().contains(source)) {
       throw new IllegalArgumentException(schema.describeUndeclaredSource(source));
     }
-    return new SourceReporter(this, scheduler, stream, source, tracker, wallClockMillis);
+    return new SourceReporter(this, scheduler, stream, source, tracker);
   }
 
   /** Fetches a table that is at least as new as the queried nodes' tables were at this call. */

@@ -1,18 +1,20 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.client.Limits;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
-import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourceProgress;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
 /**
- * Delivers one watermark of a declared source. Any node takes it and a repeat is harmless, so it
- * goes to one more node at each interval until one answers.
+ * Delivers one report of a declared source to the node that issued its barrier. Until a node
+ * answers, it goes to one more at each interval, so that the source gets a barrier of a working
+ * node.
  */
 final class SourceReport {
   private static final long RESEND_INTERVAL_NANOS = 100 * Scheduler.MILLISECOND;
@@ -23,6 +25,7 @@ final class SourceReport {
   private final Consumer<Response> callback;
   private final Scheduler.Timer resendTimer;
   private final Scheduler.Timer timeoutTimer;
+  private final int issuerId;
   private int nextNodeIndex;
   private String lastError = "no response";
   private boolean isComplete;
@@ -32,38 +35,52 @@ final class SourceReport {
       CoreContext context,
       int streamId,
       String source,
-      PartitionedWatermark<Long> watermark,
+      SourceProgress progress,
       Consumer<Response> callback) {
     this.context = context;
     this.callback = callback;
+    issuerId = progress.barrier().nodeId();
     nodes = context.routing().getTable().nodes();
     long version = context.routing().getTable().metadataVersion();
-    requestFactory = id -> new Request.ReportSource(id, streamId, source, watermark, version);
+    requestFactory = id -> new Request.ReportSource(id, streamId, source, progress, version);
     resendTimer = context.scheduler().createTimer(this::sendToNextNode);
     timeoutTimer = context.scheduler().createTimeout(this::expire);
   }
 
-  /** Starts at {@code preferredNodeId} if the cluster has it, or else at a random node. */
-  void start(int preferredNodeId, RandomGenerator random, long timeoutNanos) {
-    int preferredIndex = nodes.stream().map(NodeAddress::id).toList().indexOf(preferredNodeId);
-    nextNodeIndex = preferredIndex >= 0 ? preferredIndex : random.nextInt(nodes.size());
-    timeoutTimer.scheduleAfter(timeoutNanos);
+  /** With no issuer in the cluster, starts at {@code preferredNodeId}, or else at a random node. */
+  void start(int preferredNodeId, RandomGenerator random) {
+    List<Integer> nodeIds = nodes.stream().map(NodeAddress::id).toList();
+    int firstIndex = nodeIds.indexOf(nodeIds.contains(issuerId) ? issuerId : preferredNodeId);
+    nextNodeIndex = firstIndex >= 0 ? firstIndex : random.nextInt(nodes.size());
+    timeoutTimer.scheduleAfter(Limits.STALENESS_BUDGET.toNanos());
+    if (nodeIds.contains(issuerId) && hasPenalty(issuerId)) {
+      sendToNode(takeNextNodeId());
+    }
     sendToNextNode();
   }
 
   private void sendToNextNode() {
-    Endpoint endpoint = takeNextEndpoint();
-    long now = context.scheduler().getNow();
-    for (int count = 1; count < nodes.size() && endpoint.assessPenalty(now) > 0; count++) {
-      endpoint = takeNextEndpoint();
+    int nodeId = takeNextNodeId();
+    for (int count = 1; count < nodes.size() && hasPenalty(nodeId); count++) {
+      nodeId = takeNextNodeId();
     }
     resendTimer.scheduleAfter(RESEND_INTERVAL_NANOS);
-    int nodeId = nodes.get((nextNodeIndex - 1) % nodes.size()).id();
-    endpoint.send(requestFactory, response -> onResponse(nodeId, response));
+    sendToNode(nodeId);
   }
 
-  private Endpoint takeNextEndpoint() {
-    return context.pool().getEndpoint(nodes.get(nextNodeIndex++ % nodes.size()).id());
+  private void sendToNode(int nodeId) {
+    context
+        .pool()
+        .getEndpoint(nodeId)
+        .send(requestFactory, response -> onResponse(nodeId, response));
+  }
+
+  private boolean hasPenalty(int nodeId) {
+    return context.pool().getEndpoint(nodeId).assessPenalty(context.scheduler().getNow()) > 0;
+  }
+
+  private int takeNextNodeId() {
+    return nodes.get(nextNodeIndex++ % nodes.size()).id();
   }
 
   private void onResponse(int nodeId, Response response) {

@@ -6,44 +6,40 @@ import io.freshpipe.client.FreshpipeException;
 import io.freshpipe.client.KeyListener;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.PartitionedWatermark;
+import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.protocol.message.SourceProgress;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Computes a declared source's watermark from its writes. Thread-safe, with no I/O.
+ * Computes a declared source's progress from its writes. Thread-safe, with no I/O.
  *
- * <p>A partition's watermark is the event time up to which the producer has finished, held below
- * that partition's oldest record that is neither acknowledged nor rejected. It decreases only from
- * the future.
+ * <p>The producer states the barrier and the event time up to which it has finished. A record that
+ * is neither acknowledged nor rejected holds its partition below its own time, and at the barrier
+ * that was finished when it was written.
  */
 public final class SourceTracker {
   static final int MAX_UNACKNOWLEDGED_COUNT = 2_000_000;
-
-  /**
-   * A partition that lags less than this lowers the common watermark, so most reports list none.
-   */
-  private static final long MIN_LISTED_LAG_MILLIS = 250;
 
   private static final long NONE = Long.MIN_VALUE;
 
   private final long maxDisorderMillis;
   private final LongSupplier clockMillis;
   private final UnacknowledgedRecords unacknowledgedRecords = new UnacknowledgedRecords();
-  private final FutureEventFilter futureFilter = new FutureEventFilter();
-  private final MajorityRun stepBackRun = new MajorityRun();
+  private final BarrierQueue barriers = new BarrierQueue();
   private PartitionedWatermark<Long> inheritedWatermark = PartitionedWatermark.of(NONE);
   private long finishedTime = NONE;
   private PartitionedWatermark<Long> watermark = PartitionedWatermark.of(NONE);
 
   /**
-   * {@code maxDisorder} is how much older than an earlier event a later event may be. An event
-   * beyond {@code clockMillis} is future-dated.
+   * {@code maxDisorder} is how much older than an earlier event a later event may be. {@code
+   * clockMillis} is the wall clock of the arguments of {@link #advanceTo}.
    */
   public SourceTracker(Duration maxDisorder, LongSupplier clockMillis) {
     if (maxDisorder.isNegative()) {
@@ -51,6 +47,14 @@ public final class SourceTracker {
     }
     maxDisorderMillis = maxDisorder.toMillis();
     this.clockMillis = clockMillis;
+  }
+
+  public synchronized void addBarrier(Barrier barrier, long monotonicNanos) {
+    barriers.addBarrier(barrier, clockMillis.getAsLong(), monotonicNanos);
+  }
+
+  synchronized Barrier getNewestBarrier() {
+    return barriers.getNewest().barrier();
   }
 
   /** Makes the events up to an earlier instance's watermark late. They still hold this one's. */
@@ -124,68 +128,46 @@ public final class SourceTracker {
     event.getRecords().forEach(record -> releaseRecord(event.getEventTime(), record));
   }
 
-  /** Records that every event up to and including {@code eventTime} has been registered. */
+  /** Records that all input up to {@code eventTime} on the wall clock has been registered. */
   public synchronized void advanceTo(long eventTime) {
-    long nowMillis = clockMillis.getAsLong();
-    futureFilter.checkEvent(eventTime, nowMillis);
-    if (isStepBack(eventTime, nowMillis)) {
-      lowerWatermark(eventTime);
+    if (eventTime < finishedTime && finishedTime > clockMillis.getAsLong()) {
+      // A watermark from the future would mark every event as late until its time has come.
+      finishedTime = eventTime;
+      watermark = watermark.mapValues(time -> Math.min(time, eventTime));
     }
     finishedTime = Math.max(finishedTime, eventTime);
+    barriers.finishBarriersBefore(eventTime);
   }
 
-  /** Returns the watermark to report, or null. Later events at or below it are late. */
-  public synchronized @Nullable PartitionedWatermark<Long> publishWatermark() {
-    if (finishedTime == NONE) {
-      return null;
+  /** Returns the progress to report. Later events at or below its event times are late. */
+  public synchronized SourceProgress publishProgress() {
+    PartitionedWatermark<ReceivedBarrier> held =
+        unacknowledgedRecords.limitBarrier(barriers.getFinished());
+    if (held.commonValue().equals(ReceivedBarrier.NONE)) {
+      return SourceProgress.NONE;
     }
-
-    long commonTime = finishedTime;
-    Map<Integer, Long> listedTimes = new HashMap<>();
-    for (Map.Entry<Integer, Long> held : unacknowledgedRecords.listHeldTimes()) {
-      if (held.getValue() + MIN_LISTED_LAG_MILLIS < finishedTime
-          && listedTimes.size() < PartitionedWatermark.MAX_LISTED_PARTITIONS) {
-        listedTimes.put(held.getKey(), held.getValue());
-      } else {
-        commonTime = Math.min(commonTime, held.getValue());
-      }
+    if (finishedTime != NONE) {
+      watermark = watermark.mergeWith(unacknowledgedRecords.limitEventTime(finishedTime));
     }
-    watermark = watermark.mergeWith(new PartitionedWatermark<>(commonTime, listedTimes));
-    return watermark;
+    Map<Integer, Barrier> olderBarriers = new HashMap<>();
+    held.lowerValues().forEach((partition, older) -> olderBarriers.put(partition, older.barrier()));
+    return new SourceProgress(
+        SourcePart.WHOLE, watermark, held.commonValue().barrier(), olderBarriers);
   }
 
-  /** Holds the watermark below an event, and returns whether the event is late. */
+  /** Holds the progress back for an event, and returns whether the event is late. */
   private boolean addEvent(EncodedEvent event) {
     long eventTime = event.getEventTime();
-    long nowMillis = clockMillis.getAsLong();
-    long impliedTime = eventTime - maxDisorderMillis - 1;
-    boolean isAdvancing = event.getError() == null && futureFilter.checkEvent(eventTime, nowMillis);
-    if (isAdvancing
-        && stepBackRun.addEvent(
-            isStepBack(eventTime, nowMillis) && !isTracked(event), eventTime, nowMillis)) {
-      lowerWatermark(impliedTime);
-    }
     for (KeyRecord record : event.getRecords()) {
-      if (eventTime > watermark.getValue(record.partition())) {
-        unacknowledgedRecords.addAttempt(eventTime, record);
-      }
+      // If late records held the event time, a steady share of them would stop it.
+      boolean isLate = eventTime <= watermark.getValue(record.partition());
+      unacknowledgedRecords.addAttempt(
+          eventTime, record, isLate ? Long.MAX_VALUE : eventTime - 1, barriers.getFinished());
     }
-    if (isAdvancing) {
-      finishedTime = Math.max(finishedTime, impliedTime);
+    if (event.getError() == null && eventTime <= clockMillis.getAsLong()) {
+      finishedTime = Math.max(finishedTime, eventTime - maxDisorderMillis - 1);
     }
     return isLate(event, watermark) || isLate(event, inheritedWatermark);
-  }
-
-  /** Returns whether {@code eventTime} is far below a watermark from the future. */
-  private boolean isStepBack(long eventTime, long nowMillis) {
-    return FutureEventFilter.isFuture(finishedTime, nowMillis)
-        && eventTime < finishedTime - FutureEventFilter.LEAD_TOLERANCE_MILLIS;
-  }
-
-  /** Follows a corrected clock. The watermark would otherwise stand still, and hold nothing. */
-  private void lowerWatermark(long eventTime) {
-    finishedTime = eventTime;
-    watermark = watermark.mapValues(time -> Math.min(time, eventTime));
   }
 
   private void cancelAttempt(EncodedEvent event) {

@@ -1,18 +1,23 @@
 package io.freshpipe.client.routing;
 
 import io.freshpipe.client.EncodedEvent.KeyRecord;
+import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
-/** The records that hold a declared source's watermark back. */
+/** The records that hold a declared source's barrier and event time back. */
 final class UnacknowledgedRecords {
+  // A partition that lags less than this lowers the common value, so most reports list none.
+  private static final long MIN_LISTED_LAG_MILLIS = 250;
+  private static final long MIN_LISTED_LAG_BARRIERS =
+      MIN_LISTED_LAG_MILLIS / SourceReporter.INTERVAL_MILLIS;
+
   private final Map<Identity, Attempts> attemptsByIdentity = new HashMap<>();
-  // By partition and event time.
-  private final Map<Integer, TreeMap<Long, Integer>> recordCounts = new HashMap<>();
+  private final PartitionHolds<Long> timeHolds = new PartitionHolds<>();
+  private final PartitionHolds<ReceivedBarrier> barrierHolds = new PartitionHolds<>();
 
   /** What a resend has in common with a record, even after its stream has changed. */
   private record Identity(String entity, ByteBuffer key, ByteBuffer eventId, long eventTime) {
@@ -29,7 +34,11 @@ final class UnacknowledgedRecords {
   }
 
   /** {@code count} writes of a record are pending or have ended as {@code UNKNOWN}. */
-  private record Attempts(int partition, int count) {}
+  private record Attempts(int partition, long heldTime, ReceivedBarrier heldBarrier, int count) {
+    Attempts addCount(int delta) {
+      return new Attempts(partition, heldTime, heldBarrier, count + delta);
+    }
+  }
 
   int getSize() {
     return attemptsByIdentity.size();
@@ -39,14 +48,15 @@ final class UnacknowledgedRecords {
     return attemptsByIdentity.containsKey(Identity.fromRecord(eventTime, record));
   }
 
-  void addAttempt(long eventTime, KeyRecord record) {
+  /** Adds a write of {@code record}. A resend keeps the held values of the first write. */
+  void addAttempt(long eventTime, KeyRecord record, long heldTime, ReceivedBarrier heldBarrier) {
     Attempts attempts =
         attemptsByIdentity.merge(
             Identity.fromRecord(eventTime, record),
-            new Attempts(record.partition(), 1),
-            (earlier, added) -> new Attempts(earlier.partition(), earlier.count() + 1));
+            new Attempts(record.partition(), heldTime, heldBarrier, 1),
+            (earlier, added) -> earlier.addCount(1));
     if (attempts.count() == 1) {
-      addCount(record.partition(), eventTime, 1);
+      addHolds(attempts, 1);
     }
   }
 
@@ -59,29 +69,28 @@ final class UnacknowledgedRecords {
     removeAttempts(Identity.fromRecord(eventTime, record), Integer.MAX_VALUE);
   }
 
-  /** Returns each held partition and the time just below its oldest record, lowest time first. */
-  List<Map.Entry<Integer, Long>> listHeldTimes() {
-    return recordCounts.entrySet().stream()
-        .map(entry -> Map.entry(entry.getKey(), entry.getValue().firstKey() - 1))
-        .sorted(Map.Entry.comparingByValue())
-        .toList();
+  PartitionedWatermark<Long> limitEventTime(long eventTime) {
+    return timeHolds.limitValue(eventTime, eventTime - MIN_LISTED_LAG_MILLIS);
+  }
+
+  PartitionedWatermark<ReceivedBarrier> limitBarrier(ReceivedBarrier barrier) {
+    return barrierHolds.limitValue(
+        barrier,
+        new ReceivedBarrier(
+            Math.max(1, barrier.sequence() - MIN_LISTED_LAG_BARRIERS), Barrier.NONE));
   }
 
   private void removeAttempts(Identity identity, int count) {
     Attempts attempts = attemptsByIdentity.remove(identity);
     if (attempts != null && attempts.count() > count) {
-      attemptsByIdentity.put(
-          identity, new Attempts(attempts.partition(), attempts.count() - count));
+      attemptsByIdentity.put(identity, attempts.addCount(-count));
     } else if (attempts != null) {
-      addCount(attempts.partition(), identity.eventTime(), -1);
+      addHolds(attempts, -1);
     }
   }
 
-  private void addCount(int partition, long eventTime, int delta) {
-    TreeMap<Long, Integer> counts = recordCounts.computeIfAbsent(partition, key -> new TreeMap<>());
-    counts.merge(eventTime, delta, (count, added) -> count + added == 0 ? null : count + added);
-    if (counts.isEmpty()) {
-      recordCounts.remove(partition);
-    }
+  private void addHolds(Attempts attempts, int delta) {
+    timeHolds.addCount(attempts.partition(), attempts.heldTime(), delta);
+    barrierHolds.addCount(attempts.partition(), attempts.heldBarrier(), delta);
   }
 }

@@ -1,93 +1,49 @@
 package io.freshpipe.core.freshness;
 
-import io.freshpipe.protocol.ByteReader;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.PartitionedWatermark;
+import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.protocol.message.SourceProgress;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node knows of the declared sources' {@code event_time} watermarks.
+ * What a node knows of the declared sources' progress.
  *
- * <p>A source claims that all its events up to an event time are acknowledged, so the log accepted
- * them before any node received the claim. An answer therefore includes the claim once its proof
- * instant is later than this node's receipt. Claims spread from peer to peer, and are not stored: a
- * source that is on time repeats its claim well within the budget.
+ * <p>A source claims that all its input up to an instant is acknowledged, so the log accepted it
+ * before any node received the claim. An answer therefore includes the claim once its proof instant
+ * is later than this node's receipt. Claims spread from peer to peer, and are not stored: a source
+ * that is on time makes a new claim well within the budget.
  */
 public final class SourceWatermarks {
-  /** A later claim that is at most this far below a claim from the future is merged into it. */
-  private static final long MAX_MERGED_STEP_MILLIS = 1000;
-
-  private static final int MAX_SERIES_COUNT = 8;
   private static final int MAX_RECEIPTS = 128;
 
-  private final Map<SeriesId, List<Receipt>> receiptsBySource = new LinkedHashMap<>();
+  private final Map<SourceId, Map<SourcePart, List<Receipt>>> partsBySource = new LinkedHashMap<>();
 
   /** A declared source of a stream. */
   public record SourceId(int streamId, String source) {}
 
   /**
-   * How far a source has come in a partition. Of two equal event times, the earlier receipt wins.
-   *
-   * @param agedFromMillis the earlier of {@code eventTime} and the cluster time of its first
-   *     receipt, so that a fast producer clock cannot hide silence
-   */
-  public record Progress(long eventTime, long agedFromMillis) implements Comparable<Progress> {
-    @Override
-    public int compareTo(Progress other) {
-      return eventTime == other.eventTime
-          ? Long.compare(other.agedFromMillis, agedFromMillis)
-          : Long.compare(eventTime, other.eventTime);
-    }
-
-    private long computeAgeMillis(long clusterMillis) {
-      return Math.max(0, clusterMillis - Math.max(0, agedFromMillis));
-    }
-  }
-
-  /** A source's claim. */
-  public record Claim(SourceId id, PartitionedWatermark<Progress> progress) {
-    public void writeTo(ByteWriter writer) {
-      writer.writeVarLong(id.streamId());
-      writer.writeString(id.source());
-      progress.writeTo(
-          writer,
-          value -> {
-            writer.writeLong(value.eventTime());
-            writer.writeLong(value.agedFromMillis());
-          });
-    }
-
-    public static Claim readFrom(ByteReader reader) {
-      return new Claim(
-          new SourceId(reader.readVarInt(), reader.readString()),
-          PartitionedWatermark.readFrom(
-              reader, () -> new Progress(reader.readLong(), reader.readLong())));
-    }
-  }
-
-  /**
    * The source that is furthest behind in an answer.
    *
    * @param name {@code stream/source}
-   * @param agedFromMillis 0 if the answer includes no claim of the source
    */
-  public record OldestSource(String name, long agedFromMillis) {}
+  public record OldestSource(String name, SourceInstant instant) {}
 
   /**
-   * A declared source's watermark and its age, in the partition where it is lowest. Both are null
-   * before its first report.
+   * A declared source's watermark and its age, in the partition where it is furthest behind.
    *
+   * @param eventTime null if the source has reported none
+   * @param ageMillis null until the source has echoed a barrier
    * @param laggingPartitions the partitions over the budget, unless all of them are
    */
   public record Status(
@@ -97,28 +53,19 @@ public final class SourceWatermarks {
       @Nullable Long ageMillis,
       List<Integer> laggingPartitions) {}
 
-  /**
-   * Claims from the future are merged apart from the others. Otherwise one of them would supersede
-   * every correct claim until its time has come. Series 0 has the claims that are not from the
-   * future, and each series above 1 those that would stall in the one before it.
-   */
-  private record SeriesId(SourceId source, int index) {}
+  private record Receipt(SourceClaim claim, long receivedNanos) {}
 
-  private record Receipt(Claim claim, long receivedNanos) {}
-
-  /** Merges a claim with the earlier ones, and returns the result if it is news that peers need. */
-  public @Nullable Claim addClaim(Claim received, long nowNanos) {
-    SeriesId seriesId = selectSeries(received);
-    List<Receipt> receipts = receiptsBySource.computeIfAbsent(seriesId, _ -> new ArrayList<>());
-    Claim newest = receipts.isEmpty() ? null : receipts.getLast().claim();
-    Claim claim =
-        newest == null
-            ? received
-            : new Claim(received.id(), newest.progress().mergeWith(received.progress()));
+  /** Merges a claim with the earlier ones, and returns whether it has a report that peers need. */
+  public boolean addClaim(SourceClaim received, long nowNanos) {
+    List<Receipt> receipts =
+        partsBySource
+            .computeIfAbsent(received.id(), _ -> new LinkedHashMap<>())
+            .computeIfAbsent(received.part(), _ -> new ArrayList<>());
+    SourceClaim newest = receipts.isEmpty() ? null : receipts.getLast().claim();
+    SourceClaim claim = newest == null ? received : newest.mergeWith(received);
     if (claim.equals(newest)) {
-      return null;
+      return false;
     }
-
     if (receipts.size() == MAX_RECEIPTS) {
       // Only a stalled index needs the older half, and an earlier claim merely overstates its age.
       for (int i = MAX_RECEIPTS / 2 - 1; i > 0; i -= 2) {
@@ -126,95 +73,44 @@ public final class SourceWatermarks {
       }
     }
     receipts.add(new Receipt(claim, nowNanos));
-    return claim;
+    // The copies of one report differ in their monotonic readings, by the delays of their paths.
+    Function<SourceInstant, SourceInstant> toClusterTime =
+        instant -> new SourceInstant(0, instant.clusterMillis());
+    return newest == null
+        || !claim.mapInstants(toClusterTime).equals(newest.mapInstants(toClusterTime));
   }
 
-  private SeriesId selectSeries(Claim claim) {
-    Progress common = claim.progress().commonValue();
-    // A repeat keeps the age of its first receipt, also once its time has come.
-    for (int index = 1; index < MAX_SERIES_COUNT; index++) {
-      Progress highest = findHighestProgress(new SeriesId(claim.id(), index));
-      if (highest != null && isRepeat(claim, highest)) {
-        return new SeriesId(claim.id(), index);
-      }
-    }
-    int index = common.eventTime() > common.agedFromMillis() ? 1 : 0;
-    while (index > 0
-        && index < MAX_SERIES_COUNT - 1
-        && isStepBack(common, new SeriesId(claim.id(), index))) {
-      index++;
-    }
-    return new SeriesId(claim.id(), index);
+  public PartitionedWatermark<Long> getHighestEventTimes(SourceId id) {
+    List<Receipt> receipts = getParts(id).get(SourcePart.WHOLE);
+    return receipts == null
+        ? SourceProgress.NO_EVENT_TIMES
+        : receipts.getLast().claim().eventTimes();
   }
 
-  /**
-   * Returns whether {@code claim} adds nothing to {@code highest}, which is from the future. A
-   * slightly lower claim does only if the source has since returned to correct times.
-   */
-  private boolean isRepeat(Claim claim, Progress highest) {
-    Progress correct = findHighestProgress(new SeriesId(claim.id(), 0));
-    boolean isCorrected = correct != null && correct.agedFromMillis() > highest.agedFromMillis();
-    long stepMillis = highest.eventTime() - claim.progress().commonValue().eventTime();
-    return stepMillis >= 0 && stepMillis <= (isCorrected ? 0 : MAX_MERGED_STEP_MILLIS);
-  }
-
-  /** Returns whether {@code progress} was reported after a series' claim, and is far below it. */
-  private boolean isStepBack(Progress progress, SeriesId seriesId) {
-    Progress highest = findHighestProgress(seriesId);
-    return highest != null
-        && progress.agedFromMillis() > highest.agedFromMillis()
-        && progress.eventTime() < highest.eventTime() - MAX_MERGED_STEP_MILLIS;
-  }
-
-  private @Nullable Progress findHighestProgress(SeriesId seriesId) {
-    List<Receipt> receipts = receiptsBySource.get(seriesId);
-    return receipts == null ? null : receipts.getLast().claim().progress().commonValue();
-  }
-
-  public @Nullable Claim findNewestClaim(SourceId id) {
-    return streamNewestProgress(id)
-        .reduce(PartitionedWatermark::mergeWith)
-        .map(progress -> new Claim(id, progress))
-        .orElse(null);
-  }
-
-  private Stream<PartitionedWatermark<Progress>> streamNewestProgress(SourceId id) {
-    return IntStream.range(0, MAX_SERIES_COUNT)
-        .mapToObj(index -> receiptsBySource.get(new SeriesId(id, index)))
-        .filter(Objects::nonNull)
-        .map(receipts -> receipts.getLast().claim().progress());
-  }
-
-  public List<Status> listStatuses(Catalog catalog, long clusterMillis, long budgetMillis) {
+  public List<Status> listStatuses(Catalog catalog, int partitionCount, SourceInstant now) {
     List<Status> statuses = new ArrayList<>();
     for (StreamSchema stream : catalog.streams()) {
       for (String source : stream.sources()) {
-        PartitionedWatermark<Progress> progress =
-            streamNewestProgress(new SourceId(stream.id(), source))
-                .max(Comparator.comparingLong(each -> each.commonValue().agedFromMillis()))
-                .orElse(null);
-        if (progress == null) {
-          statuses.add(new Status(stream.name(), source, null, null, List.of()));
-          continue;
-        }
-
+        SourceId id = new SourceId(stream.id(), source);
+        List<SourceInstant> instants =
+            IntStream.range(0, partitionCount)
+                .mapToObj(partition -> findCoveredInstant(id, partition, Long.MAX_VALUE))
+                .toList();
         List<Integer> laggingPartitions =
-            progress.commonValue().computeAgeMillis(clusterMillis) > budgetMillis
-                ? List.of()
-                : progress.lowerValues().keySet().stream()
-                    .filter(
-                        partition ->
-                            progress.getValue(partition).computeAgeMillis(clusterMillis)
-                                > budgetMillis)
-                    .toList();
-        Progress lowest = progress.getMinimum();
+            IntStream.range(0, partitionCount)
+                .filter(index -> instants.get(index).computeAgeNanos(now) > FreshnessBudget.NANOS)
+                .boxed()
+                .toList();
+        PartitionedWatermark<Long> eventTimes = getHighestEventTimes(id);
         statuses.add(
             new Status(
                 stream.name(),
                 source,
-                lowest.eventTime(),
-                lowest.computeAgeMillis(clusterMillis),
-                laggingPartitions));
+                eventTimes.equals(SourceProgress.NO_EVENT_TIMES) ? null : eventTimes.getMinimum(),
+                Collections.max(instants).equals(SourceInstant.NONE)
+                    ? null
+                    : TimeUnit.NANOSECONDS.toMillis(Collections.min(instants).computeAgeNanos(now)),
+                laggingPartitions.size() == partitionCount ? List.of() : laggingPartitions));
       }
     }
     return statuses;
@@ -222,7 +118,11 @@ public final class SourceWatermarks {
 
   /** Removes the claims of the sources that {@code catalog} does not declare. */
   public void retainDeclared(Catalog catalog) {
-    receiptsBySource.keySet().removeIf(id -> !isDeclared(id.source(), catalog));
+    partsBySource.keySet().removeIf(id -> !isDeclared(id, catalog));
+  }
+
+  public void clearClaims() {
+    partsBySource.clear();
   }
 
   public static boolean isDeclared(SourceId id, Catalog catalog) {
@@ -230,11 +130,14 @@ public final class SourceWatermarks {
     return stream != null && stream.sources().contains(id.source());
   }
 
-  public List<Claim> getNewestClaims() {
-    return receiptsBySource.values().stream().map(receipts -> receipts.getLast().claim()).toList();
+  public List<SourceClaim> listNewestClaims() {
+    return partsBySource.values().stream()
+        .flatMap(parts -> parts.values().stream())
+        .map(receipts -> receipts.getLast().claim())
+        .toList();
   }
 
-  /** Returns the least watermark among a view's sources at a proof instant; null if it has none. */
+  /** Returns the oldest of a view's sources at a proof instant, or null if the view has none. */
   public @Nullable OldestSource findOldestSource(
       ViewDefinition view, Catalog catalog, int partition, long proofNanos) {
     OldestSource oldestSource = null;
@@ -244,28 +147,49 @@ public final class SourceWatermarks {
         continue;
       }
       for (String source : stream.sources()) {
-        SourceId id = new SourceId(stream.id(), source);
-        long agedFromMillis = findCoveredMillis(new SeriesId(id, 0), partition, proofNanos);
-        for (int index = 1; receiptsBySource.containsKey(new SeriesId(id, index)); index++) {
-          agedFromMillis =
-              Math.max(
-                  agedFromMillis,
-                  findCoveredMillis(new SeriesId(id, index), partition, proofNanos));
-        }
-        if (oldestSource == null || agedFromMillis < oldestSource.agedFromMillis()) {
-          oldestSource = new OldestSource(stream.name() + "/" + source, agedFromMillis);
+        SourceInstant instant =
+            findCoveredInstant(new SourceId(stream.id(), source), partition, proofNanos);
+        if (oldestSource == null || instant.compareTo(oldestSource.instant()) < 0) {
+          oldestSource = new OldestSource(stream.name() + "/" + source, instant);
         }
       }
     }
     return oldestSource;
   }
 
-  private long findCoveredMillis(SeriesId id, int partition, long proofNanos) {
-    for (Receipt receipt : receiptsBySource.getOrDefault(id, List.of()).reversed()) {
-      if (receipt.receivedNanos() < proofNanos) {
-        return Math.max(0, receipt.claim().progress().getValue(partition).agedFromMillis());
+  /** Returns the instant of the oldest part, for the part count that gives the latest one. */
+  private SourceInstant findCoveredInstant(SourceId id, int partition, long proofNanos) {
+    Map<SourcePart, List<Receipt>> parts = getParts(id);
+    SourceInstant latest = SourceInstant.NONE;
+    for (SourcePart first : parts.keySet()) {
+      if (first.index() == 0) {
+        SourceInstant oldest =
+            findCoveredInstant(parts.getOrDefault(first, List.of()), partition, proofNanos);
+        for (int index = 1; index < first.count(); index++) {
+          SourceInstant instant =
+              findCoveredInstant(
+                  parts.getOrDefault(new SourcePart(index, first.count()), List.of()),
+                  partition,
+                  proofNanos);
+          oldest = instant.compareTo(oldest) < 0 ? instant : oldest;
+        }
+        latest = oldest.compareTo(latest) > 0 ? oldest : latest;
       }
     }
-    return 0;
+    return latest;
+  }
+
+  private static SourceInstant findCoveredInstant(
+      List<Receipt> receipts, int partition, long proofNanos) {
+    for (int index = receipts.size() - 1; index >= 0; index--) {
+      if (receipts.get(index).receivedNanos() < proofNanos) {
+        return receipts.get(index).claim().instants().getValue(partition);
+      }
+    }
+    return SourceInstant.NONE;
+  }
+
+  private Map<SourcePart, List<Receipt>> getParts(SourceId id) {
+    return partsBySource.getOrDefault(id, Map.of());
   }
 }

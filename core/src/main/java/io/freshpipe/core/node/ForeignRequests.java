@@ -53,9 +53,7 @@ final class ForeignRequests {
               ErrorCode.STALE_CATALOG,
               "the client's catalog is of another cluster; if this one was rebuilt or restored,"
                   + " create a new client");
-      case Request.ReportSource report
-          when report.metadataVersion() != Request.ReportSource.UNKNOWN_VERSION
-              && isFromOtherEpoch(context, report.metadataVersion()) ->
+      case Request.ReportSource report when isFromOtherEpoch(context, report.metadataVersion()) ->
           context.createFailure(
               report,
               ErrorCode.UNAVAILABLE,

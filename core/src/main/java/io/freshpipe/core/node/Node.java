@@ -44,6 +44,7 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.message.Stage;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,7 +77,6 @@ public final class Node {
   private final RoutingService routing;
   private final SourceGossip sources;
   private final SequenceTable sequences = new SequenceTable();
-  private final ClockLeadFile clockLeadFile;
   private final PeerNetwork.Receiver receiver = new FrameReceiver();
   private final NodeMonitor monitor;
   private final CyclePacer pacer;
@@ -89,8 +89,6 @@ public final class Node {
   public Node(NodeSettings settings, NodeRuntime runtime) throws IOException {
     context = new NodeContext(settings, runtime);
     sources = new SourceGossip(context);
-    clockLeadFile = new ClockLeadFile(sequences, runtime.files(), context.getScheduler());
-    clockLeadFile.loadLeads();
     liveScheduler =
         new LiveScheduler(
             runtime.clock(),
@@ -201,7 +199,7 @@ public final class Node {
     switch (request) {
       case Request.GetRouting getRouting -> routing.onRequest(getRouting, reply);
       case Request.ReadClock read -> reply.accept(ClockCheck.readClock(context, read.requestId()));
-      case Request.ReportSource report -> sources.onReport(report, reply);
+      case Request.ReportSource report -> sources.getReports().onReport(report, reply);
       case Request.AdvanceSequence advance ->
           reply.accept(
               new Response.SequencePosition(
@@ -248,7 +246,6 @@ public final class Node {
     long nowNanos = context.getNowNanos();
     commitPoller.startDuePoll(nowNanos);
     routing.completeConfirmations(nowNanos);
-    clockLeadFile.storeChangedLeads(nowNanos);
     boolean hasTickSteps = ticker.runSlice(nowNanos);
     if (pacer.canStartFlush(nowNanos) && context.hasUnflushedWork()) {
       pacer.startFlush(nowNanos);
@@ -354,12 +351,11 @@ public final class Node {
 
   /** Returns the highest watermark that a declared source has reported, if this node knows one. */
   public Optional<PartitionedWatermark<Long>> findSourceWatermark(int streamId, String source) {
-    SourceWatermarks.Claim claim =
-        context
-            .getSourceWatermarks()
-            .findNewestClaim(new SourceWatermarks.SourceId(streamId, source));
-    return Optional.ofNullable(claim)
-        .map(newest -> newest.progress().mapValues(SourceWatermarks.Progress::eventTime));
+    return Optional.of(
+            context
+                .getSourceWatermarks()
+                .getHighestEventTimes(new SourceWatermarks.SourceId(streamId, source)))
+        .filter(eventTimes -> !eventTimes.equals(SourceProgress.NO_EVENT_TIMES));
   }
 
   public void recordBlockedProducer(BlockedProducer producer) {
@@ -532,6 +528,7 @@ public final class Node {
     public void onPeerMetadataVersion(FrameStamp stamp, long metadataVersion) {
       context.getPeerVersions().recordFrame(stamp, metadataVersion, context.getMetadataVersion());
       control.onPeerVersion(stamp.senderId(), metadataVersion);
+      sources.onFrame(stamp);
     }
 
     @Override
@@ -571,10 +568,7 @@ public final class Node {
           BuildStatus status = BuildStatus.readFrom(reader);
           yield stamp -> views.onBuildStatus(stamp.senderId(), status);
         }
-        case SOURCE -> {
-          SourceWatermarks.Claim claim = SourceWatermarks.Claim.readFrom(reader);
-          yield _ -> sources.addClaim(claim);
-        }
+        case SOURCE -> sources.decodeClaim(reader);
         case CONTROL -> {
           byte[] payload = reader.readBytes();
           yield stamp -> control.onMessage(stamp.senderId(), payload);

@@ -184,9 +184,7 @@ final class NodeMonitor {
     return context
         .getSourceWatermarks()
         .listStatuses(
-            context.getCatalog(),
-            context.getClusterClock().getTimeMillis(),
-            FreshnessBudget.MILLIS);
+            context.getCatalog(), context.getPartitionCount(), SourceGossip.readClocks(context));
   }
 
   long computeStateHash() {

@@ -451,12 +451,12 @@ final class ReadQueue implements ReadHandler {
       long nowNanos) {
     long boundNanos = read.clockCheck().computeBoundNanos(watermark, nowNanos);
     SourceWatermarks.OldestSource oldestSource = findOldestSource(view, watermark.proofNanos());
-    // Cluster time is rounded down to a millisecond.
+    // The time that this node's clocks may have lost since the proof adds to a source's age too.
     long sourceAgeNanos =
         oldestSource == null
             ? 0
-            : TimeUnit.MILLISECONDS.toNanos(
-                context.getClusterClock().getUpperTimeMillis() + 1 - oldestSource.agedFromMillis());
+            : oldestSource.instant().computeAgeNanos(SourceGossip.readClocks(context))
+                + Math.max(0, boundNanos - watermark.computeBoundNanos(nowNanos));
     // A stalled index holds the sources' claims back too, and is then the cause to name.
     boolean isSourceLimiting = sourceAgeNanos > 2 * boundNanos;
     return new Response.Context(

@@ -17,20 +17,14 @@ public final class SequenceTable {
   private final LinkedHashMap<Long, Map<ProducerSequence, Integer>> positionsByProducer =
       new LinkedHashMap<>(16, 0.75f, true);
   private int sequenceCount;
-  private long clockLeadChangeCount;
 
   /** Advances {@code sequence} to {@code position} if that is later, and returns its position. */
   public int advanceSequence(ProducerSequence sequence, int position) {
     if (position >= 0) {
       Map<ProducerSequence, Integer> positions =
           positionsByProducer.computeIfAbsent(sequence.producerId(), _ -> new HashMap<>());
-      Integer oldPosition = positions.get(sequence);
-      sequenceCount += oldPosition == null ? 1 : 0;
-      Integer newPosition =
-          positions.merge(sequence, position, ProducerSequence::selectLaterPosition);
-      if (sequence.isClockLead() && !newPosition.equals(oldPosition)) {
-        clockLeadChangeCount++;
-      }
+      sequenceCount += positions.containsKey(sequence) ? 0 : 1;
+      positions.merge(sequence, position, ProducerSequence::selectLaterPosition);
       while (sequenceCount > MAX_SEQUENCE_COUNT) {
         sequenceCount -= positionsByProducer.pollFirstEntry().getValue().size();
       }
@@ -40,23 +34,5 @@ public final class SequenceTable {
     boolean isRegistered =
         positions.containsKey(ProducerSequence.createRegistration(sequence.producerId()));
     return positions.getOrDefault(sequence, isRegistered ? 0 : ProducerSequence.UNKNOWN_POSITION);
-  }
-
-  long getClockLeadChangeCount() {
-    return clockLeadChangeCount;
-  }
-
-  /** Returns the positions that {@link ClockLeadFile} stores, in the order of their eviction. */
-  public Map<ProducerSequence, Integer> listClockLeads() {
-    Map<ProducerSequence, Integer> leads = new LinkedHashMap<>();
-    for (Map<ProducerSequence, Integer> positions : positionsByProducer.values()) {
-      positions.forEach(
-          (sequence, position) -> {
-            if (sequence.isClockLead()) {
-              leads.put(sequence, position);
-            }
-          });
-    }
-    return leads;
   }
 }

@@ -3,49 +3,59 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.freshness.SourceClaim;
+import io.freshpipe.core.freshness.SourceInstant;
 import io.freshpipe.core.freshness.SourceWatermarks;
-import io.freshpipe.core.freshness.SourceWatermarks.Claim;
-import io.freshpipe.core.freshness.SourceWatermarks.SourceId;
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.transport.PeerChannel;
-import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.PartitionedWatermark;
-import io.freshpipe.protocol.message.Request;
-import io.freshpipe.protocol.message.Response;
-import java.util.ArrayDeque;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.SourcePart;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Takes declared sources' reports, and floods them over the replication links and a ring. That
- * needs no metadata leader, and most claims ride on frames that are sent anyway.
+ * Floods declared sources' claims over the replication links and a ring. That needs no metadata
+ * leader, and most claims ride on frames that are sent anyway.
+ *
+ * <p>The sender converts a claim's instants to the receiver's monotonic clock. It uses the reading
+ * in that peer's last frame, which precedes the frame's receipt, so a delay only adds to the age.
  */
 final class SourceGossip {
-  private static final long MAX_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(5);
-  private static final long ISOLATION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /**
-   * The reply waits a few hops and a proof, so that the reporter's next read includes its claim.
-   */
-  private static final long REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long STAMP_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final NodeContext context;
   private final SourceWatermarks watermarks;
-  private final Set<Claim> unsentClaims = new HashSet<>();
-  private final ArrayDeque<DelayedReply> delayedReplies = new ArrayDeque<>();
+  private final SourceReports reports;
+  private final Set<Map.Entry<SourceWatermarks.SourceId, SourcePart>> unsentParts = new HashSet<>();
+  private final Map<Integer, FrameStamp> lastStamps = new HashMap<>();
   private List<Integer> peerIds = List.of();
   private long repeatDeadlineNanos;
-
-  private record DelayedReply(long dueNanos, Runnable send) {}
+  // The start of the process, or the last detection that its monotonic clock had stopped.
+  private long clockStartNanos;
 
   SourceGossip(NodeContext context) {
     this.context = context;
     watermarks = context.getSourceWatermarks();
+    clockStartNanos = context.getNowNanos();
+    reports = new SourceReports(context, this);
+  }
+
+  SourceReports getReports() {
+    return reports;
+  }
+
+  /** Returns the present, for an age that must not be understated. */
+  static SourceInstant readClocks(NodeContext context) {
+    return new SourceInstant(context.getNowNanos(), context.getClusterClock().getUpperTimeMillis());
   }
 
   /**
@@ -70,90 +80,75 @@ final class SourceGossip {
     peerIds = List.copyOf(selectedIds);
   }
 
-  void onReport(Request.ReportSource report, Consumer<Response> reply) {
-    StreamSchema stream = context.getCatalog().findStream(report.streamId());
-    long nowMillis = context.getClusterClock().getTimeMillis();
-    if (stream == null
-        || !stream.sources().contains(report.source())
-        || !context.getClusterClock().isTrusted()) {
-      reply.accept(
-          context.createFailure(
-              report,
-              ErrorCode.UNAVAILABLE,
-              "node "
-                  + context.getNodeId()
-                  + " does not yet know source "
-                  + report.source()
-                  + " or the cluster time"));
-    } else if (report.watermark().commonValue() > nowMillis + MAX_LEAD_MILLIS) {
-      reply.accept(
-          context.createFailure(
-              report,
-              ErrorCode.INVALID_REQUEST,
-              "event_time "
-                  + report.watermark().commonValue()
-                  + " is more than 5 minutes ahead of cluster time "
-                  + nowMillis));
-    } else {
-      SourceId id = new SourceId(stream.id(), report.source());
-      if (report.watermark().commonValue() != 0) {
-        addClaim(createClaim(id, report.watermark(), nowMillis));
-      }
-      Response response =
-          context.getPeerVersions().hasFrameSentSince(context.getNowNanos() - ISOLATION_NANOS)
-              ? new Response.SourceWatermark(report.requestId(), getHighestWatermark(id))
-              : context.createFailure(
-                  report,
-                  ErrorCode.UNAVAILABLE,
-                  "node " + context.getNodeId() + " reaches no peer to pass the watermark to");
-      delayedReplies.addLast(
-          new DelayedReply(
-              context.getNowNanos() + REPLY_DELAY_NANOS, () -> reply.accept(response)));
+  /** Returns whether {@code readingNanos} is a past reading, with no known loss of time since. */
+  boolean hasClockRunSince(long readingNanos) {
+    return readingNanos >= clockStartNanos && readingNanos <= context.getNowNanos();
+  }
+
+  /** Takes each frame before its messages. After a loss of time, the peers repeat the claims. */
+  void onFrame(FrameStamp stamp) {
+    lastStamps.put(stamp.senderId(), stamp);
+    long lossDetectedNanos = context.getClusterClock().getLossDetectedNanos();
+    if (lossDetectedNanos >= clockStartNanos) {
+      clockStartNanos = lossDetectedNanos + 1;
+      watermarks.clearClaims();
     }
   }
 
-  private static Claim createClaim(
-      SourceId id, PartitionedWatermark<Long> watermark, long nowMillis) {
-    return new Claim(
-        id,
-        watermark.mapValues(
-            time -> new SourceWatermarks.Progress(time, Math.min(time, nowMillis))));
+  void requestFrames() {
+    peerIds.forEach(context.getNetwork()::requestFrame);
   }
 
-  private PartitionedWatermark<Long> getHighestWatermark(SourceId id) {
-    Claim claim = watermarks.findNewestClaim(id);
-    return claim == null
-        ? PartitionedWatermark.of(0L)
-        : claim.progress().mapValues(SourceWatermarks.Progress::eventTime);
+  /** Reads a peer's claim, and returns the action that adds it. */
+  Consumer<FrameStamp> decodeClaim(ByteReader reader) {
+    long baseNanos = reader.readLong();
+    SourceClaim claim = SourceClaim.readFrom(reader);
+    return stamp -> {
+      if (hasClockRunSince(baseNanos)) {
+        SourceInstant now = readClocks(context);
+        // The sender may have lost time without knowing it.
+        addClaim(claim.mapInstants(instant -> instant.limitTo(instant.clusterMillis(), now)));
+      } else {
+        context.getNetwork().requestFrame(stamp.senderId());
+      }
+    };
   }
 
-  void addClaim(Claim claim) {
-    Claim merged =
-        SourceWatermarks.isDeclared(claim.id(), context.getCatalog())
-            ? watermarks.addClaim(claim, context.getNowNanos())
-            : null;
-    if (merged != null) {
-      unsentClaims.add(merged);
+  void addClaim(SourceClaim claim) {
+    if (SourceWatermarks.isDeclared(claim.id(), context.getCatalog())
+        && watermarks.addClaim(claim, context.getNowNanos())) {
+      unsentParts.add(Map.entry(claim.id(), claim.part()));
     }
   }
 
   void onTick(long nowNanos) {
-    while (!delayedReplies.isEmpty() && delayedReplies.getFirst().dueNanos() <= nowNanos) {
-      delayedReplies.removeFirst().send().run();
-    }
-    if (nowNanos >= repeatDeadlineNanos) {
+    reports.sendDueReplies(nowNanos);
+    boolean isRepeatDue = nowNanos >= repeatDeadlineNanos;
+    if (isRepeatDue) {
       repeatDeadlineNanos = nowNanos + REPEAT_NANOS;
       watermarks.retainDeclared(context.getCatalog());
-      unsentClaims.addAll(watermarks.getNewestClaims());
-    }
-    if (unsentClaims.isEmpty()) {
+    } else if (unsentParts.isEmpty()) {
       return;
     }
-    for (Claim claim :
-        watermarks.getNewestClaims().stream().filter(unsentClaims::contains).toList()) {
-      peerIds.forEach(
-          peerId -> claim.writeTo(context.getNetwork().beginMessage(peerId, PeerChannel.SOURCE)));
+    for (SourceClaim claim : watermarks.listNewestClaims()) {
+      if (isRepeatDue || unsentParts.contains(Map.entry(claim.id(), claim.part()))) {
+        peerIds.forEach(peerId -> sendClaim(claim, peerId, nowNanos));
+      }
     }
-    unsentClaims.clear();
+    unsentParts.clear();
+  }
+
+  private void sendClaim(SourceClaim claim, int peerId, long nowNanos) {
+    FrameStamp stamp = lastStamps.get(peerId);
+    if (stamp == null || nowNanos - stamp.receivedNanos() > STAMP_REFRESH_NANOS) {
+      context.getNetwork().requestFrame(peerId);
+    }
+    if (stamp != null) {
+      long driftNanos = Math.max(0, nowNanos - stamp.receivedNanos()) / Watermark.DRIFT_DIVISOR;
+      long offsetNanos = stamp.senderNanos() - stamp.receivedNanos() - driftNanos;
+      ByteWriter writer = context.getNetwork().beginMessage(peerId, PeerChannel.SOURCE);
+      writer.writeLong(stamp.senderNanos());
+      claim.mapInstants(instant -> instant.addOffset(offsetNanos)).writeTo(writer);
+    }
   }
 }

@@ -107,6 +107,11 @@ public final class ClusterClock {
     return ownErrorMillis;
   }
 
+  /** Returns the monotonic reading at the last detection that this clock had lost time, or 0. */
+  public long getLossDetectedNanos() {
+    return lossDetectedNanos;
+  }
+
   public void setVoters(ClockVoterSet newVoters) {
     if (!newVoters.equals(voters)) {
       voters = newVoters;

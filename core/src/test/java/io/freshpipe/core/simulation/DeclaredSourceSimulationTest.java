@@ -67,8 +67,7 @@ class DeclaredSourceSimulationTest {
       this.delayMillis = delayMillis;
       client = new SimulatedClient(cluster, clientId);
       timeline.runFor(300 * MILLISECOND);
-      client.runOnLoop(
-          () -> client.getCore().startReporter("payments", name, tracker, timeline::getWallMillis));
+      client.runOnLoop(() -> client.getCore().startReporter("payments", name, tracker));
     }
 
     void produceEvent() {
@@ -165,6 +164,8 @@ class DeclaredSourceSimulationTest {
   @Test
   void laggingSourceIsNamedAndDoesNotStopReplay() {
     startScenario(2, 30_000);
+    assertThat(getLastResult().error()).contains("payments/west has not reported");
+    timeline.runFor(30 * SECOND);
     assertThat(getLastResult().status()).isEqualTo(ReadStatus.STALE);
     assertThat(getLastResult().stalenessBoundMillis().orElseThrow()).isBetween(30_000L, 30_500L);
     assertThat(getLastResult().error()).contains("payments/west");

@@ -23,9 +23,9 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
-import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.message.Stage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -263,9 +263,15 @@ class IndexNodesTest {
             0));
     assertThat(readNode(4).limitingSource()).isEqualTo("payments/east");
 
-    Request report =
-        new Request.ReportSource(1, 1, "east", PartitionedWatermark.of(timeline.getWallMillis()));
-    cluster.findProcess(5).runOnLoop(() -> getNode(5).onClientRequest(report, _ -> {}));
+    Consumer<Response> echoBarrier =
+        response -> {
+          SourceProgress progress =
+              new SourceProgress(
+                  timeline.getWallMillis(), ((Response.SourceWatermark) response).barrier());
+          getNode(5).onClientRequest(new Request.ReportSource(2, 1, "east", progress, 1), _ -> {});
+        };
+    Request barrierRequest = new Request.ReportSource(1, 1, "east", SourceProgress.NONE, 1);
+    cluster.findProcess(5).runOnLoop(() -> getNode(5).onClientRequest(barrierRequest, echoBarrier));
     timeline.runFor(300 * MILLISECOND);
 
     assertThat(readNode(4).boundNanos()).isBetween(290 * MILLISECOND, 350 * MILLISECOND);

@@ -11,9 +11,12 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.message.WireCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,7 +79,15 @@ class NodeFuzzTest {
             new Request.Inspect(1, 0),
             new Request.GetRouting(1, -1),
             new Request.ReportSource(
-                1, 0, "east", new PartitionedWatermark<>(timeline.getWallMillis(), Map.of(0, 1L))));
+                1,
+                1,
+                "east",
+                new SourceProgress(
+                    new SourcePart(1, 2),
+                    new PartitionedWatermark<>(timeline.getWallMillis(), Map.of(0, 1L)),
+                    new Barrier(1, 2, 3, 4),
+                    Map.of(0, Barrier.NONE)),
+                1));
     List<Response> responses = new ArrayList<>();
     int requestCount = 0;
     for (int index = 0; index < 20_000; index++) {

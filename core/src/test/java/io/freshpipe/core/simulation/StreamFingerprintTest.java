@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.MetadataVersions;
-import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourceProgress;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -66,15 +66,15 @@ class StreamFingerprintTest {
   void sourceReportOfAnotherEpochIsRefused() {
     try (DirectedCluster test = new DirectedCluster(3, 1)) {
       test.applyPipeline(1, STREAM);
-      PartitionedWatermark<Long> watermark = PartitionedWatermark.of(test.timeline.getWallMillis());
 
       assertThat(
               test.sendRequest(
                   1,
                   new Request.ReportSource(
-                      1, 1, "east", watermark, MetadataVersions.withRestoreEpoch(1, 7))))
+                      1, 1, "east", SourceProgress.NONE, MetadataVersions.withRestoreEpoch(1, 7))))
           .isInstanceOf(Response.Failure.class);
-      assertThat(test.sendRequest(1, new Request.ReportSource(1, 1, "east", watermark, 1)))
+      assertThat(
+              test.sendRequest(1, new Request.ReportSource(1, 1, "east", SourceProgress.NONE, 1)))
           .isInstanceOf(Response.SourceWatermark.class);
     }
   }

@@ -59,26 +59,37 @@ public record PartitionedWatermark<T extends Comparable<T>>(
 
   public void writeTo(ByteWriter writer, Consumer<T> valueWriter) {
     valueWriter.accept(commonValue);
-    writer.writeVarLong(lowerValues.size());
-    lowerValues.forEach(
+    writeValues(writer, lowerValues, valueWriter);
+  }
+
+  public static <T extends Comparable<T>> PartitionedWatermark<T> readFrom(
+      ByteReader reader, Supplier<T> valueReader) {
+    return new PartitionedWatermark<>(valueReader.get(), readValues(reader, valueReader));
+  }
+
+  static <V> void writeValues(ByteWriter writer, Map<Integer, V> values, Consumer<V> valueWriter) {
+    writer.writeVarLong(values.size());
+    values.forEach(
         (partition, value) -> {
           writer.writeVarLong(partition);
           valueWriter.accept(value);
         });
   }
 
-  public static <T extends Comparable<T>> PartitionedWatermark<T> readFrom(
-      ByteReader reader, Supplier<T> valueReader) {
-    T commonValue = valueReader.get();
-    Map<Integer, T> lowerValues = new TreeMap<>();
+  static <V> Map<Integer, V> readValues(ByteReader reader, Supplier<V> valueReader) {
+    Map<Integer, V> values = new TreeMap<>();
     int count = reader.readVarInt();
+    checkListedCount(count);
+    for (int index = 0; index < count; index++) {
+      values.put(reader.readVarInt(), valueReader.get());
+    }
+    return values;
+  }
+
+  static void checkListedCount(int count) {
     if (count > MAX_LISTED_PARTITIONS) {
       throw new MalformedDataException(
           "a watermark lists " + count + " partitions; the limit is " + MAX_LISTED_PARTITIONS);
     }
-    for (int index = 0; index < count; index++) {
-      lowerValues.put(reader.readVarInt(), valueReader.get());
-    }
-    return new PartitionedWatermark<>(commonValue, lowerValues);
   }
 }

@@ -16,19 +16,6 @@ public record ProducerSequence(long producerId, int epoch, int streamId, int top
     return new ProducerSequence(producerId, 0, 0, 0);
   }
 
-  /** Returns the sequence whose position has the lead of a declared source's clock. */
-  public static ProducerSequence createClockLead(long producerId, int sourceStreamId) {
-    return new ProducerSequence(producerId, 0, 0, /* topicPartition= */ sourceStreamId);
-  }
-
-  /**
-   * Returns whether this is a clock lead, or one of the values that detect its end. Those differ
-   * from {@link #createClockLead} by a positive {@code epoch}.
-   */
-  public boolean isClockLead() {
-    return streamId == 0 && topicPartition > 0;
-  }
-
   /** Returns whether all records before {@code baseSequence} are stored at {@code position}. */
   public static boolean hasReached(int position, int baseSequence) {
     return position != UNKNOWN_POSITION

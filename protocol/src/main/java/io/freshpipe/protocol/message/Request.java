@@ -185,26 +185,14 @@ public sealed interface Request {
   record Inspect(long requestId, int partition) implements Request {}
 
   /**
-   * Tells any node that all of a declared source's events up to {@code watermark} are acknowledged.
-   * A watermark of 0 only asks for the highest one so far.
+   * Reports a declared source's progress, and asks for {@link Response.SourceWatermark}. Only the
+   * node that issued a barrier can accept it.
    *
    * @param metadataVersion the version whose catalog assigned {@code streamId}
    */
   record ReportSource(
-      long requestId,
-      int streamId,
-      String source,
-      PartitionedWatermark<Long> watermark,
-      long metadataVersion)
-      implements Request {
-    /** The version in the report of a client whose release sends none. */
-    public static final long UNKNOWN_VERSION = -1;
-
-    public ReportSource(
-        long requestId, int streamId, String source, PartitionedWatermark<Long> watermark) {
-      this(requestId, streamId, source, watermark, UNKNOWN_VERSION);
-    }
-  }
+      long requestId, int streamId, String source, SourceProgress progress, long metadataVersion)
+      implements Request {}
 
   /**
    * Advances a node's copy of a sequence to {@code position}, unless that is unknown or earlier,

@@ -200,11 +200,19 @@ public sealed interface Response {
    */
   record StageWatermark(long offset, long sourceTime, long ageMillis) {}
 
-  /** The highest watermark that the node knows for the source of a {@link Request.ReportSource}. */
-  record SourceWatermark(long requestId, PartitionedWatermark<Long> watermark) implements Response {
-    public SourceWatermark(long requestId, long eventTime) {
-      this(requestId, PartitionedWatermark.of(eventTime));
-    }
+  /**
+   * The answer to a {@link Request.ReportSource}.
+   *
+   * @param watermark the source's highest event times that the node knows
+   * @param barrier a new barrier, for a later report
+   * @param isBarrierAccepted whether this process issued the report's barrier
+   */
+  record SourceWatermark(
+      long requestId,
+      PartitionedWatermark<Long> watermark,
+      Barrier barrier,
+      boolean isBarrierAccepted)
+      implements Response {
 
     /** Returns the value of the partitions that do not lag. */
     public long eventTime() {

@@ -57,8 +57,6 @@ public final class WireCodec {
   private static final int WRITTEN_DEFERRED_TAG = 2;
   private static final int WRITTEN_SOURCE_TIMES_TAG = 3;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
-  private static final int REPORT_SOURCE_PARTITIONS_TAG = 1;
-  private static final int REPORT_SOURCE_VERSION_TAG = 2;
   private static final int READ_CLOCK_CHECK_TAG = 2;
   private static final int READ_CHECKS_CLOCK_LIMITS_TAG = 3;
   private static final int WRITE_DROPS_FIELDS_TAG = 1;
@@ -137,11 +135,8 @@ public final class WireCodec {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
       writer.writeVarLong(report.streamId());
       writer.writeString(report.source());
-      writeSourceWatermark(report.watermark(), writer);
-      if (report.metadataVersion() != Request.ReportSource.UNKNOWN_VERSION) {
-        writer.writeField(
-            REPORT_SOURCE_VERSION_TAG, () -> writer.writeVarLong(report.metadataVersion()));
-      }
+      report.progress().writeTo(writer);
+      writer.writeVarLong(report.metadataVersion());
     } else if (request instanceof Request.AdvanceSequence advance) {
       writeHeader(ADVANCE_SEQUENCE, advance.requestId(), writer);
       writer.writeLong(advance.sequence().producerId());
@@ -209,10 +204,8 @@ public final class WireCodec {
               requestId,
               reader.readVarInt(),
               reader.readString(),
-              readSourceWatermark(reader, seekField),
-              seekField.test(REPORT_SOURCE_VERSION_TAG)
-                  ? reader.readVarLong()
-                  : Request.ReportSource.UNKNOWN_VERSION);
+              SourceProgress.readFrom(reader),
+              reader.readVarLong());
       case ADVANCE_SEQUENCE ->
           new Request.AdvanceSequence(
               requestId,
@@ -353,8 +346,9 @@ public final class WireCodec {
       writer.writeString(failure.message());
     } else if (response instanceof Response.SourceWatermark watermark) {
       writeHeader(SOURCE_WATERMARK, watermark.requestId(), writer);
-      writer.writeLong(watermark.eventTime());
-      writeLowerValues(watermark.watermark(), writer);
+      watermark.watermark().writeTo(writer, writer::writeLong);
+      watermark.barrier().writeTo(writer);
+      writer.writeBoolean(watermark.isBarrierAccepted());
     } else if (response instanceof Response.SequencePosition position) {
       writeHeader(SEQUENCE_POSITION, position.requestId(), writer);
       writer.writeSignedVarLong(position.position());
@@ -413,7 +407,11 @@ public final class WireCodec {
       case CLOCK -> new Response.Clock(requestId, reader.readLong(), reader.readLong());
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
       case SOURCE_WATERMARK ->
-          new Response.SourceWatermark(requestId, readSourceWatermark(reader, reader::seekField));
+          new Response.SourceWatermark(
+              requestId,
+              PartitionedWatermark.readFrom(reader, reader::readLong),
+              Barrier.readFrom(reader),
+              reader.readBoolean());
       case ROUTING -> readRouting(requestId, reader);
       default -> throw new MalformedDataException("unknown response type " + type);
     };
@@ -464,28 +462,6 @@ public final class WireCodec {
 
   static @Nullable String readOptionalString(ByteReader reader) {
     return reader.readBoolean() ? reader.readString() : null;
-  }
-
-  /** The required field is the minimum, which is true for a node that skips the partitions. */
-  private static void writeSourceWatermark(
-      PartitionedWatermark<Long> watermark, ByteWriter writer) {
-    writer.writeLong(watermark.getMinimum());
-    writeLowerValues(watermark, writer);
-  }
-
-  private static void writeLowerValues(PartitionedWatermark<Long> watermark, ByteWriter writer) {
-    if (!watermark.lowerValues().isEmpty()) {
-      writer.writeField(
-          REPORT_SOURCE_PARTITIONS_TAG, () -> watermark.writeTo(writer, writer::writeLong));
-    }
-  }
-
-  private static PartitionedWatermark<Long> readSourceWatermark(
-      ByteReader reader, IntPredicate seekField) {
-    long minimum = reader.readLong();
-    return seekField.test(REPORT_SOURCE_PARTITIONS_TAG)
-        ? PartitionedWatermark.readFrom(reader, reader::readLong)
-        : PartitionedWatermark.of(minimum);
   }
 
   private static void writeFingerprint(StreamFingerprint fingerprint, ByteWriter writer) {

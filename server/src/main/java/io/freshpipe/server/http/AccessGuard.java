@@ -44,6 +44,9 @@ final class AccessGuard {
         || isPublicRoute(method, template)) {
       return null;
     }
+    if (template.endsWith("/barrier")) {
+      return Role.WRITE;
+    }
     if (isQuery(method) || template.equals("/v1/context")) {
       return Role.READ;
     }

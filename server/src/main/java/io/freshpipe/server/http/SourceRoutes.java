@@ -2,9 +2,12 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.protocol.message.SourceProgress;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.HashMap;
@@ -12,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The routes that take and list declared sources' watermarks. */
+/** The routes that issue barriers, and take and list declared sources' watermarks. */
 final class SourceRoutes {
   private final NodeGateway node;
   private final FreshpipeClient client;
@@ -24,34 +27,78 @@ final class SourceRoutes {
 
   void addRoutes(Router router) {
     router.addRoute(
+        HttpMethod.GET, "/v1/streams/{stream}/sources/{source}/barrier", this::issueBarrier);
+    router.addRoute(
         HttpMethod.POST, "/v1/streams/{stream}/sources/{source}/watermark", this::reportWatermark);
     router.addRoute(HttpMethod.GET, "/v1/sources", _ -> listSources());
+  }
+
+  private CompletableFuture<ApiResponse> issueBarrier(ApiRequest request) {
+    String source = request.getString("source");
+    return ClusterRouting.getStream(node, client, request.getString("stream"), source)
+        .thenCompose(stream -> client.fetchBarrier(stream.id(), source))
+        .thenApply(response -> encodeAnswer(response, /* isReport= */ false));
   }
 
   private CompletableFuture<ApiResponse> reportWatermark(ApiRequest request) {
     String source = request.getString("source");
     JsonObjectReader body =
-        JsonObjectReader.parseBody(request.body(), List.of("event_time", "partitions"));
+        JsonObjectReader.parseBody(request.body(), List.of("event_time", "barrier", "partitions"));
     return ClusterRouting.getStream(node, client, request.getString("stream"), source)
-        .thenCompose(stream -> client.reportSource(stream.id(), source, readWatermark(body)))
-        .thenApply(SourceRoutes::encodeReport);
+        .thenCompose(
+            stream -> {
+              String barrierRoute =
+                  "GET /v1/streams/%s/sources/%s/barrier".formatted(stream.name(), source);
+              return client.reportSource(stream.id(), source, readProgress(body, barrierRoute));
+            })
+        .thenApply(response -> encodeAnswer(response, /* isReport= */ true));
   }
 
-  private PartitionedWatermark<Long> readWatermark(JsonObjectReader body) {
+  private SourceProgress readProgress(JsonObjectReader body, String barrierRoute) {
     Map<Integer, Long> lowerTimes = new HashMap<>();
+    Map<Integer, Barrier> olderBarriers = new HashMap<>();
     int lastPartition = client.getRoutingTable().replicas().size() - 1;
     for (JsonObjectReader entry :
         body.getOptionalObjects(
             "partitions",
             PartitionedWatermark.MAX_LISTED_PARTITIONS,
-            List.of("partition", "event_time"))) {
-      lowerTimes.merge(
-          entry.getInt("partition", 0, lastPartition), entry.getTime("event_time"), Math::min);
+            List.of("partition", "event_time", "barrier"))) {
+      int partition = entry.getInt("partition", 0, lastPartition);
+      if (entry.hasProperty("barrier")) {
+        Barrier barrier = readBarrier(entry, barrierRoute);
+        if (!olderBarriers.computeIfAbsent(partition, _ -> barrier).equals(barrier)) {
+          throw ApiException.badRequest("'partitions' has two barriers for partition " + partition);
+        }
+      }
+      if (entry.hasProperty("event_time") || !entry.hasProperty("barrier")) {
+        lowerTimes.merge(partition, entry.getTime("event_time"), Math::min);
+      }
     }
-    return new PartitionedWatermark<>(body.getTime("event_time"), lowerTimes);
+    return new SourceProgress(
+        SourcePart.WHOLE,
+        new PartitionedWatermark<>(body.getTime("event_time"), lowerTimes),
+        readBarrier(body, barrierRoute),
+        olderBarriers);
   }
 
-  private static ApiResponse encodeReport(Response response) {
+  private static Barrier readBarrier(JsonObjectReader object, String barrierRoute) {
+    String step =
+        "; take one from "
+            + barrierRoute
+            + " or from the last report's answer, and report it once all input that existed then is acknowledged";
+    if (!object.hasProperty("barrier")) {
+      throw ApiException.badRequest("property 'barrier' is required" + step);
+    }
+    String token = object.getString("barrier");
+    try {
+      return Barrier.fromToken(token);
+    } catch (IllegalArgumentException e) {
+      throw ApiException.badRequest(
+          "barrier '" + Json.abbreviateText(token) + "' is malformed" + step);
+    }
+  }
+
+  private static ApiResponse encodeAnswer(Response response, boolean isReport) {
     if (response instanceof Response.Failure failure) {
       return ApiResponse.createError(
           failure.code() == ErrorCode.INVALID_REQUEST
@@ -59,8 +106,19 @@ final class SourceRoutes {
               : HttpResponseStatus.SERVICE_UNAVAILABLE,
           failure.message());
     }
-    long eventTime = ((Response.SourceWatermark) response).eventTime();
-    return ApiResponse.createJson(json -> json.writeNumberProperty("event_time", eventTime));
+    Response.SourceWatermark answer = (Response.SourceWatermark) response;
+    return ApiResponse.createJson(
+        json -> {
+          json.writeStringProperty("barrier", answer.barrier().toToken());
+          if (isReport) {
+            json.writeNumberProperty("event_time", Math.max(0, answer.eventTime()));
+          }
+          if (isReport && !answer.isBarrierAccepted()) {
+            json.writeStringProperty(
+                "warning",
+                "the report may have had no effect: the node that issued its barrier did not answer, has restarted, was suspended or is of another cluster; continue with the new barrier");
+          }
+        });
   }
 
   private CompletableFuture<ApiResponse> listSources() {

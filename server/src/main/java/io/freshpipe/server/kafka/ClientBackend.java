@@ -9,12 +9,10 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
-import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.server.http.ClusterRouting;
 import io.freshpipe.server.http.NodeGateway;
@@ -30,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 public record ClientBackend(
     int nodeId,
     Supplier<@Nullable ClusterMetadata> metadata,
-    LongSupplier clusterTimeMillis,
     FreshpipeClient client,
     NodeGateway node,
     KafkaMetrics metrics,
@@ -58,7 +54,6 @@ public record ClientBackend(
   public ClientBackend(
       int nodeId,
       Supplier<@Nullable ClusterMetadata> metadata,
-      LongSupplier clusterTimeMillis,
       FreshpipeClient client,
       NodeGateway node,
       KafkaMetrics metrics,
@@ -66,7 +61,6 @@ public record ClientBackend(
     this(
         nodeId,
         metadata,
-        clusterTimeMillis,
         client,
         node,
         metrics,
@@ -239,27 +233,8 @@ public record ClientBackend(
   }
 
   @Override
-  public long getClusterTimeMillis() {
-    return clusterTimeMillis.getAsLong();
-  }
-
-  @Override
   public long getMonotonicMillis() {
     return Duration.ofNanos(System.nanoTime()).toMillis();
-  }
-
-  @Override
-  public CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime) {
-    return client.reportSource(id.streamId(), id.source(), eventTime);
-  }
-
-  @Override
-  public CompletableFuture<Long> fetchSourceWatermark(SourceWatermarks.SourceId id) {
-    return client
-        .reportSource(id.streamId(), id.source(), 0)
-        .handle(
-            (response, _) ->
-                response instanceof Response.SourceWatermark known ? known.eventTime() : 0L);
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -63,14 +62,6 @@ public interface KafkaBackend {
 
   /** Returns the ids of the partition's replicas that answer a probe. */
   CompletableFuture<List<Integer>> findReachableReplicas(int partition);
-
-  /** Reports a declared source's watermark, and completes whether or not a node took it. */
-  CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime);
-
-  /** Returns a declared source's highest watermark, or 0 if no node names one. */
-  CompletableFuture<Long> fetchSourceWatermark(SourceWatermarks.SourceId id);
-
-  long getClusterTimeMillis();
 
   long getMonotonicMillis();
 

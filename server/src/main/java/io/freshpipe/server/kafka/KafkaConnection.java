@@ -53,7 +53,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private static final long PERMIT_RETRY_MILLIS = 5;
   private static final int MAX_REGISTRATION_ATTEMPTS = 10;
   private static final long REGISTRATION_TIMEOUT_MILLIS = 500;
-  private static final short KAFKAJS_PRODUCE_VERSION = 7;
   private static final String NO_TRANSACTIONS =
       "freshpipe does not support transactions or consumer groups; remove transactional.id";
 
@@ -74,7 +73,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private boolean isClosing;
   private boolean isJavaClient;
   private boolean isLibrdkafka;
-  private boolean hasSoftwareName;
 
   private record QueuedRequest(KafkaRequest request, int byteCount) {}
 
@@ -234,11 +232,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     CompletableFuture<Outcome> outcome;
     if (first.body() instanceof ProduceRequestData) {
       checkAuthorized();
-      // KafkaJS does not name itself, so other unnamed clients with its version count too.
-      produceHandler
-          .getSources()
-          .setMayBeKafkaJs(
-              !hasSoftwareName && first.header().apiVersion() == KAFKAJS_PRODUCE_VERSION);
       outcome =
           produceHandler.writeRequests(
               Objects.requireNonNullElse(first.header().clientId(), ""),
@@ -282,7 +275,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             isLibrdkafka =
                 versions.clientSoftwareName().contains("rdkafka")
                     || versions.clientSoftwareName().startsWith("confluent-kafka");
-            hasSoftwareName = !versions.clientSoftwareName().isEmpty();
             yield SupportedApis.describeVersions(request.header().apiVersion());
           }
           case SaslHandshakeRequestData handshake -> sasl.startHandshake(handshake);
@@ -323,13 +315,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
       return CompletableFuture.completedFuture(
           response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
     }
-    return registerProducerId(MAX_REGISTRATION_ATTEMPTS)
-        .thenApplyAsync(
-            producerId -> {
-              produceHandler.getSources().setIssuedProducerId(producerId);
-              return response.setProducerId(producerId);
-            },
-            channel.eventLoop());
+    return registerProducerId(MAX_REGISTRATION_ATTEMPTS).thenApply(response::setProducerId);
   }
 
   /** An id selects the nodes that hold its sequences, and its batches need a quorum of them. */

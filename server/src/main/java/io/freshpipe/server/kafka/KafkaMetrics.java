@@ -15,7 +15,6 @@ public final class KafkaMetrics {
   private final Counter records;
   private final Counter failedBatches;
   private final Counter unknownFields;
-  private final Counter lateEvents;
 
   public KafkaMetrics(PrometheusRegistry registry) {
     requests = registerCounter(registry, "requests", "Kafka requests by API.", "api");
@@ -38,13 +37,6 @@ public final class KafkaMetrics {
             "unknown_fields",
             "Ignored properties of Kafka records that are not fields of the stream.",
             "stream");
-    lateEvents =
-        registerCounter(
-            registry,
-            "late_events",
-            "Kafka events at or below their own declared source's watermark.",
-            "stream",
-            "source");
     // An alert on an increase misses a series whose first sample is above 0.
     failedBatches.initLabelValues(Errors.INVALID_RECORD.name());
     failedBatches.initLabelValues(Errors.RECORD_LIST_TOO_LARGE.name());
@@ -53,10 +45,6 @@ public final class KafkaMetrics {
 
   void countRequest(ApiKeys api) {
     requests.labelValues(api.name).inc();
-  }
-
-  void countLateEvents(String stream, String source, long count) {
-    lateEvents.labelValues(stream, source).inc(count);
   }
 
   void countBatch(ProduceBatch batch) {

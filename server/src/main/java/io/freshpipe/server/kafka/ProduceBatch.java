@@ -24,10 +24,6 @@ final class ProduceBatch {
   private @Nullable StreamSchema schema;
   private SequenceGuard.@Nullable Range range;
   private int tombstoneCount;
-  private long watermark = ProducerSource.NO_WATERMARK;
-  private long heartbeatTime;
-  private long lastTimestamp;
-  private long maxTimestamp;
 
   ProduceBatch(String topic, int topicPartition) {
     this.topic = topic;
@@ -77,39 +73,6 @@ final class ProduceBatch {
 
   void addEvent(EncodedEvent event) {
     events.add(event);
-  }
-
-  /** Returns the event time up to which a declared source has finished with this batch's events. */
-  long getWatermark() {
-    return watermark;
-  }
-
-  /** Records that the producer sends no more events before {@code eventTime}. */
-  void advanceWatermark(long eventTime) {
-    watermark = Math.max(watermark, Math.max(0, eventTime) - 1);
-  }
-
-  /** Records the Kafka timestamp of an event. */
-  void addTimestamp(long timestamp) {
-    lastTimestamp = timestamp;
-    maxTimestamp = Math.max(maxTimestamp, timestamp);
-  }
-
-  long getLastTimestamp() {
-    return lastTimestamp;
-  }
-
-  long getMaxTimestamp() {
-    return maxTimestamp;
-  }
-
-  /** Returns the timestamp of the batch's last heartbeat, or 0. */
-  long getHeartbeatTime() {
-    return heartbeatTime;
-  }
-
-  void setHeartbeatTime(long timestamp) {
-    heartbeatTime = timestamp;
   }
 
   void discardRecords() {

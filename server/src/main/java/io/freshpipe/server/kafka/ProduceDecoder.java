@@ -2,7 +2,6 @@ package io.freshpipe.server.kafka;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.client.Limits;
 import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -168,11 +167,6 @@ final class ProduceDecoder {
         record -> {
           if (record.value() == null) {
             batch.addTombstone();
-            if (ProducerSource.HEARTBEAT_KEY.equals(record.key())
-                && record.timestamp()
-                    <= backend.getClusterTimeMillis() + Limits.MAX_EVENT_TIME_LEAD_MILLIS) {
-              batch.setHeartbeatTime(record.timestamp());
-            }
           } else if (!batch.hasFailed()) {
             decodeRecord(batch, record);
           }
@@ -215,11 +209,6 @@ final class ProduceDecoder {
     String reason = event.getError();
     if (reason == null) {
       batch.addEvent(event);
-      long timestamp = record.timestamp() > 0 ? record.timestamp() : event.getEventTime();
-      batch.addTimestamp(timestamp);
-      batch.advanceWatermark(
-          ProducerSource.convertToClusterTime(
-              event.getEventTime(), timestamp, backend.getClusterTimeMillis()));
       return;
     }
     countBytes(value.remaining());

@@ -41,7 +41,6 @@ final class ProduceHandler {
   private final Executor eventLoop;
   private final String remoteHost;
   private final SequenceGuard sequenceGuard;
-  private final ConnectionSources sources;
   private final RepeatCounter repeatCounter = new RepeatCounter();
   private @Nullable Attempt runningAttempt;
   private long writeStartNanos;
@@ -55,12 +54,7 @@ final class ProduceHandler {
     this.eventLoop = eventLoop;
     this.remoteHost = remoteHost;
     sequenceGuard = new SequenceGuard(backend, eventLoop);
-    sources = new ConnectionSources(backend, eventLoop);
     lastRunningMillis = backend.getMonotonicMillis();
-  }
-
-  ConnectionSources getSources() {
-    return sources;
   }
 
   /** Writes a non-empty prefix of {@code requests}. */
@@ -165,8 +159,8 @@ final class ProduceHandler {
     }
 
     private CompletableFuture<Outcome> loadPositions() {
-      return CompletableFuture.allOf(
-              sequenceGuard.loadPositions(batches), sources.resumeSources(clientId, batches))
+      return sequenceGuard
+          .loadPositions(batches)
           .thenComposeAsync(_ -> storeInvalidRecords(), eventLoop);
     }
 
@@ -241,7 +235,7 @@ final class ProduceHandler {
           .thenComposeAsync(
               isPublished ->
                   isPublished
-                      ? sources.reloadClockLeads().thenComposeAsync(_ -> finish(false), eventLoop)
+                      ? finish(false)
                       : failWithTimeout("no quorum of nodes confirmed the producer's sequence"),
               eventLoop);
     }
@@ -283,7 +277,6 @@ final class ProduceHandler {
           sequenceGuard.findRepeatedRefusals(batches),
           "its batches are refused, since an earlier one is not known to be stored");
       repeatCounter.finishWrite();
-      sources.advanceSources(clientId, batches);
       batches.forEach(backend.getMetrics()::countBatch);
       batches.stream()
           .filter(ProduceBatch::hasFailed)

@@ -181,7 +181,7 @@ final class SequenceGuard {
     if (isAdmissible(position, range)) {
       return;
     }
-    long timeMillis = backend.getClusterTimeMillis();
+    long timeMillis = backend.getMonotonicMillis();
     if (gap == null) {
       gaps.put(range.sequence(), new SequenceGap(range.baseSequence(), timeMillis));
     } else if (gap.tryResume(

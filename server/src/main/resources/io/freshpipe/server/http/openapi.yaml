@@ -36,10 +36,29 @@ paths:
               schema: {anyOf: [{$ref: "#/components/schemas/WriteAnswer"}, {$ref: "#/components/schemas/Error"}]}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/streams/{stream}/sources/{source}/barrier:
+    get:
+      operationId: getSourceBarrier
+      summary: Issues a barrier for a declared source's next report. It needs the write role.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: source, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: An opaque barrier, which ages from now.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [barrier]
+                properties:
+                  barrier: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/streams/{stream}/sources/{source}/watermark:
     post:
       operationId: reportSourceWatermark
-      summary: States that all of a declared source's events up to event_time are acknowledged.
+      summary: States that all input which existed when the source received the barrier is acknowledged, and so are all its events up to event_time.
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: source, in: path, required: true, schema: {type: string}}
@@ -49,29 +68,33 @@ paths:
           application/json:
             schema:
               type: object
-              required: [event_time]
+              required: [event_time, barrier]
               additionalProperties: false
               properties:
+                barrier: {type: string}
                 event_time: {type: [string, integer], description: RFC 3339 or epoch milliseconds.}
                 partitions:
                   type: array
                   maxItems: 256
-                  description: Lower watermarks for the partitions that have unacknowledged events.
+                  description: An older barrier, a lower event_time or both, for each partition that has unacknowledged events.
                   items:
                     type: object
-                    required: [partition, event_time]
+                    required: [partition]
                     properties:
+                      barrier: {type: string}
                       partition: {type: integer}
                       event_time: {type: [string, integer]}
       responses:
         "200":
-          description: The highest watermark that the source has reported.
+          description: The highest event_time that the source has reported, and a new barrier.
           content:
             application/json:
               schema:
                 type: object
-                required: [event_time]
+                required: [event_time, barrier]
                 properties:
+                  barrier: {type: string}
+                  warning: {type: string, description: Set if the barrier's issuer did not confirm the report.}
                   event_time: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
 

@@ -35,14 +35,11 @@ final class ClientBackendTest {
           new ClientBackend(
               1,
               () -> null,
-              () -> 1234,
               client,
               null,
               encoder.getMetrics(),
               encoder.getRequestMemory(),
               admission);
-
-      assertThat(backend.getClusterTimeMillis()).as("the node's time").isEqualTo(1234);
 
       var _ = backend.writeEvents(Collections.nCopies(10_000, event), false);
       assertThat(getBufferedBytes(client)).isZero();

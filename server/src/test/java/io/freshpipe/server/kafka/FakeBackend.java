@@ -10,7 +10,6 @@ import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeInfo;
-import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.SequenceTable;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedRecord;
@@ -66,7 +65,6 @@ final class FakeBackend implements KafkaBackend {
 
   final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
   final AtomicInteger writeCount = new AtomicInteger();
-  final List<Long> reportedWatermarks = new CopyOnWriteArrayList<>();
   final List<BlockedProducer> blockedProducers = new CopyOnWriteArrayList<>();
 
   /** Each write completes after this future. */
@@ -86,7 +84,7 @@ final class FakeBackend implements KafkaBackend {
   /** The result of a command that the node learns of only by a confirmation. */
   volatile Catalog missedCatalog;
 
-  /** Replacing the table simulates a restart of all nodes, without their stored clock leads. */
+  /** Replacing the table simulates a restart of all nodes. */
   volatile SequenceTable sequences = new SequenceTable();
 
   private final RejectedStore rejectedStore = new RejectedStore();
@@ -94,7 +92,6 @@ final class FakeBackend implements KafkaBackend {
   private final IdentityHashMap<EncodedEvent, String> idsByEvent = new IdentityHashMap<>();
   private final Set<String> storedIds = new LinkedHashSet<>();
   private volatile ClusterMetadata metadata;
-  long clockErrorMillis;
   private LongSupplier wallClockMillis = System::currentTimeMillis;
   private final EventEncoder encoder =
       new EventEncoder(() -> metadata.toRoutingTable(), System::currentTimeMillis);
@@ -262,37 +259,14 @@ final class FakeBackend implements KafkaBackend {
   }
 
   @Override
-  public long getClusterTimeMillis() {
-    return wallClockMillis.getAsLong() - clockErrorMillis;
-  }
-
-  @Override
   public long getMonotonicMillis() {
     return wallClockMillis.getAsLong();
   }
 
-  /** Advances the stopped clocks, and returns cluster time. */
-  long advanceClock(long elapsedMillis) {
+  /** Stops the clock, and advances it. */
+  void advanceClock(long elapsedMillis) {
     long stoppedMillis = wallClockMillis.getAsLong() + elapsedMillis;
     wallClockMillis = () -> stoppedMillis;
-    return getClusterTimeMillis();
-  }
-
-  /** Makes cluster time change only with {@link #clockErrorMillis}, and returns it. */
-  long stopClock() {
-    long stoppedMillis = System.currentTimeMillis();
-    wallClockMillis = () -> stoppedMillis;
-    return getClusterTimeMillis();
-  }
-
-  @Override
-  public CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime) {
-    return completedFuture(reportedWatermarks.add(eventTime));
-  }
-
-  @Override
-  public CompletableFuture<Long> fetchSourceWatermark(SourceWatermarks.SourceId id) {
-    return completedFuture(reportedWatermarks.stream().reduce(0L, Math::max));
   }
 
   @Override

@@ -31,7 +31,7 @@ class KafkaConnectionTest {
   @BeforeEach
   void createCluster() {
     backend.setPorts(1, 2, 3);
-    backend.stopClock();
+    backend.advanceClock(0);
   }
 
   @Test

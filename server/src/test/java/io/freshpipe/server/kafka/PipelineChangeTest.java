@@ -94,10 +94,10 @@ class PipelineChangeTest {
   void resumesAProducerThatStoredNothingBeforeTheDrop() {
     backend.setCatalog(createCatalog(2, FieldType.LONG, false));
 
-    backend.stopClock();
+    backend.advanceClock(0);
     assertThat(Stream.of(5, 6, 5).map(sequence -> writeBatch(createSequencedBatch(sequence))))
         .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
-    backend.clockErrorMillis = -7000;
+    backend.advanceClock(7000);
     assertThat(
             Stream.of(6, 5, 6, 8, 8)
                 .map(sequence -> writeBatch(createSequencedBatch(sequence)) == Errors.NONE))

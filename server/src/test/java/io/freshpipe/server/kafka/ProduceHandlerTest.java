@@ -4,10 +4,8 @@ import static io.freshpipe.server.kafka.TestRequests.createBatch;
 import static io.freshpipe.server.kafka.TestRequests.createEvent;
 import static io.freshpipe.server.kafka.TestRequests.createRequest;
 import static io.freshpipe.server.kafka.TestRequests.createSequencedBatch;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.protocol.message.ProducerSequence;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -19,17 +17,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProduceHandlerTest {
   private static final int CHECKSUM_OFFSET = 17;
@@ -39,7 +34,6 @@ class ProduceHandlerTest {
 
   private final FakeBackend backend = new FakeBackend();
   private ProduceHandler handler = createHandler();
-  private int nextSequence;
 
   @BeforeEach
   void createCluster() {
@@ -100,7 +94,7 @@ class ProduceHandlerTest {
 
   @Test
   void storesAnOutstandingBatchAfterTheSequenceHasResumedPastIt() {
-    backend.stopClock();
+    backend.advanceClock(0);
     assertThat(writeSequence(0)).isEqualTo(Errors.NONE);
     assertThat(writeSequence(2)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     backend.advanceClock(7000);
@@ -165,11 +159,11 @@ class ProduceHandlerTest {
 
   @Test
   void resumesAfterTheProducerHasDiscardedARefusedBatch() {
-    backend.stopClock();
+    backend.advanceClock(0);
     assertThat(writeSequence(0)).isEqualTo(Errors.NONE);
     assertThat(IntStream.of(2, 2, 3).mapToObj(this::writeSequence))
         .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
-    backend.clockErrorMillis = -7000;
+    backend.advanceClock(7000);
 
     assertThat(IntStream.of(4, 3, 4).mapToObj(this::writeSequence))
         .containsExactly(Errors.NOT_ENOUGH_REPLICAS, Errors.NONE, Errors.NONE);
@@ -203,200 +197,6 @@ class ProduceHandlerTest {
   void acknowledgesOnlyAfterAQuorumHasTheSequence() {
     backend.hasSequenceQuorum = false;
     assertThat(writeSequence(0)).isEqualTo(Errors.REQUEST_TIMED_OUT);
-  }
-
-  @Test
-  void reportsADeclaredSourcesWatermarkOnlyForStoredBatches() {
-    long now = System.currentTimeMillis();
-    String event = "{\"event_id\":\"a\",\"event_time\":%d,\"card_id\":\"c\"}";
-    writeRecord("other", now, "key", event.formatted(now));
-    writeRecord("switch", now, "key", event.formatted(now - 1000));
-    writeRecord("switch", now, "deleted-key", null);
-    writeRecord("switch", now + 5, "key", event.formatted(now + 60_000));
-    writeRecord("switch", now + 10, "key", event.formatted(now + 60));
-    writeRecord("switch", now + 20, "freshpipe-watermark", null);
-    assertThat(backend.blockedProducers).isEmpty();
-    backend.timedOutWrites = _ -> true;
-    writeRecord("switch", now + 30, "key", event.formatted(now + 30));
-    assertThat(backend.reportedWatermarks).containsExactly(now - 1001, now + 9, now + 19);
-    assertThat(backend.blockedProducers)
-        .extracting(BlockedProducer::name)
-        .containsExactly("switch");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "a producer that gives a failed batch's sequence to a later batch leaves no gap to detect",
-      withExceptions = FalseWatermarkError.class)
-  void watermarkDoesNotPassAnEventWhoseSequenceWasReused() {
-    long now = System.currentTimeMillis();
-    String event = "{\"event_id\":%1$d,\"event_time\":%1$d,\"card_id\":\"c\"}";
-    long retriedTime = now - 5000;
-    writeRecord("switch", now, "key", event.formatted(now));
-    List<Long> earlierReports = List.copyOf(backend.reportedWatermarks);
-    writeRecord("switch", now, "key", event.formatted(retriedTime));
-
-    if (earlierReports.stream().anyMatch(watermark -> watermark >= retriedTime)) {
-      throw new FalseWatermarkError();
-    }
-  }
-
-  @Test
-  void reportsCorrectTimesAfterAHeartbeatFromTheFuture() {
-    long now = backend.getClusterTimeMillis();
-    writeRecord("switch", now + 240_000, "freshpipe-watermark", null);
-    writeRecord("switch", now, "deleted-key", null);
-    writeRecord("switch", now, "freshpipe-watermark", null);
-    writeRecord("switch", now - 10, "freshpipe-watermark", null);
-    assertThat(backend.reportedWatermarks).containsExactly(now - 1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {1000, 120_000})
-  void reportsTimesOfAFastClockAfterAHeartbeatFromTheFuture(long leadMillis) {
-    long now = backend.stopClock();
-    writeRecord("switch", now + 240_000, "freshpipe-watermark", null);
-    backend.clockErrorMillis -= 1000;
-    writeRecord("switch", now + 1000 + leadMillis, "freshpipe-watermark", null);
-    backend.clockErrorMillis -= 10;
-    writeRecord("switch", now + 240_000, "freshpipe-watermark", null);
-    backend.clockErrorMillis -= 10;
-    writeRecord("switch", now + 1020 + leadMillis, "freshpipe-watermark", null);
-    assertThat(backend.reportedWatermarks).containsExactly(now + 1099, now + 1119);
-  }
-
-  @Test
-  void fastProducerClockHidesNoLag() {
-    long now = backend.stopClock();
-    writeRecord(
-        "switch",
-        now + 5000,
-        "key",
-        "{\"event_id\":1,\"event_time\":%d,\"card_id\":\"c\"}".formatted(now));
-    assertThat(backend.reportedWatermarks).containsExactly(now - 4901);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void fastProducerClockHidesNoBacklog(boolean isHeartbeat) {
-    long now = writePunctualEvents(20_000, 20_000);
-    backend.advanceClock(10_000);
-    if (isHeartbeat) {
-      writeRecord("switch", now + 20_010, "freshpipe-watermark", null);
-    } else {
-      writeSourceEvent(now + 20_010, now + 20_010);
-    }
-    assertThat(backend.reportedWatermarks.getLast()).isBetween(now, now + 300);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a connection's first timestamps show only the clock's lead minus their delay",
-      withExceptions = FalseWatermarkError.class)
-  void fastProducerClockHidesNoBacklogOfANewConnection() {
-    long producedTime = backend.stopClock() - 10_000;
-    for (int i = 0; i < 4; i++) {
-      producedTime = backend.advanceClock(500) - 10_000;
-      writeSourceEvent(producedTime + 20_000, producedTime + 20_000);
-    }
-    if (backend.reportedWatermarks.getLast() > producedTime + 2000) {
-      throw new FalseWatermarkError();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {0, 20_000})
-  void repeatedFutureHeartbeatHidesNoSilence(long timestampLeadMillis) {
-    long now = writePunctualEvents(20_000, timestampLeadMillis);
-    for (int i = 0; i < 25; i++) {
-      writeRecord("switch", now + 20_000, "freshpipe-watermark", null);
-      backend.advanceClock(1000);
-    }
-    assertThat(backend.reportedWatermarks.getLast()).isEqualTo(now + 99);
-  }
-
-  @Test
-  void heartbeatBeforeAnEventOfItsBatchKeepsTheClockLead() {
-    long now = writePunctualEvents(20_000, 20_000);
-    backend.advanceClock(8000);
-    String event = "{\"event_id\":1,\"event_time\":%d,\"card_id\":\"c\"}".formatted(now + 21_000);
-    MemoryRecords batch =
-        MemoryRecords.withIdempotentRecords(
-            Compression.NONE,
-            TestRequests.PRODUCER_ID,
-            (short) 0,
-            0,
-            new SimpleRecord(now + 20_500, "freshpipe-watermark".getBytes(UTF_8), null),
-            new SimpleRecord(now + 21_000, event.getBytes(UTF_8)));
-    handler.writeRequests("switch", List.of(createRequest(batch))).join();
-
-    assertThat(backend.reportedWatermarks.getLast()).isBetween(now + 500, now + 1300);
-  }
-
-  @Test
-  void correctedProducerClockLeavesNoLead() {
-    writePunctualEvents(20_000, 20_000);
-    long now = backend.advanceClock(500);
-    writeSourceEvent(now, now);
-    assertThat(backend.reportedWatermarks.getLast()).isEqualTo(now - 1);
-  }
-
-  @Test
-  void correctedClusterTimeLeavesNoLead() {
-    backend.clockErrorMillis = 4000;
-    writePunctualEvents(4000, 4000);
-    backend.clockErrorMillis = 0;
-    long now = backend.advanceClock(500);
-    writeSourceEvent(now, now);
-    assertThat(backend.reportedWatermarks.getLast()).isEqualTo(now - 1);
-  }
-
-  /** Returns the cluster time of the last event. */
-  private long writePunctualEvents(long eventLeadMillis, long timestampLeadMillis) {
-    long now = backend.stopClock();
-    for (int i = 0; i < 4; i++) {
-      now = backend.advanceClock(500);
-      writeSourceEvent(now + eventLeadMillis, now + timestampLeadMillis);
-    }
-    return now;
-  }
-
-  private void writeSourceEvent(long eventTime, long timestamp) {
-    String event = "{\"event_id\":%1$d,\"event_time\":%1$d,\"card_id\":\"c\"}".formatted(eventTime);
-    writeRecord("switch", timestamp, "key", event);
-  }
-
-  @Test
-  void reportsContinueAfterClusterTimeHasSteppedBack() {
-    long now = backend.stopClock();
-    writeRecord("switch", now, "freshpipe-watermark", null);
-    backend.clockErrorMillis = 60_000;
-    writeRecord("switch", now - 60_000, "freshpipe-watermark", null);
-    assertThat(backend.reportedWatermarks).containsExactly(now - 1, now - 60_001);
-  }
-
-  @Test
-  void takesHeartbeatsOnANodeWithASlowClock() {
-    backend.clockErrorMillis = -600_000;
-    long now = backend.getClusterTimeMillis();
-    writeRecord("switch", now, "freshpipe-watermark", null);
-    assertThat(backend.reportedWatermarks).containsExactly(now - 1);
-  }
-
-  @Test
-  void storesANonIdempotentSourcesEventsWithoutAdvancingItsWatermark() {
-    MemoryRecords heartbeat =
-        MemoryRecords.withRecords(
-            Compression.NONE,
-            new SimpleRecord(
-                System.currentTimeMillis(), "freshpipe-watermark".getBytes(UTF_8), null));
-    ProduceRequestData request = createRequest(createBatch("none", createEvent("a")), heartbeat);
-
-    assertThat(listErrors(handler.writeRequests("switch", List.of(request)).join()))
-        .containsExactly(Errors.NONE, Errors.NONE);
-    assertThat(backend.getStoredIds()).containsExactly("a");
-    assertThat(backend.reportedWatermarks).isEmpty();
   }
 
   @Test
@@ -499,28 +299,6 @@ class ProduceHandlerTest {
 
   private ProduceHandler createHandler() {
     return new ProduceHandler(backend, LIMITS, Runnable::run, "test");
-  }
-
-  private static final class FalseWatermarkError extends AssertionError {
-    private static final long serialVersionUID = 1;
-  }
-
-  private void writeRecord(String clientId, long timestamp, String key, String value) {
-    SimpleRecord record =
-        new SimpleRecord(
-            timestamp, key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
-    handler
-        .writeRequests(
-            clientId,
-            List.of(
-                createRequest(
-                    MemoryRecords.withIdempotentRecords(
-                        Compression.NONE,
-                        TestRequests.PRODUCER_ID,
-                        (short) 0,
-                        nextSequence++,
-                        record))))
-        .join();
   }
 
   private Errors writeSequence(int sequence) {
