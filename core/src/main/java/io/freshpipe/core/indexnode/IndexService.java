@@ -108,7 +108,7 @@ public final class IndexService {
   /** Creates and deletes copies and view versions to match {@code metadata}. */
   public void applyMetadata(ClusterMetadata metadata) {
     programs.applyCatalog();
-    int nodeId = host.getRaftHost().getNodeId();
+    int nodeId = host.getNodeId();
     for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
       Placement placement = metadata.getPlacement(partition);
       if (placement.indexCopies().getHosts().contains(nodeId)) {

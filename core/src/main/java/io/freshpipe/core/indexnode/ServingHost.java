@@ -1,13 +1,13 @@
 package io.freshpipe.core.indexnode;
 
-import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.processor.ProjectionWorkers;
 import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.core.transport.PeerNetwork;
+import io.freshpipe.core.view.ViewHost;
 
-/** What a node provides to either end of the hop from replicas to index nodes. */
-public interface ServingHost extends PartitionHost {
+/** What a shard provides to either end of the hop from replicas to index nodes. */
+public interface ServingHost extends ViewHost {
   PeerNetwork getNetwork();
 
   UpdateBatchPool getUpdatePool();

@@ -32,7 +32,7 @@ final class ClockCheck {
   /** Such a client's {@code waitMillis} is the read's remaining time, capped at this value. */
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
 
-  private final NodeContext context;
+  private final ShardContext context;
   private final ReadSource stages;
   private final SuspensionDetector detector;
   private final Read request;
@@ -42,7 +42,7 @@ final class ClockCheck {
   private int requiredEchoCount;
   private boolean hasRequestedEchoes;
 
-  ClockCheck(NodeContext context, ReadSource stages, Read request, long arrivalNanos) {
+  ClockCheck(ShardContext context, ReadSource stages, Read request, long arrivalNanos) {
     this.context = context;
     this.stages = stages;
     this.detector = context.getNetwork().getSuspensionDetector();
@@ -51,7 +51,7 @@ final class ClockCheck {
   }
 
   /** Returns this node's clock reading, unless a loss of its own could cancel a peer's. */
-  static Response readClock(NodeContext context, long requestId) {
+  static Response readClock(ShardContext context, long requestId) {
     long nowNanos = context.getNowNanos();
     if (context.getNetwork().getSuspensionDetector().hasRecentLoss(nowNanos)) {
       return new Response.Failure(

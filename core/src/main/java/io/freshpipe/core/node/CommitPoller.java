@@ -25,7 +25,7 @@ final class CommitPoller {
   /** A poll that this many later ones have followed is slower than a proof. */
   private static final int MAX_PENDING_POLLS = 32;
 
-  private final NodeContext context;
+  private final ShardContext context;
   private final ReplicaSet replicas;
   private final CyclePacer pacer;
   private final Map<Integer, Replica> requestedReplicas = new LinkedHashMap<>();
@@ -41,7 +41,7 @@ final class CommitPoller {
       LongConsumer readReleaser,
       Map<Integer, CommitReport> reportsByNode) {}
 
-  CommitPoller(NodeContext context, ReplicaSet replicas, CyclePacer pacer) {
+  CommitPoller(ShardContext context, ReplicaSet replicas, CyclePacer pacer) {
     this.context = context;
     this.replicas = replicas;
     this.pacer = pacer;

@@ -21,7 +21,7 @@ final class ForeignRequests {
 
   /** Returns null if the node may serve {@code request}. */
   static @Nullable Response findRefusal(
-      NodeContext context, ControlPlane control, Request request) {
+      ShardContext context, ControlPlane control, Request request) {
     return switch (request) {
       case Request.Write write when isFromOtherEpoch(context, write.metadataVersion()) ->
           context.createFailure(
@@ -62,17 +62,17 @@ final class ForeignRequests {
     };
   }
 
-  private static boolean isFromOtherEpoch(NodeContext context, long metadataVersion) {
+  private static boolean isFromOtherEpoch(ShardContext context, long metadataVersion) {
     return MetadataVersions.getRestoreEpoch(metadataVersion)
         != MetadataVersions.getRestoreEpoch(context.getMetadataVersion());
   }
 
-  private static boolean isDiscarded(NodeContext context, long metadataVersion) {
+  private static boolean isDiscarded(ShardContext context, long metadataVersion) {
     ClusterMetadata metadata = context.getMetadata();
     return metadata != null && VersionGap.isSkipped(metadata.versionGaps(), metadataVersion);
   }
 
-  private static boolean hasForeignStream(NodeContext context, Request.Write write) {
+  private static boolean hasForeignStream(ShardContext context, Request.Write write) {
     Catalog catalog = context.getCatalog();
     for (StreamFingerprint fingerprint : write.streams()) {
       StreamSchema stream = catalog.findStream(fingerprint.streamId());

@@ -65,7 +65,7 @@ public final class Node {
   /** In the result of {@link #trustDisk}: the node no longer waits to adopt a peer's metadata. */
   public static final int OFFERED_METADATA = ClusterMetadata.METADATA_GROUP - 1;
 
-  private final NodeContext context;
+  private final ShardContext context;
   private final LiveScheduler liveScheduler;
   private final ViewManager views;
   private final FeedService feeds;
@@ -87,7 +87,7 @@ public final class Node {
    * Recovers the node from its disk. It blocks, so it runs before the event loop serves the node.
    */
   public Node(NodeSettings settings, NodeRuntime runtime) throws IOException {
-    context = new NodeContext(settings, runtime);
+    context = new ShardContext(new NodeServices(settings, runtime), runtime);
     sources = new SourceGossip(context);
     liveScheduler =
         new LiveScheduler(
@@ -112,7 +112,7 @@ public final class Node {
             indexes,
             admission,
             this::listRejectedUsages);
-    context.getWal().recoverGroups().forEach(replicaSet::openGroup);
+    context.getReplication().getWal().recoverGroups().forEach(replicaSet::openGroup);
     control =
         new ControlPlane(
             settings.self(),
@@ -153,7 +153,7 @@ public final class Node {
 
   /** Any thread may use the budget. */
   public HeapBudget getHeapBudget() {
-    return context.getHeapBudget();
+    return context.getServices().getHeapBudget();
   }
 
   public ClusterClock getClusterClock() {
@@ -167,7 +167,7 @@ public final class Node {
 
   /** Any thread may call this. */
   public NetworkFaults getFaults() {
-    return context.getFaults();
+    return context.getServices().getFaults();
   }
 
   /** Any thread may call this. */
@@ -247,19 +247,21 @@ public final class Node {
     commitPoller.startDuePoll(nowNanos);
     routing.completeConfirmations(nowNanos);
     boolean hasTickSteps = ticker.runSlice(nowNanos);
-    if (pacer.canStartFlush(nowNanos) && context.hasUnflushedWork()) {
+    if (pacer.canStartFlush(nowNanos) && context.getReplication().hasUnflushedWork()) {
       pacer.startFlush(nowNanos);
-      context.writeWalBatch();
+      context.getReplication().writeWalBatch();
     }
-    if (pacer.isSendDue(context.getWal().getLatency().getPendingBatchCount(), nowNanos)) {
+    if (pacer.isSendDue(
+        context.getReplication().getWal().getLatency().getPendingBatchCount(), nowNanos)) {
       pacer.finishFlush(context.sendFrames(), context.getLimits().getLiveRecordRate(nowNanos));
     }
-    boolean hasBackfill = context.runBackfillAppend();
+    boolean hasBackfill = context.getBackfillScheduler().runNextAppend();
     if (liveScheduler.runCycle() || hasTickSteps || hasBackfill) {
       return nowNanos;
     }
     return Math.min(
-        commitPoller.getDeadlineNanos(), pacer.getNextDeadlineNanos(context.hasUnflushedWork()));
+        commitPoller.getDeadlineNanos(),
+        pacer.getNextDeadlineNanos(context.getReplication().hasUnflushedWork()));
   }
 
   /** Replies whether the node is certain to have every command that succeeded before this call. */
@@ -368,14 +370,14 @@ public final class Node {
 
   /** Tells the peers whether this node has started too recently to take over their load. */
   public void setWarmingUp(boolean isWarmingUp) {
-    context.getHeartbeats().setWarmingUp(isWarmingUp);
+    context.getReplication().getHeartbeats().setWarmingUp(isWarmingUp);
   }
 
   /** Returns whether a shutdown would move live load to a peer that is warming up. */
   public boolean isNeededByWarmingPeer() {
     long nowNanos = context.getNowNanos();
     return context.getLimits().getLiveRecordRate(nowNanos) > 0
-        && context.getHeartbeats().hasWarmingPeer(nowNanos);
+        && context.getReplication().getHeartbeats().hasWarmingPeer(nowNanos);
   }
 
   /** Any thread may call this. */
@@ -391,12 +393,12 @@ public final class Node {
 
   /** Runs {@code action} once everything in the WAL is durable. */
   public void runWhenDurable(Runnable action) {
-    context.getWal().runWhenDurable(action);
+    context.getReplication().getWal().runWhenDurable(action);
   }
 
   /** Starts handing over the node's leaderships. */
   public void beginShutdown() {
-    context.beginShutdown();
+    context.getServices().beginShutdown();
   }
 
   public boolean hasLeaderships() {
@@ -420,7 +422,7 @@ public final class Node {
     return feeds;
   }
 
-  NodeContext getContext() {
+  ShardContext getContext() {
     return context;
   }
 
@@ -559,7 +561,7 @@ public final class Node {
             };
         case HEARTBEAT -> {
           Heartbeat heartbeat = Heartbeat.readFrom(reader);
-          yield stamp -> context.getHeartbeats().onHeartbeat(heartbeat, stamp);
+          yield stamp -> context.getReplication().getHeartbeats().onHeartbeat(heartbeat, stamp);
         }
         case CLUSTER_TIME -> context.getClusterClock().decodeTime(reader);
         case COMMIT_POLL -> commitPoller.decodePoll(reader);

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a node: its readiness, its metrics, and its report to the control plane. */
 final class NodeMonitor {
-  private final NodeContext context;
+  private final ShardContext context;
   private final NodeInfo self;
   private final ReplicaSet replicaSet;
   private final ViewManager views;
@@ -48,7 +48,7 @@ final class NodeMonitor {
   private boolean hasBeenReady;
 
   NodeMonitor(
-      NodeContext context,
+      ShardContext context,
       NodeInfo self,
       ReplicaSet replicaSet,
       ViewManager views,
@@ -75,7 +75,7 @@ final class NodeMonitor {
 
   @Nullable String findUnreadyReason() {
     ClusterMetadata metadata = context.getMetadata();
-    if (context.isShuttingDown()) {
+    if (context.getServices().isShuttingDown()) {
       return "the node is shutting down";
     }
     if (metadata == null || metadata.findNode(context.getNodeId()) == null) {
@@ -167,7 +167,7 @@ final class NodeMonitor {
         context.getRowStores().collectStatistics(),
         limits.getTailBytes(),
         limits.getRecentIdBytes(),
-        context.copyTransferCounts(),
+        context.getReplication().copyTransferCounts(),
         network.getSentFrameCount(),
         network.getSentBytes(),
         context.getClusterClock().getOwnErrorMillis(),

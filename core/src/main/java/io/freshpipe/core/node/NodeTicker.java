@@ -22,7 +22,7 @@ final class NodeTicker {
   private static final long SLICE_NANOS = 150_000;
 
   private final Components node;
-  private final NodeContext context;
+  private final ShardContext context;
   private final CyclePacer pacer;
   private final StepQueue steps;
   private long housekeepingDeadlineNanos;
@@ -40,7 +40,7 @@ final class NodeTicker {
       RoutingService routing,
       SourceGossip sources) {}
 
-  NodeTicker(NodeContext context, CyclePacer pacer, Components node) {
+  NodeTicker(ShardContext context, CyclePacer pacer, Components node) {
     this.context = context;
     this.pacer = pacer;
     this.node = node;
@@ -65,8 +65,11 @@ final class NodeTicker {
       pacer.setNodeCount(metadata.nodes().size());
     }
     CyclePacer.Tick tick = pacer.startTick(replicas.size(), nowNanos);
-    context.getHeartbeats().startTick(nowNanos, tick.latenessNanos());
-    context.getHeartbeats().compareWalLatency(context.getWal(), nowNanos);
+    context.getReplication().getHeartbeats().startTick(nowNanos, tick.latenessNanos());
+    context
+        .getReplication()
+        .getHeartbeats()
+        .compareWalLatency(context.getReplication().getWal(), nowNanos);
     WatermarkAggregator watermarks = new WatermarkAggregator();
     List<Replica> tickReplicas =
         node.replicaSet().selectTickReplicas(tick.intervalNanos() + tick.latenessNanos());
@@ -127,7 +130,7 @@ final class NodeTicker {
             Math.max(watermarks.getWorstAgeNanos(), indexNodeDelayNanos),
             watermarks.getWorstBacklogNanos(),
             tick.latenessNanos(),
-            context.getWal().getLatency().takeMaxNanos(nowNanos)),
+            context.getReplication().getWal().getLatency().takeMaxNanos(nowNanos)),
         nowNanos);
     node.deferredScheduler().setAllowedWorkers(admission.getAllowedWorkers(), nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
@@ -135,7 +138,7 @@ final class NodeTicker {
 
   private void addHousekeepingSteps() {
     steps.addStep(_ -> context.getNetwork().updateClusterClock());
-    steps.addStep(_ -> context.getWal().releaseOldFiles());
+    steps.addStep(_ -> context.getReplication().getWal().releaseOldFiles());
     steps.addStep(
         _ -> {
           node.views().divideRateCaps(node.control().getReplayTotals());
@@ -150,7 +153,7 @@ final class NodeTicker {
     if (metadataGroup != null) {
       metadataGroup.onTick(nowNanos);
     }
-    context.getHeartbeats().onTick(nowNanos, tick.latenessNanos());
+    context.getReplication().getHeartbeats().onTick(nowNanos, tick.latenessNanos());
     if (context.hasIndexNodes()
         || context.getCatalog().views().stream()
             .anyMatch(view -> view.state() == ViewState.REPLAYING)) {

@@ -43,7 +43,7 @@ final class ReadQueue implements ReadHandler {
   /** A {@code latest} read outwaits a stalled stage, even if that has every required record. */
   private static final long MAX_POLLED_PROOF_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final NodeContext context;
+  private final ShardContext context;
   private final ReadSource stages;
   private final Set<PendingRead> waitingReads = new LinkedHashSet<>();
 
@@ -80,7 +80,7 @@ final class ReadQueue implements ReadHandler {
     }
   }
 
-  ReadQueue(NodeContext context, ReadSource stages) {
+  ReadQueue(ShardContext context, ReadSource stages) {
     this.context = context;
     this.stages = stages;
   }

@@ -25,6 +25,7 @@ import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * so that several entries share one batch. The {@link LiveScheduler} runs larger backlogs.
  */
 final class Replica implements PartitionLog.Downstream {
-  private final NodeContext context;
+  private final ShardContext context;
   private final ViewManager views;
   private final FeedService feeds;
   private final LiveScheduler liveScheduler;
@@ -57,7 +58,7 @@ final class Replica implements PartitionLog.Downstream {
   private long caughtUpNanos;
 
   Replica(
-      NodeContext context,
+      ShardContext context,
       GroupStorage storage,
       ViewManager views,
       FeedService feeds,
@@ -379,7 +380,10 @@ final class Replica implements PartitionLog.Downstream {
             .filter(view -> !canExcludeEvents(view.getValue()))
             .map(Map.Entry::getKey)
             .toList(),
-        log.getHistory().hasWaitedForSpace(context.getReplacementDelayNanos()));
+        log.getHistory()
+            .hasWaitedForSpace(
+                TimeUnit.MILLISECONDS.toNanos(
+                    context.getServices().getSettings().replacementDelayMillis())));
   }
 
   private boolean canExcludeEvents(Map<Integer, Long> startTimesByStreamId) {
@@ -409,7 +413,7 @@ final class Replica implements PartitionLog.Downstream {
     if (exceededLimit != null) {
       return exceededLimit;
     }
-    return context.getWal().getLatency().isStalled(context.getNowNanos())
+    return context.getReplication().getWal().getLatency().isStalled(context.getNowNanos())
         ? "the write-ahead log is stalled; the disk is slow or full"
         : context.getLimits().findPacingReason(context.getNowNanos());
   }

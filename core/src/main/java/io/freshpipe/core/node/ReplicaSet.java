@@ -32,7 +32,7 @@ final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
   private static final long DELETION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final NodeContext context;
+  private final ShardContext context;
   private final ViewManager views;
   private final FeedService feeds;
   private final LiveScheduler liveScheduler;
@@ -49,7 +49,7 @@ final class ReplicaSet {
   private boolean isMetadataCurrent;
 
   ReplicaSet(
-      NodeContext context, ViewManager views, FeedService feeds, LiveScheduler liveScheduler) {
+      ShardContext context, ViewManager views, FeedService feeds, LiveScheduler liveScheduler) {
     this.feeds = feeds;
     this.context = context;
     this.views = views;
@@ -64,7 +64,7 @@ final class ReplicaSet {
   List<Replica> selectTickReplicas(long elapsedNanos) {
     int count = replicas.size();
     long turnCount =
-        context.getHeartbeats().takeLossFlag()
+        context.getReplication().getHeartbeats().takeLossFlag()
             ? count
             : Math.min(count, Math.ceilDiv(count * elapsedNanos, RaftGroup.QUIESCENT_TICK_NANOS));
     for (long turn = 0; turn < turnCount; turn++) {
@@ -101,7 +101,7 @@ final class ReplicaSet {
       groups.put(
           groupId,
           new RaftGroup(
-              context,
+              context.getReplication(),
               storage,
               new RaftListener() {
                 @Override
@@ -111,7 +111,7 @@ final class ReplicaSet {
 
                 @Override
                 public boolean acceptsWrites() {
-                  return !context.getWal().isLowOnSpace();
+                  return !context.getReplication().getWal().isLowOnSpace();
                 }
               }));
     } else {
@@ -143,7 +143,7 @@ final class ReplicaSet {
       Placement placement = metadata.getPlacement(groupId);
       boolean isHost = placement.hosts().contains(nodeId);
       if (isHost && !groups.containsKey(groupId) && !deletingPartitions.contains(groupId)) {
-        openGroup(context.getWal().createGroup(groupId, LogSnapshot.EMPTY));
+        openGroup(context.getReplication().getWal().createGroup(groupId, LogSnapshot.EMPTY));
       }
       RaftGroup group = groups.get(groupId);
       if (group == null) {

@@ -28,7 +28,7 @@ final class RoutingService {
   private static final long PROOF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_DELAYED_COUNT = 4096;
 
-  private final NodeContext context;
+  private final ShardContext context;
   private final ControlPlane control;
   private final ReplicaSet replicaSet;
   private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
@@ -38,7 +38,7 @@ final class RoutingService {
 
   private record DelayedRequest(GetRouting request, Consumer<Response> reply, long arrivalNanos) {}
 
-  RoutingService(NodeContext context, ControlPlane control, ReplicaSet replicaSet) {
+  RoutingService(ShardContext context, ControlPlane control, ReplicaSet replicaSet) {
     this.replicaSet = replicaSet;
     this.context = context;
     this.control = control;

@@ -32,7 +32,7 @@ final class SourceGossip {
   private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long STAMP_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final NodeContext context;
+  private final ShardContext context;
   private final SourceWatermarks watermarks;
   private final SourceReports reports;
   private final Set<Map.Entry<SourceWatermarks.SourceId, SourcePart>> unsentParts = new HashSet<>();
@@ -42,7 +42,7 @@ final class SourceGossip {
   // The start of the process, or the last detection that its monotonic clock had stopped.
   private long clockStartNanos;
 
-  SourceGossip(NodeContext context) {
+  SourceGossip(ShardContext context) {
     this.context = context;
     watermarks = context.getSourceWatermarks();
     clockStartNanos = context.getNowNanos();
@@ -54,7 +54,7 @@ final class SourceGossip {
   }
 
   /** Returns the present, for an age that must not be understated. */
-  static SourceInstant readClocks(NodeContext context) {
+  static SourceInstant readClocks(ShardContext context) {
     return new SourceInstant(context.getNowNanos(), context.getClusterClock().getUpperTimeMillis());
   }
 

@@ -29,14 +29,14 @@ final class SourceReports {
    */
   private static final long REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-  private final NodeContext context;
+  private final ShardContext context;
   private final SourceGossip gossip;
   private final ArrayDeque<PendingReply> pendingReplies = new ArrayDeque<>();
 
   private record PendingReply(
       Request.ReportSource report, Consumer<Response> reply, long receivedNanos) {}
 
-  SourceReports(NodeContext context, SourceGossip gossip) {
+  SourceReports(ShardContext context, SourceGossip gossip) {
     this.context = context;
     this.gossip = gossip;
   }

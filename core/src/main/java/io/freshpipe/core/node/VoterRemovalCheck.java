@@ -16,12 +16,12 @@ public final class VoterRemovalCheck {
 
   private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private final NodeContext context;
+  private final ShardContext context;
   private final ReplicaSet replicaSet;
   private final long startNanos;
   private long leadersAskedNanos;
 
-  VoterRemovalCheck(NodeContext context, ReplicaSet replicaSet) {
+  VoterRemovalCheck(ShardContext context, ReplicaSet replicaSet) {
     this.context = context;
     this.replicaSet = replicaSet;
     startNanos = context.getNowNanos();
@@ -74,7 +74,7 @@ public final class VoterRemovalCheck {
 
   /** An unresponsive peer may only be paused, unless its process has ended. */
   private boolean canJoinQuorum(int nodeId) {
-    return isResponsive(nodeId) || !context.isRefusingConnections(nodeId);
+    return isResponsive(nodeId) || !context.getReplication().isRefusingConnections(nodeId);
   }
 
   private boolean isResponsive(int nodeId) {

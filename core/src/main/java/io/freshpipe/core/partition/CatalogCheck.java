@@ -24,7 +24,7 @@ public final class CatalogCheck {
    * Returns the proof instant to publish: {@code proofNanos} if it is later than {@code
    * publishedNanos}, and the node has every command that succeeded before it.
    */
-  public static long selectProof(PartitionHost host, long proofNanos, long publishedNanos) {
+  public static long selectProof(StageHost host, long proofNanos, long publishedNanos) {
     return proofNanos <= publishedNanos || host.hasNewerMetadataSince(proofNanos)
         ? publishedNanos
         : proofNanos;

@@ -98,7 +98,7 @@ public final class PartitionLog implements RaftListener {
     this.host = host;
     this.downstream = downstream;
 
-    group = new RaftGroup(host.getRaftHost(), storage, this);
+    group = new RaftGroup(host.getReplication(), storage, this);
 
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
     gapTracker = new GapTracker(group.getSnapshot());
@@ -444,7 +444,7 @@ public final class PartitionLog implements RaftListener {
 
   /** Returns why the replica admits no more writes, or null. */
   public @Nullable String findExceededLimit() {
-    if (host.getRaftHost().getWal().isLowOnSpace()) {
+    if (host.getReplication().getWal().isLowOnSpace()) {
       return "the write-ahead log cannot allocate a file; the disk is slow or full";
     }
     return getTailBytes() > getTailLimitBytes() * ResourceLimits.LIVE_STOP_FRACTION

@@ -559,7 +559,7 @@ final class WriteQueue {
               if (lookups.contains(lookup) && lookup.isAwaited()) {
                 write.duplicates.setHistoryCopies(copies);
                 if (write.request.backfill()) {
-                  host.scheduleBackfillAppend(() -> tryAppendBackfill(lookup));
+                  host.getBackfillScheduler().scheduleAppend(() -> tryAppendBackfill(lookup));
                   return;
                 }
                 // The lookup's eviction limit must hold until the last record is checked.

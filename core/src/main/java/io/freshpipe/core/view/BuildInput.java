@@ -3,7 +3,6 @@ package io.freshpipe.core.view;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.history.HistorySnapshot;
-import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.LayeredRows;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class BuildInput {
   private static final long UNKNOWN = -1;
 
-  private final PartitionHost host;
+  private final ViewHost host;
   private final PartitionLog log;
   private final ReplayJob job;
   private long estimatedCount = UNKNOWN;
@@ -23,7 +22,7 @@ final class BuildInput {
   // That of the newest build task.
   private @Nullable HistorySnapshot pinnedHistory;
 
-  BuildInput(PartitionHost host, PartitionLog log, ReplayJob job) {
+  BuildInput(ViewHost host, PartitionLog log, ReplayJob job) {
     this.host = host;
     this.log = log;
     this.job = job;

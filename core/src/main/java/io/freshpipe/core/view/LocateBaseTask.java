@@ -1,6 +1,5 @@
 package io.freshpipe.core.view;
 
-import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.ConvertCheckpointTask;
 import io.freshpipe.core.rowstore.CopyBaseTask;
@@ -47,7 +46,7 @@ final class LocateBaseTask implements SlicedTask<RowBase> {
   private record Offer(int peerId, long offset) {}
 
   LocateBaseTask(
-      PartitionHost host,
+      ViewHost host,
       BaseDirectory directory,
       int programId,
       List<Integer> peerIds,

@@ -1,6 +1,5 @@
 package io.freshpipe.core.view;
 
-import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.CopyBaseTask;
@@ -28,7 +27,7 @@ final class SharedBuild {
   /** How long a new version waits for the first status of a partition's leader. */
   private static final long LEADER_START_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private final PartitionHost host;
+  private final ViewHost host;
   private final PartitionLog log;
   private final ReplayJob job;
   private final BuildStatus.Sender sender;
@@ -49,7 +48,7 @@ final class SharedBuild {
   }
 
   SharedBuild(
-      PartitionHost host,
+      ViewHost host,
       PartitionLog log,
       ReplayJob job,
       BuildStatus.Sender sender,
@@ -128,7 +127,7 @@ final class SharedBuild {
    * status is never ahead of its sender, so two replicas do not yield to each other.
    */
   boolean isPeerAhead(long foldedCount) {
-    int nodeId = host.getRaftHost().getNodeId();
+    int nodeId = host.getNodeId();
     return hasPeer(
         peer ->
             peer.isInPhase(Phase.FOLDING)

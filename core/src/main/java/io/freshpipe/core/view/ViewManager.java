@@ -3,7 +3,6 @@ package io.freshpipe.core.view;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.LiveRows;
 import io.freshpipe.core.rowstore.RowMemory;
@@ -36,7 +35,7 @@ public final class ViewManager {
   private static final Comparator<Candidate> START_ORDER =
       Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
 
-  private final PartitionHost host;
+  private final ViewHost host;
   private final BuildStatus.Sender sender;
   private final ViewPrograms programs;
   private final int maxBuildCount;
@@ -82,7 +81,7 @@ public final class ViewManager {
     }
   }
 
-  public ViewManager(PartitionHost host, BuildStatus.Sender sender, int maxBuildCount) {
+  public ViewManager(ViewHost host, BuildStatus.Sender sender, int maxBuildCount) {
     this.host = host;
     this.sender = sender;
     this.maxBuildCount = maxBuildCount;

@@ -3,7 +3,6 @@ package io.freshpipe.core.view;
 import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.feature.ProgramCompiler;
 import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -18,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The compiled program of each view version that is built, compiled off the event loop. */
 public final class ViewPrograms {
-  private final PartitionHost host;
+  private final ViewHost host;
   private final Consumer<ViewProgram> onCompiled;
   private final Map<Integer, ViewProgram> programs = new HashMap<>();
   private final Map<Integer, String> failures = new HashMap<>();
   private final Set<Integer> viewIds = new TreeSet<>();
 
   /** {@code onCompiled} receives each new program, on the event loop. */
-  ViewPrograms(PartitionHost host, Consumer<ViewProgram> onCompiled) {
+  ViewPrograms(ViewHost host, Consumer<ViewProgram> onCompiled) {
     this.onCompiled = onCompiled;
     this.host = host;
   }

@@ -1,7 +1,6 @@
 package io.freshpipe.core.view;
 
 import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.rowstore.LiveRows;
 import io.freshpipe.core.rowstore.RowBase;
@@ -35,7 +34,7 @@ final class ViewReplica implements LiveRows.Owner {
   /** Records that a peer has folded count this much as progress, until they are copied here. */
   private static final double SUPPLIED_PROGRESS_SHARE = 0.98;
 
-  private final PartitionHost host;
+  private final ViewHost host;
   private final PartitionStages stages;
   private final PartitionLog log;
   private final ReplayJob job;
@@ -80,7 +79,7 @@ final class ViewReplica implements LiveRows.Owner {
   private record Live(LiveRows rows, long joinedCount) implements State {}
 
   ViewReplica(
-      PartitionHost host,
+      ViewHost host,
       PartitionStages stages,
       ReplayJob job,
       boolean mayHaveBase,

@@ -84,7 +84,7 @@ public final class NodeInspector {
   }
 
   public static long getPendingWalBytes(Node node) {
-    return node.getContext().getWal().getPendingBytes();
+    return node.getContext().getReplication().getWal().getPendingBytes();
   }
 
   public static ResourceLimits getLimits(Node node) {

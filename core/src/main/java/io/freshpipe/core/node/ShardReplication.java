@@ -1,0 +1,158 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.raft.CatchUpBudget;
+import io.freshpipe.core.raft.Heartbeats;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.raft.RaftHost;
+import io.freshpipe.core.raft.RaftMessage;
+import io.freshpipe.core.raft.RaftMessageCodec;
+import io.freshpipe.core.raft.SharedWal;
+import io.freshpipe.core.raft.TransferReason;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.transport.PeerChannel;
+import io.freshpipe.core.transport.PeerNetwork;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+
+/**
+ * The WAL batches and peer frames of one shard's Raft groups. A flush is {@link #writeWalBatch} and
+ * then {@link ShardContext#sendFrames}.
+ */
+final class ShardReplication implements RaftHost {
+  private final NodeServices services;
+  private final NodeRuntime runtime;
+  private final PeerNetwork network;
+  private final SharedWal wal;
+  private final CatchUpBudget catchUpBudget;
+  private final Heartbeats heartbeats = new Heartbeats();
+  private final RecoveryMonitor recoveryMonitor = new RecoveryMonitor();
+  private final Map<TransferReason, Long> transferCounts = new EnumMap<>(TransferReason.class);
+  private final List<RaftGroup> unflushedGroups = new ArrayList<>();
+  private final Queue<Runnable> stagedAppends = new ArrayDeque<>();
+
+  ShardReplication(NodeServices services, NodeRuntime runtime, PeerNetwork network) {
+    this.services = services;
+    this.runtime = runtime;
+    this.network = network;
+    wal = new SharedWal(runtime.wal(), runtime.clock());
+    catchUpBudget = new CatchUpBudget(runtime.clock().getMonotonicNanos());
+  }
+
+  @Override
+  public int getNodeId() {
+    return services.getNodeId();
+  }
+
+  @Override
+  public long getNowNanos() {
+    return runtime.clock().getMonotonicNanos();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return runtime.random();
+  }
+
+  @Override
+  public Heartbeats getHeartbeats() {
+    return heartbeats;
+  }
+
+  @Override
+  public CatchUpBudget getCatchUpBudget() {
+    return catchUpBudget;
+  }
+
+  @Override
+  public SharedWal getWal() {
+    return wal;
+  }
+
+  @Override
+  public void sendMessage(int peerId, int groupId, RaftMessage message) {
+    ByteWriter writer = network.beginMessage(peerId, PeerChannel.REPLICATION);
+    writer.writeSignedVarLong(groupId);
+    RaftMessageCodec.writeMessage(message, writer);
+    heartbeats.scheduleHeartbeat(peerId);
+  }
+
+  @Override
+  public boolean canSendEntries(int peerId) {
+    return network.canSendEntries(peerId);
+  }
+
+  @Override
+  public boolean isRefusingConnections(int peerId) {
+    return runtime.transport().isRefusingConnections(peerId);
+  }
+
+  @Override
+  public Map<Integer, Long> getIncarnations(List<Integer> nodeIds) {
+    return network.getIncarnations(nodeIds);
+  }
+
+  @Override
+  public void requestFrame(int peerId) {
+    network.requestFrame(peerId);
+  }
+
+  @Override
+  public long getMaxAppendBytes() {
+    return services.getSettings().tuning().maxAppendBytes();
+  }
+
+  @Override
+  public void scheduleFlush(RaftGroup group) {
+    unflushedGroups.add(group);
+  }
+
+  @Override
+  public void countTransfer(TransferReason reason) {
+    transferCounts.merge(reason, 1L, Long::sum);
+  }
+
+  Map<TransferReason, Long> copyTransferCounts() {
+    return Map.copyOf(transferCounts);
+  }
+
+  void scheduleAppend(Runnable append) {
+    stagedAppends.add(append);
+  }
+
+  boolean hasUnflushedWork() {
+    return !stagedAppends.isEmpty()
+        || !unflushedGroups.isEmpty()
+        || wal.hasUnflushedWork()
+        || heartbeats.hasDueHeartbeats()
+        || network.hasScheduledFrames();
+  }
+
+  /** Appends the staged writes, and hands all new entries to the WAL as one batch. */
+  void writeWalBatch() {
+    for (Runnable append = stagedAppends.poll(); append != null; append = stagedAppends.poll()) {
+      append.run();
+    }
+    unflushedGroups.forEach(RaftGroup::requestSync);
+    wal.flush();
+  }
+
+  /** Adds the groups' appends and replies, and then the heartbeats, to the next frames. */
+  void writeMessages() {
+    unflushedGroups.forEach(RaftGroup::flush);
+    unflushedGroups.clear();
+    long nowNanos = getNowNanos();
+    heartbeats.sendHeartbeats(
+        recoveryMonitor.checkRecovering(
+            services.getScheduler().getUsedNanos(WorkClass.RECOVERY), nowNanos),
+        nowNanos,
+        (heartbeat, peerId) ->
+            heartbeat.writeTo(network.beginMessage(peerId, PeerChannel.HEARTBEAT)));
+  }
+}

@@ -1,0 +1,30 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.protocol.catalog.Catalog;
+
+/** What a shard provides to every stage of its partitions, on its event loop. */
+public interface StageHost {
+  int getNodeId();
+
+  long getNowNanos();
+
+  NodeRuntime getRuntime();
+
+  BackgroundScheduler getScheduler();
+
+  ResourceLimits getLimits();
+
+  Catalog getCatalog();
+
+  int getPartitionCount();
+
+  /** Returns whether index nodes serve the reads, and subscribe to the log over the network. */
+  boolean hasIndexNodes();
+
+  /**
+   * Returns whether a peer frame since {@code sinceNanos} has named metadata that this node lacks.
+   */
+  boolean hasNewerMetadataSince(long sinceNanos);
+}
