@@ -1,5 +1,9 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.util.function.Consumer;
+
 /**
  * One partition's share of the node's memory for recent ids.
  *
@@ -15,23 +19,60 @@ final class LiveAdmission {
   /** Clients halve their batches down to 1 KiB, which holds fewer records than this. */
   private static final int MIN_TURN_RECORDS = 100;
 
+  private final PartitionHost host;
   private final ResourceLimits limits;
+  private final WriteGuard guard;
+  private final Consumer<PendingWrite> nextStage;
+  private final RecordCursor cursor = new RecordCursor();
+  private final WriteDeque waiting = new WriteDeque();
   private double allowedCount;
   private long refilledNanos;
 
-  enum Outcome {
+  private enum Outcome {
     ADMIT,
     WAIT,
     TOO_LARGE
   }
 
-  LiveAdmission(ResourceLimits limits, long nowNanos) {
-    this.limits = limits;
-    refilledNanos = nowNanos;
+  LiveAdmission(PartitionHost host, WriteGuard guard, Consumer<PendingWrite> nextStage) {
+    this.host = host;
+    this.guard = guard;
+    this.nextStage = nextStage;
+    limits = host.getLimits();
+    refilledNanos = host.getNowNanos();
+  }
+
+  WriteDeque getWaitingWrites() {
+    return waiting;
+  }
+
+  void submitWrite(PendingWrite write) {
+    write.resetCursor(cursor);
+    write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(cursor, host.getClusterClock());
+    waiting.addLast(write);
+    admitWrites();
+  }
+
+  /** Passes on the writes that are admitted, and fails those that have waited too long. */
+  void admitWrites() {
+    while (!waiting.isEmpty()) {
+      PendingWrite write = waiting.getFirst();
+      long nowNanos = host.getNowNanos();
+      Outcome outcome = checkWrite(write, nowNanos);
+      if (outcome == Outcome.WAIT && !write.hasTimedOut(nowNanos)) {
+        return;
+      }
+      waiting.removeFirst();
+      if (outcome == Outcome.ADMIT) {
+        nextStage.accept(write);
+      } else {
+        guard.failWrite(write, ErrorCode.OVERLOADED, RecentIdPacer.REASON);
+      }
+    }
   }
 
   /** Checks the oldest waiting write, and charges it if it is admitted. */
-  Outcome checkWrite(PendingWrite write, long nowNanos) {
+  private Outcome checkWrite(PendingWrite write, long nowNanos) {
     if (limits.getIdPacer().tryReserveIds(write.recordCount, nowNanos)) {
       return Outcome.ADMIT;
     }

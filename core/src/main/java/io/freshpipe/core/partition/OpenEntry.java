@@ -8,7 +8,6 @@ import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +86,7 @@ final class OpenEntry {
   }
 
   /** Appends the remaining records, and moves the writes to {@code commitQueue}. */
-  void close(Deque<PendingWrite> commitQueue) {
+  void close(WriteDeque commitQueue) {
     appendToLog();
     aliasesByKind.values().forEach(aliases -> aliases.appendToLog(log, sourceTime));
     // A duplicate's first copy is at or below the log's end, so a write waits for that to commit.

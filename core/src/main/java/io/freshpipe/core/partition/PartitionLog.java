@@ -203,7 +203,7 @@ public final class PartitionLog implements RaftListener {
     sampledProcessedIndex = downstream.getProcessedIndex();
     updateHistoryContext();
     if (recentIds.isLoaded()) {
-      recentIds.evictIds(writes.computeEvictionLimit(), nowNanos);
+      recentIds.evictIds(writes.getLookups().computeEvictionLimit(), nowNanos);
     } else if (offeredSnapshot == null && isIdLoadDue()) {
       recentIds.loadIfCovered();
     }
@@ -247,8 +247,8 @@ public final class PartitionLog implements RaftListener {
     lastBatchSourceTime = batch.sourceTime();
     RecentIds idTable = wasSealed ? recentIds.getTable() : null;
     if (idTable != null) {
-      writes.lowerEvictionLimits(batch.sourceTime());
-      idTable.setEvictionLimit(writes.computeEvictionLimit());
+      writes.getLookups().lowerEvictionLimits(batch.sourceTime());
+      idTable.setEvictionLimit(writes.getLookups().computeEvictionLimit());
     }
     if (!batch.backfill()) {
       host.getLimits().getIdPacer().addIds(batch.recordCount(), host.getNowNanos());
@@ -383,7 +383,7 @@ public final class PartitionLog implements RaftListener {
     if (findExceededLimit() != null) {
       return TransferReason.MEMORY_LIMIT;
     }
-    if (writes.hasRecentSlowLookup()) {
+    if (writes.getLookups().hasRecentSlowLookup()) {
       return TransferReason.SLOW_LOOKUP;
     }
     if (!recentIds.isLoaded() || !isHistoryComplete) {

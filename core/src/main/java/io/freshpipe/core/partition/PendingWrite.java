@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.feature.RecordCostMeter;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.SourceTimeGaps;
@@ -9,10 +10,14 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A write at its partition's leader, until it is answered. */
 final class PendingWrite {
+  static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   final Write request;
   final Consumer<Response> reply;
   final long arrivalNanos;
@@ -30,6 +35,10 @@ final class PendingWrite {
   long lastOffset;
   long sourceTime;
 
+  // The cost of a backfill write's features.
+  boolean isMeasuring;
+  RecordCostMeter.@Nullable Cost cost;
+
   PendingWrite(Write request, Consumer<Response> reply, long arrivalNanos) {
     this.request = request;
     this.reply = reply;
@@ -40,11 +49,19 @@ final class PendingWrite {
     return request.records().length;
   }
 
+  boolean hasTimedOut(long nowNanos) {
+    return nowNanos - arrivalNanos > MAX_WAIT_NANOS;
+  }
+
+  void resetCursor(RecordCursor cursor) {
+    cursor.reset(request.records(), 0, getByteCount());
+  }
+
   /** Leaves out each record in {@code lateIndexes}, and every later record with the same key. */
   void deferKeys(BitSet lateIndexes) {
     Set<ByteBuffer> keys = new HashSet<>();
     RecordCursor cursor = new RecordCursor();
-    cursor.reset(request.records(), 0, getByteCount());
+    resetCursor(cursor);
     for (int i = 0; cursor.next(); i++) {
       ByteBuffer key =
           ByteBuffer.wrap(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength());

@@ -1,0 +1,94 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/** Appends the records of which neither {@link RecentIds} nor a history lookup has a copy. */
+final class WriteAppender {
+
+  private final PartitionLog log;
+  private final PartitionHost host;
+  private final WriteGuard guard;
+  private final WriteDeque commitQueue;
+  private final RecordCursor cursor = new RecordCursor();
+  private final OrderCaps orderCaps = new OrderCaps();
+
+  WriteAppender(PartitionLog log, PartitionHost host, WriteGuard guard, WriteDeque commitQueue) {
+    this.log = log;
+    this.host = host;
+    this.guard = guard;
+    this.commitQueue = commitQueue;
+  }
+
+  /** Appends one write in entries of its own. */
+  void appendWrite(PendingWrite write) {
+    if (guard.checkWritable(write)) {
+      OpenEntry entry =
+          new OpenEntry(
+              log, host, orderCaps, write.request.backfill(), write.getByteCount(), List.of(write));
+
+      addRecords(write, entry);
+      entry.close(commitQueue);
+    }
+  }
+
+  /**
+   * Empties {@code writes}, and appends those that pass {@code isLookupComplete} in shared entries.
+   */
+  void appendLiveWrites(WriteDeque writes, Predicate<PendingWrite> isLookupComplete) {
+    OpenEntry entry =
+        new OpenEntry(log, host, orderCaps, false, writes.getByteCount(), writes.getWrites());
+    while (!writes.isEmpty()) {
+      PendingWrite write = writes.removeFirst();
+      if (guard.checkWritable(write) && isLookupComplete.test(write)) {
+        addRecords(write, entry);
+      }
+    }
+    entry.close(commitQueue);
+  }
+
+  private void addRecords(PendingWrite write, OpenEntry entry) {
+    RecentIds recentIds = Objects.requireNonNull(log.getRecentIds());
+    boolean isLive = !write.request.backfill();
+    long sourceTime = entry.sourceTime;
+    long nowMillis = host.getClusterClock().getTimeMillis();
+    write.resetCursor(cursor);
+    RecentIds.Identities identities = recentIds.hashRecords(cursor, write.recordCount);
+    write.resetCursor(cursor);
+    for (int i = 0; cursor.next(); i++) {
+      recentIds.selectIdentity(identities, i);
+      if (write.deferred.get(i)) {
+        continue;
+      }
+      StoredCopy copy =
+          write.duplicates.checkRecord(
+              i,
+              recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime),
+              sourceTime,
+              write.request);
+      if (copy != null) {
+        if (copy.isConflict()) {
+          host.getIngestStatistics().addConflict(cursor.getStreamId());
+        }
+        if (isLive && !copy.hasExactLiveCopy()) {
+          RecordKind kind =
+              RecordKind.selectAliasKind(copy.isConflict(), recentIds.isInResendWindow(sourceTime));
+          recentIds.addAlias(cursor.getTimeMillis(), sourceTime, kind);
+          entry.addAlias(cursor, kind);
+        }
+        continue;
+      }
+      recentIds.addRecord(
+          cursor.getTimeMillis(), isLive, sourceTime, entry.computeBatchIdOrTag(write));
+      if (isLive) {
+        host.getIngestStatistics().addRecord(write.request.partition(), cursor, nowMillis);
+      }
+      entry.addRecord(cursor, write);
+    }
+    entry.addWrite(write);
+  }
+}

@@ -1,0 +1,61 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Response;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a replica can take a write at all, and sends the failures of every stage. */
+final class WriteGuard {
+
+  private final PartitionLog log;
+  private final PartitionHost host;
+
+  WriteGuard(PartitionLog log, PartitionHost host) {
+    this.log = log;
+    this.host = host;
+  }
+
+  /** Returns whether the write may go on; otherwise fails it. */
+  boolean checkWritable(PendingWrite write) {
+    String exceededLimit = findExceededMemoryLimit();
+    if (!log.getGroup().canPropose()) {
+      failWrite(write, ErrorCode.REDIRECTED, "this replica does not lead");
+    } else if (log.getRecentIds() == null || !host.getClusterClock().allowsWrites()) {
+      failWrite(
+          write,
+          ErrorCode.UNAVAILABLE,
+          "the leader is still loading recent event ids or the cluster time");
+    } else if (exceededLimit != null) {
+      refuseForLoad(write, exceededLimit);
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  void refuseForLoad(PendingWrite write, String reason) {
+    failWrite(write, write.request.backfill() ? ErrorCode.THROTTLED : ErrorCode.OVERLOADED, reason);
+  }
+
+  void failWrite(PendingWrite write, ErrorCode code, String message) {
+    write.reply.accept(
+        new Response.Failure(
+            write.request.requestId(),
+            code,
+            log.getGroup().getLeaderId(),
+            host.getMetadataVersion(),
+            message));
+  }
+
+  long getUncommittedBytes() {
+    return log.getGroup()
+        .getBytesBetween(log.getGroup().getCommitIndex(), log.getGroup().getLastIndex());
+  }
+
+  private @Nullable String findExceededMemoryLimit() {
+    String exceededLimit = log.findExceededLimit();
+    return exceededLimit == null && log.getGroup().isQuorumUnderMemoryPressure()
+        ? "the followers have reached a memory or disk limit"
+        : exceededLimit;
+  }
+}

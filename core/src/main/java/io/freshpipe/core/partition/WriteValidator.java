@@ -1,0 +1,101 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request.Write;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.util.function.Consumer;
+
+/**
+ * Validates a write's records against the catalog. One that drops fields waits for a {@link
+ * CatalogCheck}.
+ */
+final class WriteValidator {
+
+  private final PartitionLog log;
+  private final PartitionHost host;
+  private final WriteGuard guard;
+  private final Consumer<PendingWrite> nextStage;
+  private final RecordCursor cursor = new RecordCursor();
+  private final WriteDeque waiting = new WriteDeque();
+
+  WriteValidator(
+      PartitionLog log, PartitionHost host, WriteGuard guard, Consumer<PendingWrite> nextStage) {
+    this.log = log;
+    this.host = host;
+    this.guard = guard;
+    this.nextStage = nextStage;
+  }
+
+  WriteDeque getWaitingWrites() {
+    return waiting;
+  }
+
+  /** Returns whether the write is valid; otherwise fails it. */
+  boolean submitWrite(PendingWrite write) {
+    Write request = write.request;
+    try {
+      write.resetCursor(cursor);
+      write.recordCount =
+          RecordValidator.validateRecords(
+              cursor,
+              host.getCatalog(),
+              request.partition(),
+              host.getPartitionCount(),
+              host.getClusterClock().getTimeMillis());
+    } catch (RecordValidator.DroppedStreamException e) {
+      guard.failWrite(write, ErrorCode.STALE_CATALOG, String.valueOf(e.getMessage()));
+      return false;
+    } catch (MalformedDataException e) {
+      // The records may use a stream or field that this node has yet to learn of.
+      boolean isCatalogOlder = request.metadataVersion() > host.getMetadataVersion();
+      guard.failWrite(
+          write,
+          isCatalogOlder ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_REQUEST,
+          String.valueOf(e.getMessage()));
+      return false;
+    }
+    write.validatedVersion = host.getMetadataVersion();
+    write.arrivalIndex = log.getGroup().getLastIndex();
+    if (request.dropsFields()) {
+      waiting.addLast(write);
+      log.getGroup().requestProof();
+      log.requestTicks();
+    } else {
+      nextStage.accept(write);
+    }
+    return true;
+  }
+
+  /** Passes on or refuses the writes whose {@link CatalogCheck} can be made. It appends nothing. */
+  void checkCatalogs() {
+    while (!waiting.isEmpty()) {
+      PendingWrite write = waiting.getFirst();
+      boolean isCurrent =
+          CatalogCheck.isCatalogCurrent(host, log.getGroup().getProofNanos(), write.arrivalNanos);
+      if (!isCurrent && !write.hasTimedOut(host.getNowNanos())) {
+        return;
+      }
+      waiting.removeFirst();
+      StreamSchema extendedStream = CatalogCheck.findExtendedStream(host, write.request);
+      if (!isCurrent) {
+        guard.failWrite(
+            write,
+            ErrorCode.UNAVAILABLE,
+            "no majority of the replicas has confirmed the leader's catalog");
+      } else if (extendedStream != null) {
+        guard.failWrite(
+            write,
+            ErrorCode.STALE_CATALOG,
+            "stream "
+                + extendedStream.name()
+                + " has fields that metadata version "
+                + write.request.metadataVersion()
+                + " lacks");
+      } else {
+        nextStage.accept(write);
+      }
+    }
+  }
+}
