@@ -9,7 +9,7 @@ import java.util.Locale;
 /**
  * One replica's answer for a key.
  *
- * @param nodeBoundNanos the node's bound, plus the time that its clock did not count
+ * @param nodeBoundNanos the node's bound, plus the elapsed time on a second machine's clock
  */
 record Answer(
     int nodeId,
@@ -38,20 +38,22 @@ record Answer(
 
   /** Names what adds most to the bound at {@code now}. */
   String describeLargestDelay(long now) {
-    long shortfall = nodeBoundNanos - context.boundNanos();
+    long peerElapsedNanos = nodeBoundNanos - context.boundNanos();
     if (now - sentAt > nodeBoundNanos) {
       return "most of it is the time since the request was sent";
-    } else if (shortfall > context.boundNanos()) {
-      return "the node's clock lost " + shortfall / MILLISECOND + " ms";
     } else if (context.lacksSourceWatermark()) {
       return "source "
           + context.limitingSource()
           + " has not reported a watermark, so its age counts from 1970";
-    } else if (context.boundNanos() >= Response.Context.UNPROVEN_BOUND_NANOS) {
+    } else if (peerElapsedNanos >= ClockReadings.UNKNOWN_NANOS) {
       return "the age is unknown, since no peer has confirmed that the node was not suspended; "
           + describeSlowestStage();
     } else if (context.limitingSource() != null) {
       return "source " + context.limitingSource() + " is behind";
+    } else if (peerElapsedNanos > 2 * context.boundNanos() + ReplicaSelector.LAG_THRESHOLD_NANOS) {
+      return "a peer's clock has counted "
+          + peerElapsedNanos / MILLISECOND
+          + " ms, so the node may have been suspended";
     }
     return describeSlowestStage();
   }

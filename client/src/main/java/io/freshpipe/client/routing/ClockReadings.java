@@ -4,6 +4,7 @@ import io.freshpipe.protocol.message.ClockLimits;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,19 +16,12 @@ import java.util.Set;
  * one instant. No later attempt may use these readings, since a suspension can come in between.
  */
 final class ClockReadings {
-  /** What the readings show about an answer's {@link ClockLimits}. */
-  enum Result {
-    VERIFIED,
-    PENDING,
-    FAILED
-  }
-
-  private record Reading(Response.Clock clock, long receivedAt) {}
+  static final long UNKNOWN_NANOS = Response.Context.UNPROVEN_BOUND_NANOS;
 
   private final CoreContext context;
   private final long sentAt;
   private final Set<Integer> pendingNodeIds = new HashSet<>();
-  private final Map<Integer, Reading> readingsByNode = new HashMap<>();
+  private final Map<Integer, Response.Clock> readingsByNode = new HashMap<>();
   private List<Runnable> listeners = new ArrayList<>();
 
   ClockReadings(CoreContext context, long sentAt) {
@@ -35,32 +29,36 @@ final class ClockReadings {
     this.sentAt = sentAt;
   }
 
-  /** Asks the responsive replicas other than {@code nodeId}, and returns whether there is one. */
-  boolean requestPeerClocks(int partition, int nodeId) {
-    boolean hasPeer = false;
+  /** Asks the responsive replicas other than {@code nodeId}. */
+  void requestPeerClocks(int partition, int nodeId) {
     for (int peerId : context.routing().getTable().replicas().get(partition)) {
       Endpoint endpoint = context.pool().getEndpoint(peerId);
-      if (peerId != nodeId && endpoint.assessPenalty(sentAt) == 0) {
-        hasPeer = true;
-        if (pendingNodeIds.add(peerId)) {
-          endpoint.send(Request.ReadClock::new, response -> onResponse(peerId, response));
-        }
+      if (peerId != nodeId && endpoint.assessPenalty(sentAt) == 0 && pendingNodeIds.add(peerId)) {
+        endpoint.send(Request.ReadClock::new, response -> onResponse(peerId, response));
       }
     }
-    return hasPeer;
   }
 
-  Result checkLimits(ClockLimits limits) {
-    int verifiedCount = 0;
-    int pendingCount = 0;
-    for (ClockLimits.Peer peer : limits.peers()) {
-      verifiedCount += isWithinLimit(peer) ? 1 : 0;
-      pendingCount += pendingNodeIds.contains(peer.nodeId()) ? 1 : 0;
+  /** Returns the time to add to an answer's bound, or {@link #UNKNOWN_NANOS}. */
+  long computeElapsedNanos(ClockLimits baselines) {
+    if (baselines.requiredCount() == 0) {
+      return 0;
     }
-    if (verifiedCount >= limits.requiredCount()) {
-      return Result.VERIFIED;
+    long[] elapsedNanos = new long[baselines.peers().size()];
+    int readingCount = 0;
+    for (ClockLimits.Peer peer : baselines.peers()) {
+      Response.Clock reading = readingsByNode.get(peer.nodeId());
+      if (reading != null && reading.incarnation() == peer.incarnation()) {
+        // If the baseline is the later reading, the proof instant is after the start of the read.
+        elapsedNanos[readingCount++] = Math.max(0, reading.clockNanos() - peer.clockNanos());
+      }
     }
-    return verifiedCount + pendingCount >= limits.requiredCount() ? Result.PENDING : Result.FAILED;
+    if (readingCount < baselines.requiredCount()) {
+      return UNKNOWN_NANOS;
+    }
+    Arrays.sort(elapsedNanos, 0, readingCount);
+    long nanos = elapsedNanos[baselines.requiredCount() - 1];
+    return nanos + nanos / Answer.DRIFT_DIVISOR;
   }
 
   /** Runs {@code listener} once, after the next response. */
@@ -68,21 +66,14 @@ final class ClockReadings {
     listeners.add(listener);
   }
 
-  private boolean isWithinLimit(ClockLimits.Peer peer) {
-    Reading reading = readingsByNode.get(peer.nodeId());
-    if (reading == null || reading.clock().incarnation() != peer.incarnation()) {
-      return false;
-    }
-    // The reading followed the answer by at most this, so transit never looks like a loss.
-    long elapsedNanos = reading.receivedAt() - sentAt;
-    return reading.clock().clockNanos() - peer.maxClockNanos()
-        <= elapsedNanos + elapsedNanos / Answer.DRIFT_DIVISOR;
+  boolean hasPendingReading(ClockLimits baselines) {
+    return baselines.peers().stream().anyMatch(peer -> pendingNodeIds.contains(peer.nodeId()));
   }
 
   private void onResponse(int nodeId, Response response) {
     pendingNodeIds.remove(nodeId);
     if (response instanceof Response.Clock clock) {
-      readingsByNode.put(nodeId, new Reading(clock, context.scheduler().getNow()));
+      readingsByNode.put(nodeId, clock);
     }
     List<Runnable> dueListeners = listeners;
     listeners = new ArrayList<>();

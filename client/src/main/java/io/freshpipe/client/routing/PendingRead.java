@@ -49,7 +49,7 @@ final class PendingRead {
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
   private static final int MAX_LATEST_WAIT_MILLIS = 500;
   private static final int MAX_EXPIRED_ANSWER_COUNT = 3;
-  private static final long BUDGET_NANOS = Limits.STALENESS_BUDGET.toNanos();
+  static final long BUDGET_NANOS = Limits.STALENESS_BUDGET.toNanos();
 
   private final CoreContext context;
   private final ReplicaSelector selector;
@@ -194,7 +194,7 @@ final class PendingRead {
     }
     // A healthy replica's bound varies from tick to tick, so a retry may meet a tight maximum.
     return haveAllResponded()
-        && (bestAnswer.nodeBoundNanos() > ReplicaSelector.LAG_THRESHOLD_NANOS
+        && (bestAnswer.context().boundNanos() > ReplicaSelector.LAG_THRESHOLD_NANOS
             || now >= graceEndsAt);
   }
 
@@ -246,22 +246,23 @@ final class PendingRead {
             readings,
             now,
             deadline,
-            (id, checksClockLimits) -> createRequest(id, deadline, checksClockLimits),
+            options.maxStaleness().toNanos(),
+            (id, isFallback) -> createRequest(id, deadline, isFallback),
             response -> onResponse(nodeId, response));
     pendingAttempts.put(nodeId, attempt);
-    attempt.sendRequest(!isLatest && readings.requestPeerClocks(partition, nodeId));
+    if (!isLatest) {
+      readings.requestPeerClocks(partition, nodeId);
+    }
+    attempt.sendRequest();
   }
 
-  private Request.Read createRequest(long requestId, long deadline, boolean checksClockLimits) {
+  private Request.Read createRequest(long requestId, long deadline, boolean isFallback) {
     long remainingNanos = Math.max(0, deadline - context.scheduler().getNow());
+    long maxWaitMillis = isLatest ? MAX_LATEST_WAIT_MILLIS : MAX_SESSION_WAIT_MILLIS;
     int waitMillis =
         (int)
-            Math.min(
-                remainingNanos / MILLISECOND,
-                isLatest ? MAX_LATEST_WAIT_MILLIS : MAX_SESSION_WAIT_MILLIS);
-    // The rest of the time is for a stale answer, if the node reaches no peer.
-    int clockCheckMillis =
-        (int) Math.max(1, Math.min(BUDGET_NANOS, remainingNanos / 4 * 3) / MILLISECOND);
+            (Math.min(remainingNanos, isFallback ? BUDGET_NANOS : maxWaitMillis * MILLISECOND)
+                / MILLISECOND);
     return new Request.Read(
         requestId,
         partition,
@@ -269,11 +270,11 @@ final class PendingRead {
         read.version(),
         key,
         getMinOffset(),
-        isLatest,
+        isLatest || isFallback,
         waitMillis,
         sessionSequence,
-        clockCheckMillis,
-        checksClockLimits,
+        0,
+        false,
         session.getSourceTime(partition));
   }
 
@@ -339,7 +340,7 @@ final class PendingRead {
       if (!isLatest) {
         selector.recordNodeRoundTrip(nodeId, attempt.getRoundTripNanos(), now);
       }
-      onAnswer(nodeId, answer, sentAt, now);
+      onAnswer(nodeId, answer, attempt, now);
     } else {
       errorsByNode.put(nodeId, Endpoint.describeFailure(response));
       if (response instanceof Response.Failure failure) {
@@ -358,17 +359,18 @@ final class PendingRead {
     changeListener.run();
   }
 
-  private void onAnswer(int nodeId, Response.Context response, long sentAt, long now) {
+  private void onAnswer(int nodeId, Response.Context response, ReadAttempt attempt, long now) {
     if (!hasCurrentEpoch(response)) {
       errorsByNode.put(nodeId, "its restore epoch differs from the client's");
       selector.recordFailure(nodeId, partition, now);
       return;
     }
+    long sentAt = attempt.getSentAt();
     long nodeBound =
-        (response.boundNanos() < 0
-                ? Answer.MAX_BOUND_NANOS
-                : Math.min(response.boundNanos(), Answer.MAX_BOUND_NANOS))
-            + selector.getClockMonitor(nodeId).measureShortfall(response, sentAt, now);
+        response.boundNanos() < 0
+            ? Answer.MAX_BOUND_NANOS
+            : Math.min(response.boundNanos(), Answer.MAX_BOUND_NANOS);
+    long summedBound = nodeBound + attempt.getPeerElapsedNanos();
     ViewEntry view = context.routing().getTable().catalog().findView(response.viewId());
     if (view == null
         || view.definition().entityId() != entityId
@@ -387,7 +389,9 @@ final class PendingRead {
     // A declared source delays every replica alike.
     boolean isLimitedByReplica = response.limitingSource() == null;
     if (isLimitedByReplica) {
-      selector.recordBound(nodeId, partition, nodeBound, now);
+      // An ended read has no second clock. Otherwise a suspension must lower the rank too.
+      selector.recordBound(
+          nodeId, partition, hasEnded ? nodeBound : Math.max(nodeBound, summedBound / 2), now);
     }
     secondAnswerDeadline = 0;
     if (bestAnswer == null) {
@@ -399,7 +403,7 @@ final class PendingRead {
         secondAnswerDeadline = now + selector.getHedgeDelay(isLatest);
       }
     }
-    Answer answer = new Answer(nodeId, view.definition(), response, nodeBound, sentAt, now);
+    Answer answer = new Answer(nodeId, view.definition(), response, summedBound, sentAt, now);
     if (bestAnswer == null
         || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
       bestAnswer = hasEnded ? answer.withoutFeatures() : answer;

@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One request of a {@link PendingRead} to one node. It withholds an answer until the {@link
- * ClockReadings} verify its bound. If they fail or are late, it asks the node to check its own
- * clock. See journal/bug-clock-check-delays-decisions.md.
+ * ClockReadings} give the second clock of its bound. If they fail or are late, it repeats the
+ * request as a {@code latest} read, which needs no clock. See journal/sum-of-two-clocks.md.
  */
 final class ReadAttempt {
   /** Creates the request for the read's remaining time. */
   interface RequestFactory {
-    Request.Read createRequest(long requestId, boolean checksClockLimits);
+    Request.Read createRequest(long requestId, boolean isFallback);
   }
 
   private final Scheduler scheduler;
@@ -25,9 +25,12 @@ final class ReadAttempt {
   private final Scheduler.Timer timer;
   private final long sentAt;
   private final long deadline;
+  private final long maxBoundNanos;
   private Response.@Nullable Context unverifiedAnswer;
   private long roundTripNanos;
+  private long peerElapsedNanos = ClockReadings.UNKNOWN_NANOS;
   private boolean isResent;
+  private boolean isFallbackPending;
   private boolean isAbandoned;
 
   ReadAttempt(
@@ -36,6 +39,7 @@ final class ReadAttempt {
       ClockReadings readings,
       long sentAt,
       long deadline,
+      long maxBoundNanos,
       RequestFactory requestFactory,
       Consumer<Response> responseHandler) {
     this.scheduler = scheduler;
@@ -43,13 +47,14 @@ final class ReadAttempt {
     this.readings = readings;
     this.sentAt = sentAt;
     this.deadline = deadline;
+    this.maxBoundNanos = maxBoundNanos;
     this.requestFactory = requestFactory;
     this.responseHandler = responseHandler;
     timer = scheduler.createTimer(this::onTimeout);
   }
 
-  void sendRequest(boolean checksClockLimits) {
-    endpoint.send(id -> requestFactory.createRequest(id, checksClockLimits), this::onResponse);
+  void sendRequest() {
+    endpoint.send(id -> requestFactory.createRequest(id, false), this::onResponse);
   }
 
   long getSentAt() {
@@ -61,12 +66,17 @@ final class ReadAttempt {
     return roundTripNanos;
   }
 
+  /** Returns the time on a second machine's clock that adds to the bound of the answer. */
+  long getPeerElapsedNanos() {
+    return peerElapsedNanos;
+  }
+
   boolean hasUnverifiedAnswer() {
     return unverifiedAnswer != null;
   }
 
-  boolean hasUnverifiedAnswerWithin(long maxBoundNanos) {
-    return unverifiedAnswer != null && unverifiedAnswer.boundNanos() <= maxBoundNanos;
+  boolean hasUnverifiedAnswerWithin(long boundNanos) {
+    return unverifiedAnswer != null && unverifiedAnswer.boundNanos() <= boundNanos;
   }
 
   /** Returns whether the answer of a replica that does not lag needs only the readings. */
@@ -105,35 +115,59 @@ final class ReadAttempt {
     if (unverifiedAnswer == null) {
       return;
     }
-    ClockReadings.Result result = readings.checkLimits(unverifiedAnswer.clockLimits());
-    if (result == ClockReadings.Result.VERIFIED) {
-      completeCheck(unverifiedAnswer);
-    } else if (result == ClockReadings.Result.PENDING) {
+    peerElapsedNanos = readings.computeElapsedNanos(unverifiedAnswer.clockLimits());
+    boolean needsEvidence = needsEvidence(unverifiedAnswer.boundNanos());
+    if (needsEvidence && readings.hasPendingReading(unverifiedAnswer.clockLimits())) {
       readings.awaitResponse(this::checkAnswer);
-    } else if (!isResent) {
-      requestNodeCheck();
+    } else if (needsEvidence && !isResent && canFallBack(unverifiedAnswer)) {
+      startFallback();
+    } else if (!needsEvidence || !isFallbackPending) {
+      completeCheck();
     }
+  }
+
+  /** Returns whether the bound is unknown, or a replica with no lag is stale by the sum alone. */
+  private boolean needsEvidence(long nodeBoundNanos) {
+    return peerElapsedNanos == ClockReadings.UNKNOWN_NANOS
+        || (nodeBoundNanos <= Math.min(maxBoundNanos, ReplicaSelector.LAG_THRESHOLD_NANOS)
+            && nodeBoundNanos + peerElapsedNanos + scheduler.getNow() - sentAt > maxBoundNanos);
+  }
+
+  /** A replica that is stale by its own clock would not answer a {@code latest} read in time. */
+  private static boolean canFallBack(Response.Context answer) {
+    return answer.boundNanos() <= PendingRead.BUDGET_NANOS || answer.limitingSource() != null;
   }
 
   private void onTimeout() {
     if (isResent) {
-      completeCheck(Objects.requireNonNull(unverifiedAnswer).withUnprovenBound());
+      completeCheck();
     } else {
-      requestNodeCheck();
+      startFallback();
     }
   }
 
-  private void requestNodeCheck() {
+  /** Late readings still count. The rest of the read's time is for delivering a stale answer. */
+  private void startFallback() {
     isResent = true;
-    endpoint.send(id -> requestFactory.createRequest(id, false), this::completeCheck);
     timer.scheduleAfter((deadline - scheduler.getNow()) / 4 * 3);
+    if (canFallBack(Objects.requireNonNull(unverifiedAnswer))) {
+      isFallbackPending = true;
+      endpoint.send(id -> requestFactory.createRequest(id, true), this::onFallbackResponse);
+    }
   }
 
-  private void completeCheck(Response response) {
-    if (unverifiedAnswer != null) {
-      unverifiedAnswer = null;
-      timer.cancel();
-      responseHandler.accept(response);
+  private void onFallbackResponse(Response response) {
+    isFallbackPending = false;
+    if (unverifiedAnswer != null && response instanceof Response.Context answer) {
+      unverifiedAnswer = answer;
     }
+    checkAnswer();
+  }
+
+  private void completeCheck() {
+    Response answer = Objects.requireNonNull(unverifiedAnswer);
+    unverifiedAnswer = null;
+    timer.cancel();
+    responseHandler.accept(answer);
   }
 }

@@ -69,7 +69,6 @@ final class ReplicaSelector {
     // Fixed for each client, so that a session stays on one replica and rarely finds it behind,
     // while different clients spread over all replicas.
     final long rank;
-    final ClockMonitor clock = new ClockMonitor();
     final Map<Integer, Observation> lagByPartition = new HashMap<>();
     // The send time of the oldest overtaken read since the node last answered one.
     long unansweredSince = Long.MAX_VALUE;
@@ -123,10 +122,6 @@ final class ReplicaSelector {
 
   HedgeBudget getHedgeBudget() {
     return hedgeBudget;
-  }
-
-  ClockMonitor getClockMonitor(int nodeId) {
-    return getHealth(nodeId).clock;
   }
 
   long assessPenalty(int nodeId, int partition, long now) {

@@ -16,7 +16,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** When the client accepts an answer by the peers' clocks, and when it has the node check. */
+/**
+ * When the client accepts an answer by the peers' clocks, and when it repeats the read as latest.
+ */
 class ClockReadingsTest {
   private static final ReadOptions OPTIONS =
       ReadOptions.DEFAULT.withOnStale(OnStale.MARK).withTimeout(Duration.ofMillis(100));
@@ -49,39 +51,48 @@ class ClockReadingsTest {
   }
 
   @Test
-  void lostTimeNeedsTheNodesCheck() {
-    node.lostClockTime = 5 * MILLISECOND;
+  void boundIncludesThePeersElapsedTime() {
+    node.bound = 100 * MILLISECOND;
+    node.lostClockTime = 600 * MILLISECOND;
 
-    assertNodeChecksItsClock();
+    assertThat(readKey(2).stalenessBoundMillis().orElseThrow()).isBetween(700L, 703L);
+  }
+
+  @Test
+  void answerThatOnlyTheSumMakesStaleNeedsALatestRead() {
+    node.lostClockTime = 5 * SECOND;
+
+    assertFallbackToLatest();
+  }
+
+  @Test
+  void largerOfTwoRequiredClocksCounts() {
+    cluster.requiredClockCount = 2;
+    peers.get(0).lostClockTime = -SECOND;
+
+    assertThat(readKey(2).stalenessBoundMillis().orElseThrow()).isGreaterThan(1000);
   }
 
   @Test
   void clockOfAnotherProcessVerifiesNothing() {
     peers.forEach(peer -> peer.restartCount++);
 
-    assertNodeChecksItsClock();
+    assertFallbackToLatest();
   }
 
   @Test
   void oneOfTwoRequiredClocksVerifiesNothing() {
     cluster.requiredClockCount = 2;
-    peers.get(0).lostClockTime = -SECOND;
+    peers.get(0).isPaused = true;
 
-    assertNodeChecksItsClock();
+    assertFallbackToLatest();
   }
 
   @Test
-  void peersOfThePreviousReleaseNeedTheNodesCheck() {
-    peers.forEach(peer -> peer.supportsClockReads = false);
-
-    assertNodeChecksItsClock();
-  }
-
-  @Test
-  void unreachablePeersNeedTheNodesCheck() {
+  void unreachablePeersNeedALatestRead() {
     peers.forEach(peer -> peer.isPaused = true);
 
-    assertNodeChecksItsClock();
+    assertFallbackToLatest();
   }
 
   @Test
@@ -114,9 +125,9 @@ class ClockReadingsTest {
         .isEqualTo(ReadStatus.FRESH);
   }
 
-  private void assertNodeChecksItsClock() {
+  private void assertFallbackToLatest() {
     assertThat(readKey(20).status()).isEqualTo(ReadStatus.FRESH);
-    assertThat(node.reads).map(Request.Read::checksClockLimits).containsExactly(true, false);
+    assertThat(node.reads).map(Request.Read::latest).containsExactly(false, true);
   }
 
   private ReadResult readKey(long timeoutMillis) {

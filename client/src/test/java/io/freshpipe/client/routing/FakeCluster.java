@@ -81,7 +81,6 @@ final class FakeCluster implements ClientTransport {
     RoutingTable offeredTable;
     long offset = 100;
     long restartCount;
-    boolean supportsClockReads = true;
     Runnable beforeRead = () -> {};
     int routingRequestCount;
     IntFunction<ErrorCode> writeErrorByPartition = partition -> null;
@@ -237,12 +236,10 @@ final class FakeCluster implements ClientTransport {
                   table.catalog().views().get(0).definition(),
                   table.catalog(),
                   table.replicas().size()),
-              read.checksClockLimits() ? createClockLimits(node) : ClockLimits.NONE,
+              read.latest() ? ClockLimits.NONE : createClockLimits(node),
               0);
     } else if (request instanceof Request.ReadClock) {
-      return node.supportsClockReads
-          ? new Response.Clock(id, node.id + node.restartCount, now - node.lostClockTime)
-          : createFailure(id, ErrorCode.INVALID_REQUEST);
+      return new Response.Clock(id, node.id + node.restartCount, now - node.lostClockTime);
     } else if (request instanceof Request.Write write) {
       if (write.targetNodeId() != NodeAddress.NO_NODE) {
         if (!forwardsWrites) {

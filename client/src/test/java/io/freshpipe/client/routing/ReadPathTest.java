@@ -162,14 +162,14 @@ class ReadPathTest {
   @Test
   void timeThatASuspendedNodeLostIsAddedUntilItHasANewProof() {
     read(10, ReadOptions.DEFAULT);
-    cluster.killNode(2);
-    cluster.killNode(3);
+    cluster.nodes.forEach(node -> node.bound = 60_000 * MILLISECOND);
     cluster.runFor(30_000);
+    cluster.getNode(1).bound = 200 * MILLISECOND;
     cluster.getNode(1).lostClockTime = 30_000 * MILLISECOND;
-    assertThat(read(200, MARK).stalenessBoundMillis().orElseThrow()).isGreaterThanOrEqualTo(30_010);
-    assertThat(read(200, MARK).error()).contains("clock lost");
-    cluster.runFor(20);
-    assertThat(read(10, MARK).status()).isEqualTo(ReadStatus.FRESH);
+    assertThat(read(200, MARK).stalenessBoundMillis().orElseThrow()).isBetween(30_200L, 31_000L);
+    assertThat(read(200, MARK).error()).contains("may have been suspended");
+    cluster.getNode(1).lostClockTime = 0;
+    assertThat(read(200, MARK).status()).isEqualTo(ReadStatus.FRESH);
   }
 
   @Test

@@ -17,9 +17,6 @@ import java.util.function.LongConsumer;
  * Releases {@code latest} reads after one round trip, by asking the other voters for their commit
  * indexes. Its messages wait for no flush and no disk. A read whose poll fails still gets its proof
  * instant, two or three flushes later. See journal/latest-reads.md.
- *
- * <p>A poll also fetches the echoes that a {@link ClockCheck} waits for, with no partition if need
- * be.
  */
 final class CommitPoller {
   /** A poll that this many later ones have followed is slower than a proof. */
@@ -53,10 +50,7 @@ final class CommitPoller {
 
   /** Returns when {@link #startDuePoll} must run next. */
   long getDeadlineNanos() {
-    return requestedReplicas.isEmpty()
-            && !context.getNetwork().getSuspensionDetector().hasEchoRequests()
-        ? Long.MAX_VALUE
-        : pollAllowedNanos;
+    return requestedReplicas.isEmpty() ? Long.MAX_VALUE : pollAllowedNanos;
   }
 
   void startDuePoll(long nowNanos) {
@@ -77,9 +71,6 @@ final class CommitPoller {
         });
     requestedReplicas.clear();
     partitionsByPeer.remove(context.getNodeId());
-    for (int peerId : context.getNetwork().getSuspensionDetector().takeEchoRequests()) {
-      partitionsByPeer.putIfAbsent(peerId, List.of());
-    }
     if (!polls.isEmpty()) {
       pendingPolls.put(++pollCount, polls);
       pendingPolls.remove(pollCount - MAX_PENDING_POLLS);

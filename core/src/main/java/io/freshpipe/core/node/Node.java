@@ -473,6 +473,7 @@ public final class Node {
                 replicaSet.findPeerIds().stream(),
                 metadata.findFeedPeerIds(context.getNodeId()).stream())
             .toList();
+    context.getNetwork().setPartitionPeers(peerIds);
     sources.selectPeers(
         metadata, peerIds.isEmpty() ? metadata.metadataPlacement().target() : peerIds);
   }

@@ -149,6 +149,7 @@ final class NodeTicker {
   }
 
   private void tickLinks(CyclePacer.Tick tick, long nowNanos) {
+    context.getNetwork().refreshClockReadings(nowNanos);
     RaftGroup metadataGroup = node.replicaSet().findGroup(ClusterMetadata.METADATA_GROUP);
     if (metadataGroup != null) {
       metadataGroup.onTick(nowNanos);

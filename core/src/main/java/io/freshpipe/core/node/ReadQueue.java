@@ -95,7 +95,7 @@ final class ReadQueue implements ReadHandler {
             request.latest() ? nowNanos : Watermark.NO_PROOF,
             nowNanos
                 + TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS)),
-            new ClockCheck(context, stages, request, nowNanos));
+            new ClockCheck(context, request, nowNanos));
     if (tryAnswer(read, nowNanos)) {
       return;
     }
@@ -364,13 +364,6 @@ final class ReadQueue implements ReadHandler {
       }
       return isExpired;
     }
-    if (read.clockCheck().awaitPeers(watermark, nowNanos, new RowListener(this, read))) {
-      boolean needsRetry = read.clockCheck().needsRetry(nowNanos);
-      if (needsRetry) {
-        fail(read, ErrorCode.BEHIND, "no peer has confirmed that the node was not suspended");
-      }
-      return needsRetry;
-    }
     boolean hasPermit = context.getLargeAnswerBudget().hasPermit(nowNanos);
     if (!hasPermit && largeReads.contains(read)) {
       return deferLargeRead(read, nowNanos);
@@ -449,14 +442,13 @@ final class ReadQueue implements ReadHandler {
       long evaluatedAt,
       ByteWriter features,
       long nowNanos) {
-    long boundNanos = read.clockCheck().computeBoundNanos(watermark, nowNanos);
+    long boundNanos = watermark.computeBoundNanos(nowNanos);
     SourceWatermarks.OldestSource oldestSource = findOldestSource(view, watermark.proofNanos());
-    // The time that this node's clocks may have lost since the proof adds to a source's age too.
+
     long sourceAgeNanos =
         oldestSource == null
             ? 0
-            : oldestSource.instant().computeAgeNanos(SourceGossip.readClocks(context))
-                + Math.max(0, boundNanos - watermark.computeBoundNanos(nowNanos));
+            : oldestSource.instant().computeAgeNanos(SourceGossip.readClocks(context));
     // A stalled index holds the sources' claims back too, and is then the cause to name.
     boolean isSourceLimiting = sourceAgeNanos > 2 * boundNanos;
     return new Response.Context(
@@ -472,7 +464,7 @@ final class ReadQueue implements ReadHandler {
         oldestSource != null && isSourceLimiting ? oldestSource.name() : null,
         features.toByteArray(),
         ViewFingerprint.computeHash(view, context.getCatalog(), context.getPartitionCount()),
-        read.clockCheck().createClockLimits(watermark, nowNanos),
+        read.clockCheck().createClockLimits(watermark),
         stages.index().getMark().getSourceTime());
   }
 

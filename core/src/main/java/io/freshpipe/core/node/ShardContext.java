@@ -211,7 +211,6 @@ final class ShardContext implements PartitionHost, ServingHost {
 
     this.metadata = metadata;
     network.getClusterClock().setVoters(ClockVoters.selectVoters(metadata, getNodeId()));
-    network.setSharesClusterTime(metadata.featureLevel() >= FeatureLevels.SECOND);
     composers.applyCatalog(metadata.catalog(), getScheduler());
   }
 

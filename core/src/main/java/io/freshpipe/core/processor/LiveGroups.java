@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LiveGroups {
   /** Leaves the other half of the budget for the index's own age. */
-  public static final long MAX_LAG_NANOS = FreshnessBudget.NANOS / 2;
+  public static final long MAX_LAG_NANOS = FreshnessBudget.MAX_PROOF_AGE_NANOS / 2;
 
   /** One record cannot be interrupted, and evaluating this much can take tens of milliseconds. */
   public static final long MAX_EVALUATED_BYTES = 4 << 20;

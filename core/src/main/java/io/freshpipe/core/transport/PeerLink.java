@@ -43,13 +43,12 @@ final class PeerLink {
   /** The tag of that field, which has no value. A message's own fields have lower tags. */
   static final int RETIREMENT_TAG = 64;
 
-  /** The tag of a field with no value: the sender's monotonic clock has lost time. */
-  static final int TIME_LOSS_TAG = 65;
-
   private final int peerId;
   private final long ownIncarnation;
   private final ByteWriter messages = new ByteWriter();
   private final Set<Long> retiredIncarnations = ConcurrentHashMap.newKeySet();
+  private final ClockHistory clockHistory = new ClockHistory();
+  private final SuspensionDetector suspensionDetector = new SuspensionDetector();
   private int lastMessageStart;
   private long sentFrameCount;
   private long adoptedIncarnation = NO_INCARNATION;
@@ -58,7 +57,7 @@ final class PeerLink {
   private long receivedSequence;
   private long echoIncarnation = NO_INCARNATION;
   private long echoNanos;
-  private long lossDetectedNanos = Long.MIN_VALUE;
+
   private boolean isScheduled;
   private boolean isAnswerRequested;
   private boolean isConflictReported;
@@ -142,9 +141,12 @@ final class PeerLink {
     isAnswerRequested = true;
   }
 
-  /** Adds {@link #TIME_LOSS_TAG} to every frame, until the peer has echoed one of them. */
-  void reportTimeLoss(long nowNanos) {
-    lossDetectedNanos = nowNanos;
+  ClockHistory getClockHistory() {
+    return clockHistory;
+  }
+
+  SuspensionDetector getSuspensionDetector() {
+    return suspensionDetector;
   }
 
   long getReceivedEchoNanos() {
@@ -197,17 +199,13 @@ final class PeerLink {
     isConflictReported = false;
     adoptedIncarnation = header.incarnation();
     adoptedNanos = nowNanos;
+    clockHistory.clear();
+    suspensionDetector.onPeerRestarted();
     messages.truncate(0);
     return Receipt.ADOPTED;
   }
 
   byte[] takeFrame(int ownId, NodeClock clock, long metadataVersion, int featureLevel) {
-    if (messages.getSize() == 0 && hasUnacknowledgedLoss()) {
-      // A field needs a message. This one has poll number 0 and no reports, and so no effect.
-      beginMessage(PeerChannel.COMMIT_REPORTS);
-      messages.writeVarLong(0);
-      messages.writeVarLong(0);
-    }
     if (messages.getSize() > 0) {
       writeFrameFields(messages);
     }
@@ -221,13 +219,6 @@ final class PeerLink {
     if (!retiredIncarnations.isEmpty()) {
       message.writeField(RETIREMENT_TAG, () -> {});
     }
-    if (hasUnacknowledgedLoss()) {
-      message.writeField(TIME_LOSS_TAG, () -> {});
-    }
-  }
-
-  private boolean hasUnacknowledgedLoss() {
-    return receivedEchoNanos <= lossDetectedNanos;
   }
 
   /** Moves the complete messages in {@code body} into the link's next frame. */

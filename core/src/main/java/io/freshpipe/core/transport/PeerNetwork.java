@@ -6,11 +6,13 @@ import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.ClockLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -20,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class PeerNetwork {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
   private static final int MAX_FRAME_ENTRY_BYTES = 4 << 20;
+  private static final long READING_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final PeerChannel[] CHANNELS = PeerChannel.values();
 
   private final int nodeId;
@@ -28,12 +31,12 @@ public final class PeerNetwork {
   private final PeerTransport transport;
   private final IntPredicate isPeerBlocked;
   private final ClusterClock clusterClock;
-  private final SuspensionDetector suspensionDetector = new SuspensionDetector();
   private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
   private final List<PeerLink> scheduledLinks = new ArrayList<>();
   private long sentFrameCount;
   private long sentBytes;
-  private boolean sharesClusterTime;
+  private List<Integer> partitionPeerIds = List.of();
+  private long readingsCheckedNanos;
 
   /** Receives the contents of valid frames. */
   public interface Receiver {
@@ -104,8 +107,21 @@ public final class PeerNetwork {
     return clusterClock;
   }
 
-  public SuspensionDetector getSuspensionDetector() {
-    return suspensionDetector;
+  /**
+   * Returns each peer's last clock reading, if any, that arrived before the local {@code nanos}.
+   */
+  public List<ClockLimits.Peer> listReadingsBefore(List<Integer> peerIds, long nanos) {
+    List<ClockLimits.Peer> readings = new ArrayList<>(peerIds.size());
+    for (int peerId : peerIds) {
+      PeerLink link = getLink(peerId);
+      link.getClockHistory()
+          .findReadingBefore(nanos)
+          .ifPresent(
+              reading ->
+                  readings.add(
+                      new ClockLimits.Peer(peerId, link.getAdoptedIncarnation(), reading)));
+    }
+    return readings;
   }
 
   public long getSentFrameCount() {
@@ -116,9 +132,24 @@ public final class PeerNetwork {
     return sentBytes;
   }
 
-  /** Sets whether the feature level allows {@link PeerChannel#CLUSTER_TIME}. */
-  public void setSharesClusterTime(boolean isAllowed) {
-    sharesClusterTime = isAllowed;
+  /** Sets the nodes that share a partition with this one. */
+  public void setPartitionPeers(List<Integer> peerIds) {
+    partitionPeerIds = peerIds;
+  }
+
+  /**
+   * Requests a frame from each silent peer that shares a partition, such as another follower. The
+   * age of its last clock reading at a proof instant adds to the bounds of that proof.
+   */
+  public void refreshClockReadings(long nowNanos) {
+    if (nowNanos - readingsCheckedNanos >= READING_CHECK_INTERVAL_NANOS) {
+      for (int peerId : partitionPeerIds) {
+        if (!getLink(peerId).getClockHistory().hasReadingSince(readingsCheckedNanos)) {
+          requestFrame(peerId);
+        }
+      }
+      readingsCheckedNanos = nowNanos;
+    }
   }
 
   /** Recomputes cluster time, and requests the clock samples that are due. */
@@ -189,25 +220,19 @@ public final class PeerNetwork {
     ByteReader reader = new ByteReader(frame);
     PeerLink.Header header = PeerLink.Header.readFrom(reader);
     List<Consumer<FrameStamp>> messages = new ArrayList<>();
-    boolean hasLossField = false;
     while (reader.hasRemaining()) {
       int frameLimit = reader.beginDelimited();
       messages.add(receiver.decodeMessage(reader.readCode(CHANNELS), reader));
       if (reader.seekField(PeerLink.RETIREMENT_TAG)) {
         messages.addFirst(stamp -> checkConflict(stamp.senderId(), receiver));
       }
-      hasLossField |= reader.seekField(PeerLink.TIME_LOSS_TAG);
       reader.endDelimited(frameLimit);
     }
-    boolean hasPeerLostTime = hasLossField;
-    return () -> applyFrame(header, hasPeerLostTime, messages, receiver);
+    return () -> applyFrame(header, messages, receiver);
   }
 
   private void applyFrame(
-      PeerLink.Header header,
-      boolean hasPeerLostTime,
-      List<Consumer<FrameStamp>> messages,
-      Receiver receiver) {
+      PeerLink.Header header, List<Consumer<FrameStamp>> messages, Receiver receiver) {
     int peerId = header.senderId();
     if (isPeerBlocked.test(peerId)
         || !receiver.admitFrame(peerId, header.metadataVersion(), header.featureLevel())) {
@@ -225,7 +250,6 @@ public final class PeerNetwork {
       }
       case ADOPTED -> {
         scheduleFrame(link);
-        suspensionDetector.onPeerRestarted(peerId);
         clusterClock.onPeerRestarted(peerId);
         receiver.onPeerRestarted(peerId);
       }
@@ -238,20 +262,13 @@ public final class PeerNetwork {
     }
     FrameStamp stamp = new FrameStamp(peerId, header.senderNanos(), header.echoNanos(), nowNanos);
     clusterClock.addSample(stamp, header.wallMillis());
-    if (hasPeerLostTime) {
-      suspensionDetector.onPeerLostTime(peerId);
-      // The echo ends the peer's reports.
-      scheduleFrame(link);
-    }
-    if (suspensionDetector.recordFrame(stamp)) {
-      for (PeerLink each : links.values()) {
-        each.reportTimeLoss(clock.getMonotonicNanos());
-      }
+    link.getClockHistory().addReading(nowNanos, header.senderNanos());
+    if (link.getSuspensionDetector().recordFrame(stamp)) {
       clusterClock.recordTimeLoss(peerId);
       requestFrame(peerId);
     }
-    clusterClock.compareMonotonicClock(stamp, suspensionDetector.getMaxOffsetNanos(peerId));
-    if (header.needsAnswer() && sharesClusterTime && clusterClock.isTrusted()) {
+    clusterClock.compareMonotonicClock(stamp, link.getSuspensionDetector().getMaxOffsetNanos());
+    if (header.needsAnswer() && clusterClock.isTrusted()) {
       clusterClock.writeTime(beginMessage(peerId, PeerChannel.CLUSTER_TIME));
     }
     receiver.onPeerMetadataVersion(stamp, header.metadataVersion());

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Relates cluster time to each peer's monotonic clock, which keeps counting while this node is
- * suspended. It needs only frame headers, so it works at every feature level.
+ * suspended.
  */
 final class TimeLossEstimator {
   static final long NO_ESTIMATE = Long.MIN_VALUE;

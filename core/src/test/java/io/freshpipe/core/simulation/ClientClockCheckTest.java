@@ -2,7 +2,6 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
@@ -15,8 +14,6 @@ import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
-import io.freshpipe.protocol.message.Request;
-import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +21,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Session reads by a client that reaches the other replicas, and reads their clocks itself. */
 class ClientClockCheckTest {
@@ -81,7 +77,7 @@ class ClientClockCheckTest {
   }
 
   @Test
-  void impreciseBaselineHidesNoSuspensionFromTheNodesCheck() {
+  void impreciseBaselineHidesNoSuspension() {
     List<Integer> followerIds = startClusterWithFollowerClient();
     int nodeId = followerIds.getFirst();
     int peerId = followerIds.getLast();
@@ -90,14 +86,14 @@ class ClientClockCheckTest {
           .cluster
           .getNetwork()
           .delayLink(new Link(nodeId, peerId), delayMillis * MILLISECOND, 5 * SECOND);
-      requestEchoesFor(nodeId, 5 * SECOND);
+      nodes.timeline.runFor(5 * SECOND);
     }
     nodes.cutLinks(List.of(nodeId), nodes.listNodesExcept(followerIds));
 
     suspendNodes(List.of(nodeId), 700);
     nodes.timeline.runFor(500 * MILLISECOND);
 
-    assertThat(readNodeCheckedBoundNanos(nodeId)).isGreaterThan(1200 * MILLISECOND);
+    assertThat(nodes.readSummedBoundNanos(nodeId)).isGreaterThan(1200 * MILLISECOND);
   }
 
   @ParameterizedTest
@@ -115,7 +111,7 @@ class ClientClockCheckTest {
 
   @ParameterizedTest
   @ValueSource(longs = {700, 800})
-  void consecutiveSuspensionsDoNotCancelInTheNodesCheck(long peerSuspensionMillis) {
+  void consecutiveSuspensionsDoNotCancelAfterTheFollowersReconnect(long peerSuspensionMillis) {
     List<Integer> followerIds = startClusterWithFollowerClient();
     int nodeId = followerIds.getFirst();
     nodes.cutLinks(List.of(nodeId), List.of(followerIds.getLast()));
@@ -125,13 +121,10 @@ class ClientClockCheckTest {
     nodes.restoreLinks();
     nodes.cutLinks(List.of(nodeId), nodes.listNodesExcept(followerIds));
 
-    assertThat(readNodeCheckedBoundNanos(nodeId)).isGreaterThan(700 * MILLISECOND);
+    assertThat(nodes.readSummedBoundNanos(nodeId)).isGreaterThan(700 * MILLISECOND);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "neither suspended replica has received a frame that could show its loss",
-      withExceptions = InvariantViolation.class)
   void boundCoversConsecutiveSuspensionsOfCutOffReplicas() {
     List<Integer> followerIds = startClusterWithFollowerClient();
     int nodeId = followerIds.getFirst();
@@ -144,6 +137,22 @@ class ClientClockCheckTest {
     if (result.stalenessBoundMillis().orElseThrow() < 700) {
       throw new InvariantViolation("true bound", result.toString());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, INDEX_NODE_ID})
+  void boundCoversSuspensionsOfAllMachinesInTurn(int nodeId) {
+    startCluster(nodeId);
+    for (int id : nodes.listNodesExcept(List.of())) {
+      nodes.cutLinks(List.of(id), nodes.listNodesExcept(List.of(id)));
+    }
+
+    // Every clock loses the same time, so no comparison of clocks shows a loss.
+    suspendNodes(nodeId == 1 ? List.of(1) : List.of(1, nodeId), 300);
+    suspendNodes(List.of(2), 300);
+    suspendNodes(List.of(3), 300);
+
+    assertThat(readKey().stalenessBoundMillis().orElseThrow()).isBetween(900L, 2000L);
   }
 
   @Test
@@ -196,28 +205,15 @@ class ClientClockCheckTest {
     assertThat(readKey().nodeId()).isEqualTo(preferredNodeId);
   }
 
-  /** Returns the followers, which have just compared clocks. The client prefers the first. */
+  /** Returns the followers. The client prefers the first. */
   private List<Integer> startClusterWithFollowerClient() {
     startCluster(1);
     int leaderId = NodeInspector.findGroup(nodes.cluster.findProcess(1).getNode(), 0).getLeaderId();
     List<Integer> followerIds = nodes.listNodesExcept(List.of(leaderId));
     client = new SimulatedClient(nodes.cluster, 201, followerIds.getFirst());
     readKeyFor(SECOND);
-    requestEchoesFor(followerIds.getFirst(), SECOND);
+    nodes.timeline.runFor(SECOND);
     return followerIds;
-  }
-
-  private void requestEchoesFor(int nodeId, long durationNanos) {
-    long endNanos = nodes.timeline.getNowNanos() + durationNanos;
-    while (nodes.timeline.getNowNanos() < endNanos) {
-      readNodeCheckedBoundNanos(nodeId);
-      nodes.timeline.runFor(100 * MILLISECOND);
-    }
-  }
-
-  private long readNodeCheckedBoundNanos(int nodeId) {
-    Request read = new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 0);
-    return ((Response.Context) nodes.sendRequest(nodeId, read)).boundNanos();
   }
 
   /** Leaves the nodes cut off from the others, which the client still reaches. */

@@ -27,7 +27,6 @@ final class ClientHistory {
   private final Map<String, Long> acknowledgedOffsetByKey = new HashMap<>();
   private final Map<String, Long> offsetByClientAndKey = new HashMap<>();
   private final Map<Integer, Integer> lastAnsweringNodeByClient = new HashMap<>();
-  private final Map<Integer, Long> boundToleranceNanosByNode = new HashMap<>();
   private IntPredicate isPartitionAvailable = _ -> false;
   private long availableSinceNanos = Long.MAX_VALUE;
 
@@ -56,11 +55,6 @@ final class ClientHistory {
 
   int getLastAnsweringNode(int clientId) {
     return lastAnsweringNodeByClient.get(clientId);
-  }
-
-  /** Allows for the error with which a client measures the time that a node's clock omitted. */
-  void setBoundTolerance(int nodeId, long toleranceNanos) {
-    boundToleranceNanosByNode.put(nodeId, toleranceNanos);
   }
 
   /** Requires fresh session reads and prompt acknowledgments for requests sent from now on. */
@@ -249,7 +243,6 @@ final class ClientHistory {
     List<TrueRecord> log = observer.getRecords(result.partition());
     long coveredNanos =
         answer.deliveredNanos()
-            - boundToleranceNanosByNode.getOrDefault(result.nodeId(), 0L)
             - result.stalenessBoundMillis().orElseThrow() * Timeline.MILLISECOND;
     if (result.offset() < log.size()
         && log.get((int) result.offset()).acceptedNanos() < coveredNanos) {

@@ -186,4 +186,27 @@ final class DirectedCluster implements AutoCloseable {
     waitUntil(() -> !results.isEmpty());
     return results.getFirst();
   }
+
+  /**
+   * Reads key {@code c} of view {@code card} from one node. Returns the lowest bound that a client
+   * could compute from it and the peers' clocks.
+   */
+  long readSummedBoundNanos(int nodeId) {
+    var answer =
+        (Response.Context)
+            sendRequest(nodeId, new Request.Read(1, 0, "card", 1, new byte[] {'c'}, 0, false, 0));
+    List<Long> elapsedNanos = new ArrayList<>(List.of(0L));
+    for (var peer : answer.clockLimits().peers()) {
+      if (sendRequest(peer.nodeId(), new Request.ReadClock(1)) instanceof Response.Clock clock
+          && clock.incarnation() == peer.incarnation()) {
+        elapsedNanos.add(clock.clockNanos() - peer.clockNanos());
+      }
+    }
+    return answer.boundNanos()
+        + elapsedNanos.stream()
+            .sorted()
+            .skip(answer.clockLimits().requiredCount())
+            .findFirst()
+            .orElse(Response.Context.UNPROVEN_BOUND_NANOS);
+  }
 }

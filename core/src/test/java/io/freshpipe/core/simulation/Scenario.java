@@ -44,6 +44,7 @@ enum Scenario {
   RETURNING_LEADER(3, 1, WatermarkScenarios::reelectLeaderWithOldEntries),
   ISOLATED_LEARNER(4, 1, WatermarkScenarios::isolateLeaderWithLearner),
   SUSPENDED_MACHINE(3, 1, WatermarkScenarios::suspendMachine),
+  CONSECUTIVE_SUSPENSIONS(3, 1, WatermarkScenarios::suspendFollowersInTurn),
   OUTDATED_CATALOG(3, 2, RetentionScenarios::isolateNodeWithClient),
   BACKFILL_RETENTION(0, 0, RetentionScenarios::expireBackfilledEvents),
   ROLLING_UPGRADE(0, 0, UpgradeScenarios::upgradeNodeByNode),

@@ -2,13 +2,10 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
-import io.freshpipe.protocol.message.Request;
-import io.freshpipe.protocol.message.Response;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -97,7 +94,6 @@ class SuspendedIndexNodeTest {
   }
 
   private long readBoundNanos() {
-    Request read = new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 0);
-    return ((Response.Context) nodes.sendRequest(4, read)).boundNanos();
+    return nodes.readSummedBoundNanos(4);
   }
 }

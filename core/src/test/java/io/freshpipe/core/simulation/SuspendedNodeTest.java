@@ -2,7 +2,6 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
@@ -12,8 +11,7 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
-import io.freshpipe.protocol.message.Request;
-import io.freshpipe.protocol.message.Response;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -21,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads from a replica whose monotonic clock has stopped, by clients that cannot measure that. */
 class SuspendedNodeTest {
@@ -109,7 +106,7 @@ class SuspendedNodeTest {
   }
 
   @Test
-  void readOfThePreviousReleaseGetsABoundThatCoversTheSuspension() {
+  void peersClockCoversTheSuspension() {
     suspendNode();
 
     assertThat(readBoundNanos()).isGreaterThan(SUSPENSION_MILLIS * MILLISECOND);
@@ -117,44 +114,32 @@ class SuspendedNodeTest {
 
   @Test
   void nodeThatHasBeenCutOffForTheBudgetAnswersAtOnce() {
+    SimulatedClient client = connectLocalClient(true);
     nodes.cutLinks(List.of(nodeId), listOtherNodes());
     nodes.timeline.runFor(3 * SECOND);
     long startNanos = nodes.timeline.getNowNanos();
 
-    assertThat(readBoundNanos()).isEqualTo(Response.Context.UNPROVEN_BOUND_NANOS);
-    assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(100 * MILLISECOND);
-  }
-
-  @Test
-  void readOfThePreviousReleaseIsAnsweredWithinAShortTimeout() {
-    checkAnswerWithinTimeout(40);
+    assertThat(readKey(client).error()).contains("the age is unknown");
+    assertThat(nodes.timeline.getNowNanos() - startNanos)
+        .as("the grace period for silent replicas")
+        .isLessThan(200 * MILLISECOND);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {200, 500, 1000})
-  void readOfThePreviousReleaseIsAnsweredWithinALongerTimeout(int timeoutMillis) {
-    checkAnswerWithinTimeout(timeoutMillis);
+  @ValueSource(ints = {40, 50, 200, 500, 1000})
+  void isolatedNodeGivesAStaleAnswerWithinAnyTimeout(int timeoutMillis) {
+    SimulatedClient client = connectLocalClient(true);
+    nodes.cutLinks(List.of(nodeId), listOtherNodes());
+
+    assertThat(
+            readKey(client, ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(timeoutMillis)))
+                .status())
+        .isEqualTo(ReadStatus.STALE);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the previous release's request is the same for every timeout of 50 ms or more",
-      withExceptions = TimeoutViolation.class)
-  void readOfThePreviousReleaseIsAnsweredWithNoTimeForARetry() {
-    checkAnswerWithinTimeout(200);
-
-    checkAnswerWithinTimeout(50);
-  }
-
-  @Test
-  void readOfThePreviousReleaseIsAnsweredAtOnceAfterALongSilence() {
-    checkAnswerWithinTimeout(1000);
-
-    checkAnswerWithinTimeout(50);
-  }
-
-  @Test
-  void readOfThePreviousReleaseIsFreshOnSlowLinks() {
+  void clientThatReachesOneNodeIsFreshOnSlowLinks() {
+    SimulatedClient client = connectLocalClient(true);
     for (int peerId : listOtherNodes()) {
       nodes
           .cluster
@@ -163,40 +148,12 @@ class SuspendedNodeTest {
     }
 
     for (int i = 0; i < 10; i++) {
-      assertThat(readWithRetries(1000).boundNanos()).isLessThan(2 * SECOND);
+      assertThat(readKey(client).status()).isEqualTo(ReadStatus.FRESH);
     }
-  }
-
-  private void checkAnswerWithinTimeout(int timeoutMillis) {
-    nodes.cutLinks(List.of(nodeId), listOtherNodes());
-
-    assertThat(readWithRetries(timeoutMillis).boundNanos())
-        .isEqualTo(Response.Context.UNPROVEN_BOUND_NANOS);
-  }
-
-  /** Reads like a client of the previous release whose backoff has reached its limit of 50 ms. */
-  private Response.Context readWithRetries(int timeoutMillis) {
-    long deadlineNanos = nodes.timeline.getNowNanos() + timeoutMillis * MILLISECOND;
-    while (nodes.timeline.getNowNanos() < deadlineNanos) {
-      int waitMillis =
-          (int) Math.min((deadlineNanos - nodes.timeline.getNowNanos()) / MILLISECOND, 50);
-      Request read = new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, waitMillis);
-      if (nodes.sendRequest(nodeId, read) instanceof Response.Context answer
-          && nodes.timeline.getNowNanos() <= deadlineNanos) {
-        return answer;
-      }
-      nodes.timeline.runFor(50 * MILLISECOND);
-    }
-    throw new TimeoutViolation();
-  }
-
-  private static final class TimeoutViolation extends AssertionError {
-    private static final long serialVersionUID = 1;
   }
 
   private long readBoundNanos() {
-    Request read = new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 0);
-    return ((Response.Context) nodes.sendRequest(nodeId, read)).boundNanos();
+    return nodes.readSummedBoundNanos(nodeId);
   }
 
   private SimulatedClient connectLocalClient(boolean prefersNode) {
@@ -228,8 +185,12 @@ class SuspendedNodeTest {
   }
 
   private ReadResult readKey(SimulatedClient client) {
+    return readKey(client, ReadOptions.DEFAULT);
+  }
+
+  private ReadResult readKey(SimulatedClient client, ReadOptions baseOptions) {
     List<DecisionContext> contexts = new ArrayList<>();
-    ReadOptions options = ReadOptions.DEFAULT.withOnStale(OnStale.MARK);
+    ReadOptions options = baseOptions.withOnStale(OnStale.MARK);
     client.runOnLoop(
         () -> client.getCore().read(List.of(new KeyRead("card", "c")), options, contexts::add));
     nodes.waitUntil(() -> !contexts.isEmpty());

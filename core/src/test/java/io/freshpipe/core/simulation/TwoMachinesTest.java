@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,22 @@ class TwoMachinesTest {
           .isLessThan(i == 0 ? SECOND : 15 * MILLISECOND);
       nodes.timeline.runFor(17 * MILLISECOND);
     }
+  }
+
+  @Test
+  void nodeOnTheSameMachineIsNoSecondClock() {
+    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    nodes.waitUntilReady("card", 1);
+    nodes.cutLinks(List.of(1), List.of(2, 3));
+    List<SimulatedProcess> processes =
+        List.of(nodes.cluster.findProcess(1), nodes.cluster.findProcess(2));
+    long startNanos = nodes.timeline.getNowNanos();
+    processes.forEach(SimulatedProcess::pause);
+    nodes.timeline.runFor(5 * SECOND);
+    processes.forEach(process -> process.getClock().omitTimeSince(startNanos));
+    processes.forEach(SimulatedProcess::resume);
+
+    assertThat(nodes.readSummedBoundNanos(1)).isBetween(5 * SECOND, 6 * SECOND);
   }
 
   @Test

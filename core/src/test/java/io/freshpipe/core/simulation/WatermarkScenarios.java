@@ -13,8 +13,6 @@ import java.util.stream.IntStream;
 
 /** Counterexamples to the true bound, each of which one part of the watermark proof prevents. */
 final class WatermarkScenarios {
-  /** A client measures a shortfall to within a round trip and the drift since the last answer. */
-  private static final long SHORTFALL_ERROR_NANOS = 15 * MILLISECOND;
 
   private WatermarkScenarios() {}
 
@@ -107,20 +105,40 @@ final class WatermarkScenarios {
     int clientId = context.clientIds.getFirst();
     context.runBetween(500, 600);
     int nodeId = context.history.getLastAnsweringNode(clientId);
-    context.history.setBoundTolerance(nodeId, SHORTFALL_ERROR_NANOS);
     context.cutFromNodes(clientId);
     context.cutFromNodes(nodeId);
     context.cutFromClients(nodeId);
+    suspendNode(context, nodeId, 600, 3000);
+    context.restoreLinks(clientId, nodeId);
+    context.runBetween(500, 1000);
+    context.cluster.getMachines().forEach(machine -> context.restoreLinks(nodeId, machine.getId()));
+    context.runBetween(1000, 1100);
+  }
+
+  /** Both followers are cut off, and are suspended in turn. A client reaches only those two. */
+  static void suspendFollowersInTurn(ScenarioContext context) {
+    var roles = context.waitForRoles();
+    List<Integer> followerIds = List.of(roles.first(), roles.second());
+    context.cutLinks(context.clientIds.getFirst(), roles.leader());
+    context.runBetween(500, 600);
+    followerIds.forEach(context::cutFromNodes);
+    for (int count = context.random.nextInt(2, 7); count > 0; count--) {
+      suspendNode(context, followerIds.get(count % 2), 100, 400);
+      context.runBetween(0, 100);
+    }
+    context.runBetween(300, 600);
+    // The former leader has the longest log, so the events that it accepted meanwhile commit.
+    context.restoreLinks(roles.leader(), roles.first());
+    context.runBetween(1000, 1500);
+  }
+
+  private static void suspendNode(
+      ScenarioContext context, int nodeId, long minMillis, long maxMillis) {
     SimulatedProcess process = context.cluster.findProcess(nodeId);
     long startNanos = context.timeline.getNowNanos();
     process.pause();
-    context.runBetween(600, 3000);
+    context.runBetween(minMillis, maxMillis);
     process.getClock().omitTimeSince(startNanos);
     process.resume();
-    context.restoreLinks(clientId, nodeId);
-    context.runBetween(500, 1000);
-    // The other client may have no earlier clock reading of this node to compare with.
-    context.cluster.getMachines().forEach(machine -> context.restoreLinks(nodeId, machine.getId()));
-    context.runBetween(1000, 1100);
   }
 }

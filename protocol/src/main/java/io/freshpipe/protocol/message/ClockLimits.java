@@ -5,20 +5,20 @@ import io.freshpipe.protocol.ByteWriter;
 import java.util.List;
 
 /**
- * The condition on an answer's bound, if the client checks the node's clock: {@code requiredCount}
- * of these peers' clocks, read after the request was sent, must be within their limits.
+ * Readings of other machines' clocks from before an answer's proof instant. The client reads {@code
+ * requiredCount} of those clocks again after the start of the read, and adds the largest elapsed
+ * time to the answer's bound.
  */
 public record ClockLimits(int requiredCount, List<Peer> peers) {
-  /** The limits of an answer whose bound needs no check. */
+  /** For an answer whose bound needs no second clock. */
   public static final ClockLimits NONE = new ClockLimits(0, List.of());
 
   /**
    * A process on another machine.
    *
-   * @param maxClockNanos if its monotonic clock read at most this at the instant of the answer, the
-   *     bound omits no time
+   * @param clockNanos a reading of its monotonic clock
    */
-  public record Peer(int nodeId, long incarnation, long maxClockNanos) {}
+  public record Peer(int nodeId, long incarnation, long clockNanos) {}
 
   static ClockLimits readFrom(ByteReader reader) {
     return new ClockLimits(
@@ -33,7 +33,7 @@ public record ClockLimits(int requiredCount, List<Peer> peers) {
         peer -> {
           writer.writeVarLong(peer.nodeId());
           writer.writeLong(peer.incarnation());
-          writer.writeLong(peer.maxClockNanos());
+          writer.writeLong(peer.clockNanos());
         });
   }
 
