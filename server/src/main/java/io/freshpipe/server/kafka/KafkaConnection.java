@@ -24,8 +24,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -53,8 +53,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private static final long PERMIT_RETRY_MILLIS = 5;
   private static final int MAX_REGISTRATION_ATTEMPTS = 10;
   private static final long REGISTRATION_TIMEOUT_MILLIS = 500;
-  private static final String NO_TRANSACTIONS =
-      "freshpipe does not support transactions or consumer groups; remove transactional.id";
 
   private final Channel channel;
   private final String remoteHost;
@@ -217,7 +215,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 + KafkaLimits.MAX_UNAUTHENTICATED_REQUESTS
                 + " requests");
       }
-      KafkaRequest request = KafkaRequest.parseFrame(frame);
+      KafkaRequest request =
+          sasl.expectsRawMessage()
+              ? KafkaRequest.wrapSaslMessage(frame)
+              : KafkaRequest.parseFrame(frame);
       backend.getMetrics().countRequest(request.header().apiKey());
       queue.add(new QueuedRequest(request, frameReader.getPermitCount()));
     }
@@ -277,13 +278,25 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                     || versions.clientSoftwareName().startsWith("confluent-kafka");
             yield SupportedApis.describeVersions(request.header().apiVersion());
           }
-          case SaslHandshakeRequestData handshake -> sasl.startHandshake(handshake);
+          case SaslHandshakeRequestData handshake ->
+              sasl.startHandshake(handshake, request.header().apiVersion());
           case SaslAuthenticateRequestData credentials -> {
             ApiMessage result = sasl.authenticateClient(credentials);
             reportAuthentication();
             yield result;
           }
-          case FindCoordinatorRequestData _ -> refuseTransactions();
+          case FindCoordinatorRequestData search -> {
+            checkAuthorized();
+            yield UnsupportedRequests.refuseCoordinator(
+                search,
+                request.header().apiVersion(),
+                isJavaClient,
+                metadataHandler::describeLocalBroker);
+          }
+          case FetchRequestData fetch -> {
+            checkAuthorized();
+            yield UnsupportedRequests.refuseFetch(fetch);
+          }
           default -> throw new IllegalStateException("no handler for " + request.header().apiKey());
         };
     if (response instanceof SaslAuthenticateResponseData result
@@ -292,17 +305,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
       return new Outcome(List.of(response), true);
     }
     return new Outcome(List.of(response), false);
-  }
-
-  /** librdkafka retries every error but the authorization failure, whose message Java discards. */
-  private FindCoordinatorResponseData refuseTransactions() {
-    Errors error =
-        isJavaClient ? Errors.INVALID_REQUEST : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
-    return new FindCoordinatorResponseData()
-        .setErrorCode(error.code())
-        .setErrorMessage(NO_TRANSACTIONS)
-        .setNodeId(-1)
-        .setPort(-1);
   }
 
   /**

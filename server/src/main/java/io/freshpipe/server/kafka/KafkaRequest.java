@@ -3,15 +3,25 @@ package io.freshpipe.server.kafka;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 
-/** One parsed request. */
-record KafkaRequest(RequestHeader header, ApiMessage body) {
+/** One parsed request. {@code isRaw} marks a SASL message, which has no header on the wire. */
+record KafkaRequest(RequestHeader header, ApiMessage body, boolean isRaw) {
+  static KafkaRequest wrapSaslMessage(byte[] frame) {
+    return new KafkaRequest(
+        new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0),
+        new SaslAuthenticateRequestData().setAuthBytes(frame),
+        /* isRaw= */ true);
+  }
+
   /**
    * Parses a frame, which has no length prefix.
    *
@@ -38,7 +48,7 @@ record KafkaRequest(RequestHeader header, ApiMessage body) {
                 : new ByteBufferAccessor(buffer),
             header.apiVersion());
       }
-      return new KafkaRequest(header, body);
+      return new KafkaRequest(header, body, /* isRaw= */ false);
     } catch (ProtocolViolationException e) {
       throw e;
     } catch (RuntimeException e) {
@@ -49,6 +59,12 @@ record KafkaRequest(RequestHeader header, ApiMessage body) {
 
   /** Returns the frame of the response, with its length prefix. */
   ByteBuf encodeResponse(ApiMessage response) {
+    if (isRaw) {
+      // Success is an empty frame. A failure only closes the connection.
+      return ((SaslAuthenticateResponseData) response).errorCode() == Errors.NONE.code()
+          ? Unpooled.copyInt(0)
+          : Unpooled.EMPTY_BUFFER;
+    }
     ResponseHeader responseHeader = header.toResponseHeader();
     ByteBuffer frame =
         RequestUtils.serialize(

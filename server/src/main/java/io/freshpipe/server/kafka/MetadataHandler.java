@@ -48,11 +48,7 @@ final class MetadataHandler {
 
   CompletableFuture<MetadataResponseData> describeCluster(
       MetadataRequestData request, short version, String producerName, boolean hasFixedLeaderId) {
-    ClusterMetadata metadata = backend.getMetadata();
-    // A node withholds its routing table while the metadata has the addresses of a backup.
-    if (metadata == null || backend.getCatalogVersion() == 0) {
-      throw new ProtocolViolationException("this node has no cluster metadata for clients yet");
-    }
+    ClusterMetadata metadata = requireMetadata();
     List<NodeAddress> rankedNodes =
         metadata.nodes().stream()
             .filter(node -> node.state() != NodeState.REMOVED)
@@ -81,6 +77,25 @@ final class MetadataHandler {
               }
               return response;
             });
+  }
+
+  /** Describes this node as a broker. */
+  MetadataResponseBroker describeLocalBroker() {
+    return requireMetadata().nodes().stream()
+        .filter(node -> node.id() == backend.getNodeId())
+        .map(node -> describeBroker(node.info().address()).setNodeId(node.id()))
+        .findFirst()
+        .orElseThrow(
+            () -> new ProtocolViolationException("this node is not a member of the cluster yet"));
+  }
+
+  private ClusterMetadata requireMetadata() {
+    ClusterMetadata metadata = backend.getMetadata();
+    // A node withholds its routing table while the metadata has the addresses of a backup.
+    if (metadata == null || backend.getCatalogVersion() == 0) {
+      throw new ProtocolViolationException("this node has no cluster metadata for clients yet");
+    }
+    return metadata;
   }
 
   private static long computeRank(String producerName, int nodeId) {
@@ -197,6 +212,10 @@ final class MetadataHandler {
     // Version 0 has no null array, and asks for all topics with an empty one.
     if (request.topics() == null || (version == 0 && request.topics().isEmpty())) {
       return catalog.streams().stream().map(StreamSchema::name).toList();
+    }
+    if (request.topics().stream().anyMatch(topic -> topic.name() == null)) {
+      throw new ProtocolViolationException(
+          "a Metadata request names a topic by id, but streams have no topic ids");
     }
     return request.topics().stream()
         .map(MetadataRequestData.MetadataRequestTopic::name)

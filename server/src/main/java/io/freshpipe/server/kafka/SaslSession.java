@@ -17,6 +17,7 @@ final class SaslSession {
 
   private final KafkaAuthenticator authenticator;
   private boolean hasHandshake;
+  private int handshakeVersion;
   private @Nullable String token;
 
   SaslSession(KafkaAuthenticator authenticator) {
@@ -28,7 +29,13 @@ final class SaslSession {
     return authenticator.findRefusal(token);
   }
 
-  SaslHandshakeResponseData startHandshake(SaslHandshakeRequestData request) {
+  /** After a handshake of version 0, the next frame is the PLAIN message, with no header. */
+  boolean expectsRawMessage() {
+    return hasHandshake && handshakeVersion == 0;
+  }
+
+  SaslHandshakeResponseData startHandshake(SaslHandshakeRequestData request, int version) {
+    handshakeVersion = version;
     hasHandshake = request.mechanism().equals(MECHANISM);
     return new SaslHandshakeResponseData()
         .setMechanisms(List.of(MECHANISM))

@@ -8,24 +8,22 @@ import org.apache.kafka.common.protocol.Errors;
 /**
  * The APIs and versions of the listener.
  *
- * <p>It advertises more than it serves, because librdkafka infers features from the list: format 2
- * record batches from Fetch 4, zstd from Fetch 10, other codecs from Produce 0, and SASL from
- * SaslHandshake 0. A producer then uses only served versions.
+ * <p>librdkafka infers features from the list: format 2 record batches from Fetch 4, zstd from
+ * Fetch 10, and other codecs from Produce 0. Produce 13 is left out, since it needs topic ids.
  */
 final class SupportedApis {
   private record VersionRange(ApiKeys api, int minAdvertised, int minServed, int max) {}
 
-  private static final int NEVER_SERVED = Integer.MAX_VALUE;
   private static final List<VersionRange> RANGES =
       List.of(
-          new VersionRange(ApiKeys.PRODUCE, 0, 3, 8),
-          new VersionRange(ApiKeys.FETCH, 4, NEVER_SERVED, 10),
-          new VersionRange(ApiKeys.METADATA, 0, 0, 8),
-          new VersionRange(ApiKeys.FIND_COORDINATOR, 0, 0, 2),
-          new VersionRange(ApiKeys.SASL_HANDSHAKE, 0, 1, 1),
+          new VersionRange(ApiKeys.PRODUCE, 0, 3, 12),
+          new VersionRange(ApiKeys.FETCH, 4, 4, 10),
+          new VersionRange(ApiKeys.METADATA, 0, 0, 13),
+          new VersionRange(ApiKeys.FIND_COORDINATOR, 0, 0, 6),
+          new VersionRange(ApiKeys.SASL_HANDSHAKE, 0, 0, 1),
           new VersionRange(ApiKeys.API_VERSIONS, 0, 0, 4),
-          new VersionRange(ApiKeys.INIT_PRODUCER_ID, 0, 0, 1),
-          new VersionRange(ApiKeys.SASL_AUTHENTICATE, 0, 0, 1));
+          new VersionRange(ApiKeys.INIT_PRODUCER_ID, 0, 0, 5),
+          new VersionRange(ApiKeys.SASL_AUTHENTICATE, 0, 0, 2));
 
   private SupportedApis() {}
 
@@ -44,7 +42,10 @@ final class SupportedApis {
           api.name
               + " version "
               + version
-              + " is not supported; freshpipe serves only producers for Kafka 0.11 or later");
+              + " is not supported; freshpipe serves only producers, with "
+              + RANGES.stream()
+                  .map(range -> range.api().name + " " + range.minServed() + "-" + range.max())
+                  .toList());
     }
   }
 

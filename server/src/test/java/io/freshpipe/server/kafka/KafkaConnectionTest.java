@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,12 +20,14 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaConnectionTest {
   private final FakeBackend backend = new FakeBackend();
@@ -61,6 +65,39 @@ class KafkaConnectionTest {
         new InitProducerIdResponseData(
             new ByteBufferAccessor(connection.pollResponse()), (short) 1);
     assertThat(triedIds).hasSize(3).endsWith(response.producerId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"secret, true", "wrong, false"})
+  void handshakeOfVersion0IsFollowedByARawMessage(String password, boolean isAccepted) {
+    TestConnection connection =
+        new TestConnection(
+            backend,
+            new Semaphore(1 << 20),
+            token -> "secret".equals(token) ? null : "unknown token");
+    connection.sendRequest(new SaslHandshakeRequestData().setMechanism("PLAIN"), 0);
+    assertThat(connection.pollResponse()).isNotNull();
+    byte[] message = ("\0app\0" + password).getBytes(StandardCharsets.UTF_8);
+
+    connection.sendBytes(Unpooled.buffer().writeInt(message.length).writeBytes(message));
+
+    assertThat(connection.pollResponse()).isEqualTo(isAccepted ? ByteBuffer.allocate(0) : null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(shorts = {9, 10, 11, 12, 13})
+  void servesFlexibleMetadataVersions(short version) {
+    TestConnection connection = new TestConnection(backend);
+    connection.sendRequest(new MetadataRequestData().setTopics(null), version);
+
+    // The header ends with its count of tagged fields.
+    ByteBuffer body = connection.pollResponse().position(1);
+    assertThat(
+            new MetadataResponseData(new ByteBufferAccessor(body), version)
+                .topics()
+                .find("payments")
+                .partitions())
+        .hasSize(1);
   }
 
   @Test

@@ -20,11 +20,14 @@ final class TestConnection {
   }
 
   TestConnection(FakeBackend backend, Semaphore bytePermits) {
+    this(backend, bytePermits, KafkaAuthenticator.ALLOW_ALL);
+  }
+
+  TestConnection(FakeBackend backend, Semaphore bytePermits, KafkaAuthenticator authenticator) {
     channel
         .pipeline()
         .addLast(
-            new KafkaConnection(
-                channel, backend, KafkaAuthenticator.ALLOW_ALL, KafkaLimits.DEFAULT, bytePermits));
+            new KafkaConnection(channel, backend, authenticator, KafkaLimits.DEFAULT, bytePermits));
   }
 
   /** Returns a frame with its length prefix. */
@@ -48,8 +51,10 @@ final class TestConnection {
   ByteBuffer pollResponse() {
     channel.runPendingTasks();
     ByteBuf frame = channel.readOutbound();
-    return frame == null
+    return frame == null || !frame.isReadable()
         ? null
-        : ByteBuffer.wrap(ByteBufUtil.getBytes(frame.skipBytes(2 * Integer.BYTES)));
+        : ByteBuffer.wrap(
+            ByteBufUtil.getBytes(
+                frame.skipBytes(Math.min(frame.readableBytes(), 2 * Integer.BYTES))));
   }
 }
