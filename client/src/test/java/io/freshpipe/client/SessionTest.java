@@ -3,7 +3,8 @@ package io.freshpipe.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshpipe.protocol.message.SourceTimeGaps;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -46,19 +47,45 @@ class SessionTest {
   }
 
   @Test
-  void sourceTimesTakeOnlyTheSpaceThatOffsetsLeave() {
-    long sourceTime = 1_800_000_000_000L;
-    Session session = new Session();
-    for (int partition = 0; partition < 200; partition++) {
-      session.recordWrite(partition, 100_000_000);
-      session.recordSourceTime(partition, sourceTime, SourceTimeGaps.NONE);
-    }
-    Session continued = Session.fromToken(session.toToken());
+  void tokenOfTheLargestSessionHasItsHistoryId() {
+    HistoryId id = new HistoryId(Long.MAX_VALUE, -1);
+    for (int firstOffset : List.of(1, 1 << 10, 1 << 20, 1 << 30)) {
+      Session session = new Session();
+      session.tryEnterHistory(ClusterHistory.INITIAL.withId(id, false), null);
+      for (int partition = 99_000; partition < 100_000; partition++) {
+        session.recordWrite(partition, Long.MAX_VALUE);
+      }
+      session.recordWrite(0, firstOffset);
 
-    assertThat(continued.getOffset(0)).hasValue(100_000_000);
-    assertThat(continued.getOffset(200)).hasValue(0);
-    assertThat(continued.getSourceTime(199)).isEqualTo(sourceTime);
-    assertThat(continued.getSourceTime(0)).isEqualTo(SourceTimeGaps.NO_TIME);
+      assertThat(Session.fromToken(session.toToken()).getHistoryId()).isEqualTo(id);
+      assertThat(Session.fromToken(session.toToken() + "~").getHistoryId()).isEqualTo(id);
+      assertThat(Session.fromToken(session.toToken() + "~").getOffset(0)).isEmpty();
+    }
+  }
+
+  @Test
+  void tokenWithoutAHistoryIdIsResetOnce() {
+    // Offset 90 of partition 7, in token versions 1 and 2.
+    for (String token : List.of("AQACB1o", "AgACB1oHAA")) {
+      Session session = Session.fromToken(Session.fromToken(token).toToken());
+
+      assertThat(session.takeUnreportedReset()).isTrue();
+      assertThat(session.takeUnreportedReset()).isFalse();
+      assertThat(session.getOffset(7)).isEmpty();
+    }
+  }
+
+  @Test
+  void listWithNoEarlierIdResetsOnlyTheSessionsThatHaveOffsets() {
+    ClusterHistory history = new ClusterHistory(List.of(new HistoryId(9, 1)), 0);
+    Session newSession = new Session();
+    Session usedSession = new Session();
+    usedSession.recordWrite(1, 5);
+
+    assertThat(List.of(newSession, usedSession))
+        .allMatch(session -> session.tryEnterHistory(history, null))
+        .extracting(Session::takeUnreportedReset)
+        .containsExactly(false, true);
   }
 
   @Test

@@ -8,9 +8,8 @@ import io.freshpipe.client.Backfill;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.RoutingTable;
-import io.freshpipe.protocol.message.VersionGap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,10 +62,10 @@ public final class BackfillCommand implements Callable<Integer> {
       report = new ImportReport(progress, isDryRun);
       StreamSchema schema = getSchema(client);
       Backfill backfill = client.beginBackfill();
-      long startVersion = client.getRoutingTable().metadataVersion();
+      HistoryId startId = client.getRoutingTable().history().getCurrentId();
       new Importer(backfill, () -> refreshSchema(client, schema), inputOptions, report, isDryRun)
           .importFiles(dataFiles);
-      requireRowsKept(client.getRoutingTable(), startVersion);
+      requireRowsKept(client.getRoutingTable(), startId);
     }
     options.printResult(report.toJson(), report::formatSummary);
     return report.hasFailures() ? ExitCode.SOFTWARE : ExitCode.OK;
@@ -103,12 +102,8 @@ public final class BackfillCommand implements Callable<Integer> {
   }
 
   /** Fails if acknowledged rows may have been discarded since the import began. */
-  private static void requireRowsKept(RoutingTable table, long startVersion) {
-    boolean isRestored =
-        MetadataVersions.getRestoreEpoch(table.metadataVersion())
-                != MetadataVersions.getRestoreEpoch(startVersion)
-            || VersionGap.isSkipped(table.versionGaps(), startVersion);
-    if (isRestored) {
+  private static void requireRowsKept(RoutingTable table, HistoryId startId) {
+    if (!table.history().isValid(startId)) {
       throw new CommandException(
           "the cluster was restored from a backup during the import, so its earlier rows may be gone. Run the same command again; imported rows count once.");
     }

@@ -78,7 +78,7 @@ record Answer(
             new byte[0],
             context.viewFingerprint(),
             context.clockLimits(),
-            context.committedSourceTime());
+            context.historyId());
     return new Answer(nodeId, view, header, nodeBoundNanos, sentAt, receivedAt);
   }
 }

@@ -11,10 +11,9 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.StoredKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
-import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
-import io.freshpipe.protocol.message.VersionGap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,14 +40,14 @@ final class Decision {
   private Consumer<DecisionContext> callback;
   private final long deadline;
   private final Scheduler.Timer advanceTimer;
-  private final Runnable refreshWaiter = this::startReads;
+  private final Runnable refreshWaiter = this::resumeAfterRefresh;
   // By index in reads. A read of an unknown view has no entry.
   private final Map<Integer, PendingRead> pendingReads = new LinkedHashMap<>();
   private final List<KeyRead> ambiguousReads = new ArrayList<>();
   private boolean isStarted;
-  private int restoreEpoch;
-  private long sessionSequence;
-  private int sessionResetCount;
+
+  // The session's id when the decision began to wait for a table, and then that of its reads.
+  private HistoryId historyId = HistoryId.INITIAL;
   private boolean isSessionReset;
   private boolean isComplete;
 
@@ -88,11 +87,35 @@ final class Decision {
   }
 
   void start() {
-    if (areViewsKnown()) {
+    if (isTableSufficient()) {
       startReads();
     } else {
-      context.routing().awaitRefresh(refreshWaiter, table -> areViewsKnown());
-      advanceTimer.scheduleAt(deadline);
+      awaitRefresh();
+    }
+  }
+
+  private boolean isTableSufficient() {
+    return areViewsKnown() && tryEnterHistory(null);
+  }
+
+  private boolean tryEnterHistory(@Nullable HistoryId discardedId) {
+    return reads.isEmpty()
+        || session.tryEnterHistory(context.routing().getTable().history(), discardedId);
+  }
+
+  private void awaitRefresh() {
+    isStarted = false;
+    historyId = session.getHistoryId();
+    context.routing().awaitRefresh(refreshWaiter, table -> isTableSufficient());
+    advanceTimer.scheduleAt(deadline);
+  }
+
+  /** If the table lacks {@code historyId}, a metadata leader has confirmed it. */
+  private void resumeAfterRefresh() {
+    if (tryEnterHistory(historyId)) {
+      startReads();
+    } else {
+      awaitRefresh();
     }
   }
 
@@ -109,10 +132,7 @@ final class Decision {
     isStarted = true;
     RoutingTable table = context.routing().findTable();
     if (table != null && !reads.isEmpty()) {
-      restoreEpoch = MetadataVersions.getRestoreEpoch(table.metadataVersion());
-      session.observeTable(table);
-      sessionSequence = session.getMetadataSequence();
-      sessionResetCount = session.getResetCount();
+      historyId = table.history().getCurrentId();
       isSessionReset = session.takeUnreportedReset();
     }
     Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
@@ -153,25 +173,23 @@ final class Decision {
     }
   }
 
-  /** Starts over after a restore, which voids the reads' offsets, answers and entity ids. */
-  private void restartIfRestored() {
-    if (!pendingReads.isEmpty() && isRestored(context.routing().getTable())) {
-      pendingReads.values().forEach(PendingRead::cancel);
-      pendingReads.clear();
-      startReads();
-      advanceTimer.cancel();
+  /** Starts over under a new history id, which may void the reads' offsets and entity ids. */
+  private boolean tryRestart() {
+    if (pendingReads.isEmpty()
+        || (historyId.equals(context.routing().getTable().history().getCurrentId())
+            && historyId.equals(session.getHistoryId()))) {
+      return false;
     }
-  }
-
-  private boolean isRestored(RoutingTable table) {
-    return MetadataVersions.getRestoreEpoch(table.metadataVersion()) != restoreEpoch
-        || session.getResetCount() != sessionResetCount
-        || (session.matchesEpoch(table.metadataVersion())
-            && VersionGap.isSkipped(table.versionGaps(), sessionSequence));
+    pendingReads.values().forEach(PendingRead::cancel);
+    pendingReads.clear();
+    start();
+    return true;
   }
 
   private void deliverOrSendReads() {
-    restartIfRestored();
+    if (tryRestart()) {
+      return;
+    }
     List<PendingRead> unsettledReads = new ArrayList<>();
     List<ReadResult> results = new ArrayList<>();
     long now;
@@ -256,7 +274,7 @@ final class Decision {
           read,
           UNKNOWN_PARTITION,
           ReadCause.CLUSTER_RESTORED,
-          "the cluster was restored from a backup, so events that this session observed may be lost; read again to continue on the restored data");
+          "the cluster was restored from a backup or recovered, or the session token is from before release 0.3.0, so events that this session observed may be lost; read again to continue on the present data");
     }
     if (!isStarted) {
       return createRefusal(

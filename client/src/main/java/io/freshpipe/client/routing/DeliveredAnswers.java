@@ -1,7 +1,6 @@
 package io.freshpipe.client.routing;
 
 import io.freshpipe.client.KeyRead;
-import io.freshpipe.client.Session;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,6 @@ final class DeliveredAnswers {
     private final KeyRead read;
     private int readCount;
     private @Nullable Answer answer;
-    private @Nullable Session answerSession;
 
     private Entry(KeyRead read) {
       this.read = read;
@@ -25,17 +23,12 @@ final class DeliveredAnswers {
       return answer;
     }
 
-    boolean isAnswerOf(Session session) {
-      return session.equals(answerSession);
-    }
-
     /** Ends one read. {@code deliveredAnswer} is null if it was refused. */
-    void endRead(Session session, @Nullable Answer deliveredAnswer) {
+    void endRead(@Nullable Answer deliveredAnswer) {
       if (--readCount == 0) {
         entries.remove(read);
       } else if (deliveredAnswer != null) {
         answer = deliveredAnswer;
-        answerSession = session;
       }
     }
   }

@@ -1,16 +1,14 @@
 package io.freshpipe.client.routing;
 
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
-import static io.freshpipe.protocol.message.MetadataVersions.getRestoreEpoch;
 
-import io.freshpipe.client.Session;
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -86,6 +84,9 @@ final class PartitionWriter {
     final List<StreamFingerprint> streams;
     final Set<Integer> pendingForwarders = new HashSet<>();
     final Set<Integer> pendingNodes = new HashSet<>();
+
+    // That of the last attempt. The ids of earlier attempts are valid wherever it is.
+    HistoryId historyId;
     int abandonedPrefixLength;
     int attemptCount;
     int failureCount;
@@ -101,11 +102,12 @@ final class PartitionWriter {
       return 1 + Math.floorMod(formedAt, Integer.MAX_VALUE);
     }
 
-    Batch(List<PendingRecord> records, byte[] bytes, long formedAt, long metadataVersion) {
+    Batch(List<PendingRecord> records, byte[] bytes, long formedAt, RoutingTable table) {
       this.records = records;
       this.bytes = bytes;
       this.formedAt = formedAt;
-      this.metadataVersion = metadataVersion;
+      metadataVersion = table.metadataVersion();
+      historyId = table.history().getCurrentId();
       dropsFields = records.stream().anyMatch(PendingRecord::isProvisional);
       Set<StreamFingerprint> fingerprints = new LinkedHashSet<>();
       for (int i = 0; i < records.size(); i++) {
@@ -203,13 +205,13 @@ final class PartitionWriter {
   /** Returns the batch, which it first forms if there is none, or null if that has no record. */
   private @Nullable Batch prepareBatch() {
     RoutingTable table = context.routing().getTable();
-    if (batch != null
-        && getRestoreEpoch(batch.metadataVersion) != getRestoreEpoch(table.metadataVersion())) {
+    if (batch != null && !table.history().isValid(batch.historyId)) {
       requeueRecords(batch);
     }
     if (batch == null) {
       batch = formBatch(table);
     }
+    batch.historyId = table.history().getCurrentId();
     if (batch.records.isEmpty()) {
       startNextBatch();
     }
@@ -293,30 +295,15 @@ final class PartitionWriter {
                     id,
                     partition,
                     sentBatch.metadataVersion,
+                    sentBatch.historyId,
                     profile.isBackfill(),
                     sentBatch.bytes,
                     sentBatch.dropsFields,
                     mainWriter == null && !profile.isBackfill(),
                     sentBatch.streams,
                     targetId,
-                    sentBatch.computeId(),
-                    findMinSessionTime(sentBatch)),
+                    sentBatch.computeId()),
             handler);
-  }
-
-  /** Returns the lowest source time that a session of the batch holds, or 0 if none has any. */
-  private long findMinSessionTime(Batch sentBatch) {
-    long minTime = Long.MAX_VALUE;
-    Session previousSession = null;
-    for (PendingRecord record : sentBatch.records) {
-      Session session = record.getSession();
-      if (session != null && !session.equals(previousSession)) {
-        long sourceTime = session.getSourceTime(partition);
-        minTime = sourceTime == SourceTimeGaps.NO_TIME ? minTime : Math.min(minTime, sourceTime);
-        previousSession = session;
-      }
-    }
-    return minTime == Long.MAX_VALUE ? SourceTimeGaps.NO_TIME : minTime;
   }
 
   private Batch formBatch(RoutingTable table) {
@@ -334,7 +321,7 @@ final class PartitionWriter {
     }
     ByteBuffer bytes = ByteBuffer.allocate(byteCount);
     records.forEach(record -> bytes.put(record.getBytes()));
-    return new Batch(records, bytes.array(), context.scheduler().getNow(), table.metadataVersion());
+    return new Batch(records, bytes.array(), context.scheduler().getNow(), table);
   }
 
   /** Keeps the queue's head awaited, so that a batch is never empty. */
@@ -436,8 +423,10 @@ final class PartitionWriter {
     for (int i = 0; i < sentBatch.records.size(); i++) {
       if (!written.deferred().get(i)) {
         long recordOffset = written.duplicates().get(i) ? written.lastOffset() : ++offset;
-        long sourceTime = written.sourceTimesByIndex().getOrDefault(i, written.sourceTime());
-        sentBatch.records.get(i).acknowledge(recordOffset, sourceTime, outcomes.get(i), written);
+        sentBatch
+            .records
+            .get(i)
+            .acknowledge(recordOffset, written.sourceTime(), outcomes.get(i), sentBatch.historyId);
       }
     }
   }
@@ -505,6 +494,10 @@ final class PartitionWriter {
         }
       }
       default -> {
+        if (failure.code() == ErrorCode.OTHER_HISTORY) {
+          sentBatch.ambiguousAttemptCount--;
+          context.routing().requestRefresh(nodeId);
+        }
         sentBatch.redirectCount += failure.code() == ErrorCode.REDIRECTED ? 1 : 0;
         // After a few failures the probes set the pace, so that stale hints cannot form a loop.
         if (nodeId == leaderId && sentBatch.failureCount++ < MAX_UNPROBED_REDIRECTS) {

@@ -16,11 +16,9 @@ import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.message.ViewFingerprint;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -51,6 +49,10 @@ final class PendingRead {
   private static final int MAX_EXPIRED_ANSWER_COUNT = 3;
   static final long BUDGET_NANOS = Limits.STALENESS_BUDGET.toNanos();
 
+  // How a restored node, whose metadata version may be lower than the client's, can refuse a read.
+  private static final Set<ErrorCode> REFRESH_ERROR_CODES =
+      Set.of(ErrorCode.BEHIND, ErrorCode.NOT_REPLICA, ErrorCode.UNKNOWN_VIEW);
+
   private final CoreContext context;
   private final ReplicaSelector selector;
   private final KeyRead read;
@@ -64,8 +66,6 @@ final class PendingRead {
   private final Session.KeyFloor floor;
   private final DeliveredAnswers.Entry equalReads;
   private final long sessionOffset;
-  private final long sessionSequence;
-  private final int sessionResetCount;
   private final boolean isLatest;
   // The decision's previous read of the same key, whose offset this one must not be below.
   private final @Nullable PendingRead previousRead;
@@ -111,8 +111,6 @@ final class PendingRead {
     // The floor is registered first, so that no concurrent delivery falls between the two calls.
     floor = session.beginRead(partition, storedKey);
     OptionalLong knownOffset = session.getOffset(partition);
-    sessionSequence = session.getMetadataSequence();
-    sessionResetCount = session.getResetCount();
     sessionOffset = knownOffset.orElse(0);
     isLatest = options.consistency() == Consistency.LATEST || knownOffset.isEmpty();
   }
@@ -152,8 +150,8 @@ final class PendingRead {
     }
     adoptOvertakingAnswer(now);
     // Another client of the session may have seen a restore.
-    if (bestAnswer != null && !session.matchesEpoch(bestAnswer.context().metadataVersion())) {
-      errorsByNode.put(bestAnswer.nodeId(), "its restore epoch differs from the session's");
+    if (bestAnswer != null && !session.getHistoryId().equals(bestAnswer.context().historyId())) {
+      errorsByNode.put(bestAnswer.nodeId(), "its history id differs from the session's");
       bestAnswer = null;
     }
     if (bestAnswer != null && bestAnswer.context().offset() < getMinOffset()) {
@@ -272,10 +270,8 @@ final class PendingRead {
         getMinOffset(),
         isLatest || isFallback,
         waitMillis,
-        sessionSequence,
         0,
-        false,
-        session.getSourceTime(partition));
+        false);
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
@@ -288,20 +284,16 @@ final class PendingRead {
     }
     if (result.status() != ReadStatus.REFUSED) {
       floor.recordDelivery(result.offset());
-      Response.Context answer = Objects.requireNonNull(bestAnswer).context();
-      session.recordVersion(answer.metadataVersion());
-      // The replica has checked its gaps.
-      session.recordSourceTime(partition, answer.committedSourceTime(), SourceTimeGaps.NONE);
     }
     floor.release();
-    equalReads.endRead(session, result.status() == ReadStatus.REFUSED ? null : bestAnswer);
+    equalReads.endRead(result.status() == ReadStatus.REFUSED ? null : bestAnswer);
     return result;
   }
 
   /** Ends the read without a result. */
   void cancel() {
     floor.release();
-    equalReads.endRead(session, null);
+    equalReads.endRead(null);
     releaseFeatures();
   }
 
@@ -345,9 +337,8 @@ final class PendingRead {
       errorsByNode.put(nodeId, Endpoint.describeFailure(response));
       if (response instanceof Response.Failure failure) {
         context.routing().observeVersion(nodeId, failure.metadataVersion());
-        if (failure.code() == ErrorCode.HISTORY_DISCARDED
-            && session.matchesEpoch(failure.metadataVersion())) {
-          session.discardOffsetsOnce(sessionResetCount);
+        if (REFRESH_ERROR_CODES.contains(failure.code())) {
+          context.routing().requestRefresh(nodeId);
         }
         // A node whose metadata is older than the client's cannot show that a view is unknown.
         boolean isOutdated =
@@ -360,8 +351,9 @@ final class PendingRead {
   }
 
   private void onAnswer(int nodeId, Response.Context response, ReadAttempt attempt, long now) {
-    if (!hasCurrentEpoch(response)) {
-      errorsByNode.put(nodeId, "its restore epoch differs from the client's");
+    if (!response.historyId().equals(context.routing().getTable().history().getCurrentId())) {
+      context.routing().requestRefresh(nodeId);
+      errorsByNode.put(nodeId, "its history id differs from the client's");
       selector.recordFailure(nodeId, partition, now);
       return;
     }
@@ -417,11 +409,6 @@ final class PendingRead {
             == ViewFingerprint.computeHash(view.definition(), table.catalog(), partitionCount);
   }
 
-  private boolean hasCurrentEpoch(Response.Context response) {
-    return MetadataVersions.getRestoreEpoch(response.metadataVersion())
-        == MetadataVersions.getRestoreEpoch(context.routing().getTable().metadataVersion());
-  }
-
   private void recordFirstAnswer(long sentAt, long now) {
     graceEndsAt = now + GRACE_PERIOD_NANOS + 2 * selector.getHedgeDelay(isLatest);
     selector.recordRoundTrip(isLatest, now - sentAt);
@@ -449,7 +436,7 @@ final class PendingRead {
         graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD_NANOS);
       }
       case ROW_TOO_LARGE -> isRowTooLarge = true;
-      case BEHIND, HISTORY_DISCARDED -> {
+      case BEHIND -> {
         // No penalty: the offset may come from a forged token, and other sessions share the
         // ranking.
       }
@@ -463,17 +450,18 @@ final class PendingRead {
    */
   private void adoptOvertakingAnswer(long now) {
     Answer other = equalReads.findAnswer();
-    if (other == null || other.context().offset() < getMinOffset() || !isFresh(other, now)) {
+    if (other == null
+        || !other.context().historyId().equals(session.getHistoryId())
+        || other.context().offset() < getMinOffset()
+        || !isFresh(other, now)) {
       return;
     }
     // A higher offset covers all that the read's own answer did. Without one, only a request that
-    // was sent no earlier shows the active version, and none shows the latest writes. It must
-    // also be of this session, since a replica checks only the request's session for a restore.
+    // was sent no earlier shows the active version, and none shows the latest writes.
     boolean isUsable =
         bestAnswer == null
             ? !isLatest
                 && isSent()
-                && equalReads.isAnswerOf(session)
                 && other.sentAt() >= firstAttemptAt
                 && other.view().entityId() == entityId
             : bestAnswer.context().offset() < getMinOffset()

@@ -4,12 +4,11 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.client.routing.Scheduler.SECOND;
 
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
-import io.freshpipe.protocol.message.VersionGap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +45,7 @@ final class RoutingCache {
   private final ConnectionPool pool;
   private final RandomGenerator random;
   private final List<String> bootstrapAddresses;
-  private final ClusterCopyDetector copyDetector;
+  private final TableSelector selector;
   private final Scheduler.Timer startTimer;
   private final Map<Runnable, Predicate<RoutingTable>> nextWaiters = new LinkedHashMap<>();
   private final Map<Runnable, Predicate<RoutingTable>> currentWaiters = new LinkedHashMap<>();
@@ -67,7 +66,7 @@ final class RoutingCache {
     this.pool = pool;
     this.random = random;
     this.bootstrapAddresses = bootstrapAddresses;
-    copyDetector = new ClusterCopyDetector(scheduler, pool, bootstrapAddresses);
+    selector = new TableSelector(bootstrapAddresses);
     startTimer = scheduler.createTimer(this::startRefresh);
     startTimer.scheduleAfter(0);
   }
@@ -111,14 +110,15 @@ final class RoutingCache {
 
   /** Refreshes from the node if its metadata is newer than the table. */
   void observeVersion(int nodeId, long metadataVersion) {
-    long knownVersion = getTable().metadataVersion();
-    // A sequence that follows a version gap is comparable across restore epochs.
-    if (metadataVersion > knownVersion
-        || MetadataVersions.getSequence(metadataVersion)
-            > Math.max(VersionGap.MIN_TIME_SEQUENCE, MetadataVersions.getSequence(knownVersion))) {
-      hintSource = pool.getEndpoint(nodeId);
-      scheduleRefresh();
+    if (metadataVersion > getTable().metadataVersion()) {
+      requestRefresh(nodeId);
     }
+  }
+
+  /** Refreshes from a node whose history may differ from the table's, whatever its version. */
+  void requestRefresh(int nodeId) {
+    hintSource = pool.getEndpoint(nodeId);
+    scheduleRefresh();
   }
 
   private void scheduleRefresh() {
@@ -188,29 +188,33 @@ final class RoutingCache {
       pool.updateNodes(newTable.nodes());
       table = newTable;
     }
+    if (routing.confirmed()) {
+      selector.recordConfirmation();
+    }
   }
 
   private boolean isNewer(RoutingTable newTable) {
     return !newTable.replicas().isEmpty()
-        && (table == null || RestoreOrder.isLater(newTable, table));
+        && (table == null
+            || newTable.metadataVersion() > table.metadataVersion()
+            || !newTable.history().containsId(table.history().getCurrentId()));
   }
 
-  /** Replaces a response with a failure if its table may be that of a copy of the cluster. */
-  private Response refuseCopy(Endpoint source, Response response) {
-    if (!(response instanceof Response.Routing routing)
-        || routing.table() == null
-        || !isNewer(routing.table())
-        || copyDetector.verifyTable(
-            table, routing.table(), routing.confirmed(), source.getAddress())) {
-      return response;
-    }
-    return new Response.Failure(
-        response.requestId(),
-        ErrorCode.UNAVAILABLE,
-        NodeAddress.NO_NODE,
-        0,
-        source.getAddress()
-            + " may belong to a copy of the cluster at the client's other addresses");
+  /** Replaces a response with a failure if the client must not follow its history. */
+  private Response checkHistory(Endpoint source, Response response) {
+    selector.recordResponse(source.getAddress(), response);
+    String refusal =
+        response instanceof Response.Routing routing && routing.table() != null
+            ? selector.findRefusal(table, routing.table(), source.getAddress())
+            : null;
+    return refusal == null
+        ? response
+        : new Response.Failure(
+            response.requestId(),
+            ErrorCode.UNAVAILABLE,
+            NodeAddress.NO_NODE,
+            0,
+            source.getAddress() + " " + refusal);
   }
 
   /** One refresh. It queries one source after another until one answers. */
@@ -230,9 +234,10 @@ final class RoutingCache {
       if (pendingSources.add(source)) {
         long sentAt = scheduler.getNow();
         long knownVersion = table == null ? -1 : table.metadataVersion();
+        HistoryId knownId = table == null ? null : table.history().getCurrentId();
         source.send(
-            id -> new Request.GetRouting(id, knownVersion),
-            response -> onResponse(source, sentAt, refuseCopy(source, response)));
+            id -> new Request.GetRouting(id, knownVersion, knownId),
+            response -> onResponse(source, sentAt, checkHistory(source, response)));
       }
       queryTimer.scheduleAfter(NEXT_SOURCE_DELAY_NANOS);
     }

@@ -2,6 +2,7 @@ package io.freshpipe.client.routing;
 
 import io.freshpipe.client.Limits;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -41,8 +42,8 @@ final class SourceReport {
     this.callback = callback;
     issuerId = progress.barrier().nodeId();
     nodes = context.routing().getTable().nodes();
-    long version = context.routing().getTable().metadataVersion();
-    requestFactory = id -> new Request.ReportSource(id, streamId, source, progress, version);
+    HistoryId historyId = context.routing().getTable().history().getCurrentId();
+    requestFactory = id -> new Request.ReportSource(id, streamId, source, progress, historyId);
     resendTimer = context.scheduler().createTimer(this::sendToNextNode);
     timeoutTimer = context.scheduler().createTimeout(this::expire);
   }
@@ -87,6 +88,10 @@ final class SourceReport {
     if (response instanceof Response.Failure failure && failure.code() == ErrorCode.UNAVAILABLE) {
       lastError = failure.message();
       context.routing().observeVersion(nodeId, failure.metadataVersion());
+    } else if (response instanceof Response.Failure failure
+        && failure.code() == ErrorCode.OTHER_HISTORY) {
+      lastError = failure.message();
+      context.routing().requestRefresh(nodeId);
     } else {
       complete(response);
     }

@@ -35,10 +35,7 @@ final class WriteForwarder {
           written.sourceTime(),
           written.duplicates(),
           written.duplicateDetails(),
-          written.deferred(),
-          written.sourceTimesByIndex(),
-          written.committedSourceTime(),
-          written.sourceTimeGaps());
+          written.deferred());
     }
     return response instanceof Response.Failure failure
         ? new Response.Failure(

@@ -1,7 +1,5 @@
 package io.freshpipe.client.routing;
 
-import static io.freshpipe.protocol.message.MetadataVersions.getRestoreEpoch;
-
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.KeyListener;
@@ -10,9 +8,9 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.RoutingTable;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -45,7 +43,7 @@ final class WriteOperation {
   // By entity and key, the first record that the caller must resend. No later one may overtake it.
   private final Map<EntityKey, PendingRecord> firstFailedRecords = new HashMap<>();
   private final RoutingCache routing;
-  private int oldestAcknowledgedEpoch = Integer.MAX_VALUE;
+  private @Nullable HistoryId lastAcknowledgedId;
   private int unresolvedCount;
   private boolean isDispatched;
   private boolean isCatalogUnconfirmed;
@@ -66,8 +64,7 @@ final class WriteOperation {
     private boolean isNeverApplied;
     private long offset;
     private long sourceTime;
-    private long committedSourceTime;
-    private SourceTimeGaps sourceTimeGaps = SourceTimeGaps.NONE;
+    private HistoryId historyId = HistoryId.INITIAL;
     private @Nullable String error;
 
     private PendingRecord(int eventIndex, EncodedEvent.KeyRecord record, long metadataVersion) {
@@ -93,8 +90,7 @@ final class WriteOperation {
       String orderError = findOrderError();
       if (orderError != null) {
         fail(orderError, false);
-      } else if (oldestAcknowledgedEpoch != Integer.MAX_VALUE
-          && oldestAcknowledgedEpoch != getRestoreEpoch(table.metadataVersion())) {
+      } else if (lastAcknowledgedId != null && !table.history().isValid(lastAcknowledgedId)) {
         fail(RESTORED_ERROR, false);
       } else if (metadataVersion != table.metadataVersion()) {
         metadataVersion = table.metadataVersion();
@@ -186,22 +182,17 @@ final class WriteOperation {
       return isAcknowledged || error != null || isComplete;
     }
 
-    @Nullable Session getSession() {
-      return options.session();
-    }
-
     void acknowledge(
-        long newOffset, long newSourceTime, RecordOutcome newOutcome, Response.Written written) {
+        long newOffset, long newSourceTime, RecordOutcome newOutcome, HistoryId attemptId) {
       KeyListener listener = options.keyListener();
       if (listener != null && !isComplete) {
         listener.onKeyAcknowledged(eventIndex, record.entity());
       }
       isAcknowledged = true;
-      oldestAcknowledgedEpoch = Math.min(oldestAcknowledgedEpoch, getRestoreEpoch(metadataVersion));
+      lastAcknowledgedId = attemptId;
       offset = newOffset;
       sourceTime = newSourceTime;
-      committedSourceTime = written.committedSourceTime();
-      sourceTimeGaps = written.sourceTimeGaps();
+      historyId = attemptId;
       outcome = newOutcome;
       countResolvedRecord();
     }
@@ -383,11 +374,11 @@ final class WriteOperation {
 
   private void recordWrites(Session session) {
     synchronized (session) {
-      session.observeTable(routing.getTable());
+      ClusterHistory history = routing.getTable().history();
+      // If the table lacks the session's id, that is newer, or the next read discards the offsets.
+      session.tryEnterHistory(history, null);
       for (PendingRecord record : records) {
-        if (record.isAcknowledged && session.matchesEpoch(record.metadataVersion)) {
-          session.recordSourceTime(
-              record.getPartition(), record.committedSourceTime, record.sourceTimeGaps);
+        if (record.isAcknowledged && history.isValid(record.historyId)) {
           session.recordWrite(record.getPartition(), record.offset);
         }
       }
@@ -395,9 +386,9 @@ final class WriteOperation {
   }
 
   private List<WriteResult> collectResults() {
-    int epoch = getRestoreEpoch(routing.getTable().metadataVersion());
+    ClusterHistory history = routing.getTable().history();
     for (PendingRecord record : records) {
-      if (record.isAcknowledged && getRestoreEpoch(record.metadataVersion) != epoch) {
+      if (record.isAcknowledged && !history.isValid(record.historyId)) {
         record.error = RESTORED_ERROR;
       }
     }

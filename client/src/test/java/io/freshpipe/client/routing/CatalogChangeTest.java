@@ -15,8 +15,9 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamSchema.Field;
+import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -30,7 +31,8 @@ import org.junit.jupiter.api.Test;
 
 /** A change of the catalog rejects no valid event, and gives none another meaning. */
 class CatalogChangeTest {
-  private static final long RESTORED_VERSION = MetadataVersions.withRestoreEpoch(1, 7);
+  private static final ClusterHistory RESTORED_HISTORY =
+      ClusterHistory.INITIAL.withId(new HistoryId(3, 7), true);
   private static final Field FEE = new Field("fee", FieldType.LONG);
   private static final Field TIP = new Field("tip", FieldType.LONG);
 
@@ -104,7 +106,8 @@ class CatalogChangeTest {
     refreshTable();
     EventBuilder builder = createBuilder();
     for (int streamId : List.of(2, 3)) {
-      defineStream(RESTORED_VERSION + streamId, streamId, FEE, TIP);
+      defineStream(1 + streamId, streamId, FEE, TIP);
+      cluster.table = cluster.table.withHistory(RESTORED_HISTORY);
       refreshTable();
       String eventId = "e-" + streamId;
       builder.begin(eventId, CLUSTER_TIME).setString(0, "c-1").setLong(1, 100).setLong(2, 1);
@@ -122,7 +125,8 @@ class CatalogChangeTest {
     cluster.writeValidator = write -> ErrorCode.UNAVAILABLE;
     EncodedEvent event = encode("a", "tip", 100);
     List<WriteResult> results = startWrite(event);
-    defineStream(RESTORED_VERSION, 2, FEE, TIP);
+    defineStream(3, 2, FEE, TIP);
+    cluster.table = cluster.table.withHistory(RESTORED_HISTORY);
     cluster.runFor(500);
     cluster.writeValidator = write -> null;
     cluster.runFor(500);

@@ -2,11 +2,14 @@ package io.freshpipe.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
-import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
 import io.freshpipe.protocol.message.RoutingTable;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,11 +17,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored copy of the cluster has the address of one of the original's nodes. */
 class ClusterCopyTest {
-  private static final long COPY_VERSION = MetadataVersions.withRestoreEpoch(1, 7);
+  private static final long COPY_VERSION = 7;
+  private static final RoutingTable ORIGINAL_TABLE =
+      FakeCluster.addHistoryId(FakeCluster.createTable(1), 1, false);
 
   @Test
   void clientStaysWithTheOriginalEvenIfThatLaterPauses() {
-    FakeCluster cluster = new FakeCluster();
+    FakeCluster cluster = createOriginal();
     startCopy(cluster);
     assertThat(getVersion(cluster)).isEqualTo(1);
 
@@ -33,26 +38,36 @@ class ClusterCopyTest {
   void newClientTakesTheTableOfTheOriginal(int copyId) {
     FakeCluster cluster =
         new FakeCluster(
-            1, node -> node.offeredTable = node.id == copyId ? createCopyTable(copyId) : null);
+            1,
+            node ->
+                node.offeredTable = node.id == copyId ? createCopyTable(copyId) : ORIGINAL_TABLE);
 
     assertThat(getVersion(cluster)).isEqualTo(1);
   }
 
   @Test
-  void clientFollowsARestoreAtNewAddressesOnceTheFormerNodesHaveStopped() {
-    FakeCluster cluster = new FakeCluster();
-    cluster.hasMetadataLeader = false;
-    cluster.getNode(2).isPaused = true;
-    startCopy(cluster);
-    assertThat(getVersion(cluster)).isEqualTo(1);
-
+  void clientWritesNothingToACopyWhileTheOriginalIsDown() {
+    FakeCluster cluster = createOriginal();
+    cluster.killNode(2);
     cluster.killNode(3);
-    cluster.runFor(15_000);
-    assertThat(getVersion(cluster)).isEqualTo(COPY_VERSION);
+    startCopy(cluster);
+
+    EncodedEvent event = cluster.core.getEncoder().encode("payments", Fixtures.createEvent("a"));
+    List<WriteResult> results =
+        cluster.awaitResult(
+            60_000,
+            callback ->
+                cluster.core.write(
+                    List.of(event),
+                    WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(30)),
+                    callback));
+
+    assertThat(results).noneMatch(WriteResult::isAcknowledged);
+    assertThat(cluster.logs).isEmpty();
   }
 
   @Test
-  void formerNodesWithoutALeaderOnlyDelayAConfirmedTable() {
+  void formerNodesWithoutALeaderDoNotKeepANewClient() {
     FakeCluster cluster = createClusterWithLeaderlessOriginal();
     readFor(cluster, 10_000);
 
@@ -61,8 +76,9 @@ class ClusterCopyTest {
 
   @Test
   void clientStaysWithAnOriginalThatIsElectingALeader() {
-    FakeCluster cluster = createClusterWithLeaderlessOriginal();
-    cluster.nodes.forEach(node -> node.hasLeaderContact = true);
+    FakeCluster cluster = createOriginal();
+    cluster.nodes.forEach(node -> node.hasLeaderContact = node.id == 1);
+    startCopy(cluster);
     readFor(cluster, 10_000);
 
     assertThat(getVersion(cluster)).isEqualTo(1);
@@ -77,7 +93,8 @@ class ClusterCopyTest {
                 node.offeredTable =
                     node.id == 1
                         ? createCopyTable(1)
-                        : Fixtures.createTable(1, id -> "host-" + id + (id == 1 ? ":2" : ":1")));
+                        : Fixtures.createTable(1, id -> "host-" + id + (id == 1 ? ":2" : ":1"))
+                            .withHistory(ORIGINAL_TABLE.history()));
     cluster.runFor(10_000);
     cluster.killNode(1);
     cluster.runFor(10_000);
@@ -87,25 +104,36 @@ class ClusterCopyTest {
 
   @Test
   void clientFollowsALaterRestoreAtTheAddressesOfARefusedCopy() {
-    FakeCluster cluster = new FakeCluster();
+    FakeCluster cluster = createOriginal();
     startCopy(cluster);
-    long restoredVersion = MetadataVersions.withRestoreEpoch(1, 8);
-    cluster.getNode(1).offeredTable =
-        Fixtures.createTable(restoredVersion, id -> (id == 1 ? "host-" : "copy-") + id + ":1");
-    cluster.killNode(2);
+    long restoredVersion = COPY_VERSION + 1;
+    RoutingTable restored =
+        FakeCluster.addHistoryId(
+            Fixtures.createTable(restoredVersion, id -> (id < 3 ? "host-" : "copy-") + id + ":1"),
+            3,
+            true);
+    cluster.nodes.forEach(node -> node.offeredTable = restored);
     cluster.killNode(3);
     cluster.runFor(15_000);
 
     assertThat(getVersion(cluster)).isEqualTo(restoredVersion);
   }
 
-  /** Returns a cluster whose client has been offered the copy's confirmed table for 2 s. */
   private static FakeCluster createClusterWithLeaderlessOriginal() {
-    FakeCluster cluster = new FakeCluster(1, node -> node.hasLeaderContact = node.id == 1);
+    FakeCluster cluster =
+        new FakeCluster(
+            1,
+            node -> {
+              node.offeredTable = ORIGINAL_TABLE;
+              node.hasLeaderContact = false;
+            });
     cluster.getNode(1).offeredTable = createCopyTable(1);
-    cluster.getNode(1).answerVersion = COPY_VERSION;
-    readFor(cluster, 2_000);
+    cluster.getNode(1).hasLeaderContact = true;
     return cluster;
+  }
+
+  private static FakeCluster createOriginal() {
+    return new FakeCluster(1, node -> node.offeredTable = ORIGINAL_TABLE);
   }
 
   private static void readFor(FakeCluster cluster, int durationMillis) {
@@ -118,7 +146,6 @@ class ClusterCopyTest {
   private static void startCopy(FakeCluster cluster) {
     FakeCluster.Node copy = cluster.getNode(1);
     copy.offeredTable = createCopyTable(1);
-    copy.answerVersion = COPY_VERSION;
     copy.routingRequestCount = 0;
     cluster.core.read(List.of(new KeyRead("cards", "c-1")), ReadOptions.DEFAULT, context -> {});
     cluster.runFor(30_000);
@@ -126,8 +153,10 @@ class ClusterCopyTest {
   }
 
   private static RoutingTable createCopyTable(int sharedId) {
-    return Fixtures.createTable(
-        COPY_VERSION, id -> (id == sharedId ? "host-" : "copy-") + id + ":1");
+    return FakeCluster.addHistoryId(
+        Fixtures.createTable(COPY_VERSION, id -> (id == sharedId ? "host-" : "copy-") + id + ":1"),
+        2,
+        true);
   }
 
   private static long getVersion(FakeCluster cluster) {

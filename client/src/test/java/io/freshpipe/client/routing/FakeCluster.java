@@ -7,6 +7,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ClockLimits;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -73,11 +74,11 @@ final class FakeCluster implements ClientTransport {
     boolean dropsAcknowledgments;
     long delay;
     long bound = 10 * MILLISECOND;
-    long lostClockTime; // If set, the node names this version in its answers, or this term and no
-    // leader.
-    Long answerVersion;
+    long lostClockTime;
+
+    // If set, the node names this term and no leader.
     Long candidateTerm;
-    // If set, the node offers this table instead of the cluster's.
+    // If set, the node has this table instead of the cluster's.
     RoutingTable offeredTable;
     long offset = 100;
     long restartCount;
@@ -113,6 +114,12 @@ final class FakeCluster implements ClientTransport {
 
   static RoutingTable createTable(long version, String... extraFields) {
     return Fixtures.createTable(version, id -> "host-" + id + ":1", extraFields);
+  }
+
+  /** Returns {@code table} with one more history id. {@code isRestore} invalidates the others. */
+  static RoutingTable addHistoryId(RoutingTable table, long nonce, boolean isRestore) {
+    return table.withHistory(
+        table.history().withId(new HistoryId(table.metadataVersion(), nonce), isRestore));
   }
 
   Node getNode(int nodeId) {
@@ -207,13 +214,17 @@ final class FakeCluster implements ClientTransport {
 
   private Response serveRequest(Node node, Request request) {
     long id = request.requestId();
+    RoutingTable offered = Objects.requireNonNullElse(node.offeredTable, table);
+    HistoryId historyId = offered.history().getCurrentId();
     if (request instanceof Request.GetRouting routing) {
       node.routingRequestCount++;
-      RoutingTable offered = Objects.requireNonNullElse(node.offeredTable, table);
       return new Response.Routing(
           id,
           getClusterTime(),
-          routing.knownMetadataVersion() < offered.metadataVersion() ? offered : null,
+          routing.knownMetadataVersion() < offered.metadataVersion()
+                  || !historyId.equals(routing.knownHistoryId())
+              ? offered
+              : null,
           hasMetadataLeader && node.hasLeaderContact);
     } else if (request instanceof Request.Read read) {
       node.reads.add(read);
@@ -222,7 +233,7 @@ final class FakeCluster implements ClientTransport {
           ? createFailure(id, ErrorCode.BEHIND)
           : new Response.Context(
               id,
-              Objects.requireNonNullElse(node.answerVersion, table.metadataVersion()),
+              offered.metadataVersion(),
               1,
               node.offset,
               getClusterTime(),
@@ -237,7 +248,7 @@ final class FakeCluster implements ClientTransport {
                   table.catalog(),
                   table.replicas().size()),
               read.latest() ? ClockLimits.NONE : createClockLimits(node),
-              0);
+              historyId);
     } else if (request instanceof Request.ReadClock) {
       return new Response.Clock(id, node.id + node.restartCount, now - node.lostClockTime);
     } else if (request instanceof Request.Write write) {
@@ -246,6 +257,9 @@ final class FakeCluster implements ClientTransport {
           return createFailure(id, ErrorCode.REDIRECTED);
         }
         node = getNode(write.targetNodeId());
+      }
+      if (!write.historyId().equals(historyId)) {
+        return createFailure(id, ErrorCode.OTHER_HISTORY);
       }
       if (write.dropsFields() && write.metadataVersion() < table.metadataVersion()) {
         return createFailure(id, ErrorCode.STALE_CATALOG);

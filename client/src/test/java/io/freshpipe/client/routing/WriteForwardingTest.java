@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -70,7 +71,8 @@ class WriteForwardingTest {
   private Response forwardWrite(int nodeId) {
     byte[] record = encode("a").getRecords().get(0).bytes();
     Request.Write write =
-        new Request.Write(77, 0, 1, false, record, false, false, List.of(), nodeId);
+        new Request.Write(
+            77, 0, 1, HistoryId.INITIAL, false, record, false, false, List.of(), nodeId);
     return cluster.awaitResult(20, callback -> cluster.core.forwardWrite(write, callback));
   }
 

@@ -1,10 +1,12 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.restore.RecordedStart;
+import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
-import io.freshpipe.protocol.message.VersionGap;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     by view id
  * @param recentCommands the newest admin commands, oldest first
  * @param featureLevel which formats nodes may use; see {@link FeatureLevels}
- * @param versionGaps the newest ranges of skipped versions, oldest first
+ * @param recordedStarts by partition
  * @param secondLevelTimeMillis the cluster time at which the feature level reached 2, or 0 if it
  *     was never raised to that
  */
@@ -39,7 +41,8 @@ public record ClusterMetadata(
     Map<Integer, Long> replayedEventCounts,
     List<CommandOutcome> recentCommands,
     int featureLevel,
-    List<VersionGap> versionGaps,
+    ClusterHistory history,
+    Map<Integer, RecordedStart> recordedStarts,
     long secondLevelTimeMillis) {
   /** The id of the Raft group that replicates the metadata. Partitions have ids from 0. */
   public static final int METADATA_GROUP = -1;
@@ -56,10 +59,10 @@ public record ClusterMetadata(
     partitions = List.copyOf(partitions);
     replayedEventCounts = Collections.unmodifiableMap(new TreeMap<>(replayedEventCounts));
     recentCommands = List.copyOf(recentCommands);
-    versionGaps = List.copyOf(versionGaps);
+    recordedStarts = Map.copyOf(recordedStarts);
   }
 
-  /** Creates the metadata of a cluster that has skipped no version. */
+  /** Creates the metadata of a cluster that has had no metadata leader. */
   public ClusterMetadata(
       long version,
       String clusterId,
@@ -80,7 +83,8 @@ public record ClusterMetadata(
         replayedEventCounts,
         recentCommands,
         featureLevel,
-        List.of(),
+        ClusterHistory.INITIAL,
+        Map.of(),
         0);
   }
 
@@ -151,8 +155,12 @@ public record ClusterMetadata(
   }
 
   ClusterMetadata withRestoreEpoch(int restoreEpoch) {
+    return withHistory(MetadataVersions.withRestoreEpoch(version, restoreEpoch), history);
+  }
+
+  ClusterMetadata withHistory(long newVersion, ClusterHistory newHistory) {
     return new ClusterMetadata(
-        MetadataVersions.withRestoreEpoch(version, restoreEpoch),
+        newVersion,
         clusterId,
         nodes,
         metadataPlacement,
@@ -161,7 +169,8 @@ public record ClusterMetadata(
         replayedEventCounts,
         recentCommands,
         featureLevel,
-        versionGaps,
+        newHistory,
+        recordedStarts,
         secondLevelTimeMillis);
   }
 
@@ -181,6 +190,10 @@ public record ClusterMetadata(
   /** Returns the placement of a partition or of {@link #METADATA_GROUP}. */
   public Placement getPlacement(int groupId) {
     return groupId == METADATA_GROUP ? metadataPlacement : partitions.get(groupId);
+  }
+
+  public RecordedStart getRecordedStart(int partition) {
+    return recordedStarts.getOrDefault(partition, RecordedStart.NONE);
   }
 
   public @Nullable NodeEntry findNode(int nodeId) {
@@ -237,6 +250,15 @@ public record ClusterMetadata(
         .toList();
   }
 
+  /**
+   * Returns the stamp of a node's frames. An index node may run during a backup, so it opens no
+   * history.
+   */
+  public MetadataStamp createStamp(NodeRole role, boolean isHistoryOpen) {
+    return new MetadataStamp(
+        version, featureLevel, history.getCurrentId(), isHistoryOpen && role == NodeRole.REPLICA);
+  }
+
   /** Lists every host as a replica, since the node that a partition leaves may still lead it. */
   public RoutingTable toRoutingTable() {
     return new RoutingTable(
@@ -245,6 +267,6 @@ public record ClusterMetadata(
         partitions.stream().map(Placement::hosts).toList(),
         partitions.stream().map(placement -> placement.indexCopies().getHosts()).toList(),
         catalog,
-        versionGaps);
+        history);
   }
 }

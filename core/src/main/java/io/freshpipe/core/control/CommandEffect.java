@@ -105,7 +105,9 @@ record CommandEffect(
         new CommandOutcome(commandId, version, result),
         featureLevel,
         0,
-        featureLevel == 0 ? 0 : timeMillis);
+        featureLevel == 0 ? 0 : timeMillis,
+        null,
+        Map.of());
   }
 
   /** Returns a catalog in which {@code view} has another state. */

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.restore.LocalHistory;
 import org.jspecify.annotations.Nullable;
 
 /** What a node provides to its {@link ControlPlane}, on the event loop. */
@@ -18,6 +19,8 @@ public interface ControlHost {
   default long getTrustedTimeMillis() {
     return 0;
   }
+
+  LocalHistory getLocalHistory();
 
   /** Returns this node's replica of the metadata group, or null if it hosts none. */
   @Nullable RaftGroup getMetadataGroup();

@@ -3,8 +3,10 @@ package io.freshpipe.core.control;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -41,6 +43,8 @@ sealed interface ControlMessage {
    */
   record VersionAck(long storedVersion) implements PeriodicRequest {}
 
+  record HistoryReport(LocalHistory.Report report) implements PeriodicRequest {}
+
   /**
    * An admin command.
    *
@@ -56,15 +60,12 @@ sealed interface ControlMessage {
    *
    * @param replayedEventCounts by view id, so that a later leader never shows a lower count
    * @param totalEventCounts by view id, once every partition has reported; they divide a rate cap
-   * @param areGapsComplete whether the sender's metadata skips all versions that a restore
-   *     discarded
    */
   record Heartbeat(
       long term,
       long round,
       Map<Integer, Long> replayedEventCounts,
-      Map<Integer, Long> totalEventCounts,
-      boolean areGapsComplete)
+      Map<Integer, Long> totalEventCounts)
       implements ControlMessage {}
 
   /**
@@ -92,8 +93,8 @@ sealed interface ControlMessage {
   /** Asks any node for the metadata after the envelope's version. */
   record Fetch() implements ControlMessage {}
 
-  /** Committed deltas with consecutive versions. */
-  record Deltas(List<MetadataDelta> deltas) implements ControlMessage {}
+  /** Committed deltas with consecutive versions, and the history that they lead to. */
+  record Deltas(List<MetadataDelta> deltas, ClusterHistory history) implements ControlMessage {}
 
   /**
    * Committed metadata, for a node that is too far behind for deltas.

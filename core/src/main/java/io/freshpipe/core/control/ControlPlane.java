@@ -18,9 +18,11 @@ import io.freshpipe.core.control.ControlMessage.Snapshot;
 import io.freshpipe.core.control.ControlMessage.StatusReply;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -28,8 +30,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +65,7 @@ public final class ControlPlane {
   private final long replacementDelayNanos;
   private final MetadataCache cache;
   private final MetadataStore store;
-  private final VersionSkipper skipper;
+  private final LocalHistory localHistory;
   private final PeerGate peerGate;
   private final AddressPublisher addresses;
   private final FirstMetadataRule firstMetadataRule;
@@ -75,13 +79,14 @@ public final class ControlPlane {
   private final ReplayProgress progress = new ReplayProgress();
   private final DowntimeTracker downtimes = new DowntimeTracker();
   private final FetchBackoff fetches = new FetchBackoff();
+  private final Set<Integer> metadataReplicaIds = new HashSet<>();
   private @Nullable Controller controller;
   private @Nullable String clusterIdConflict;
   private List<NodeEntry> knownNodes = List.of();
   private Map<Integer, Long> replayTotals = Map.of();
   private long publishedVersion;
   private boolean isSynchronized;
-  private boolean areGapsComplete;
+  private boolean isDiskTrusted;
 
   public ControlPlane(
       NodeInfo self,
@@ -94,7 +99,7 @@ public final class ControlPlane {
   }
 
   /**
-   * Loads the cached metadata, blocking. It does not call {@code host}.
+   * Loads the cached metadata, blocking. It does not notify {@code host}.
    *
    * @throws IllegalArgumentException if the cached metadata belongs to a different cluster
    */
@@ -123,8 +128,8 @@ public final class ControlPlane {
     int storedEpoch = cache.loadRestoreEpoch();
     store = new MetadataStore(cached);
     store.setStoredEpoch(storedEpoch);
-    skipper = new VersionSkipper(runtime.clock().getMonotonicNanos(), store.getVersion() == 1);
-    peerGate = new PeerGate(self, storedEpoch, cache.loadPreviousEpochs());
+    localHistory = host.getLocalHistory();
+    peerGate = new PeerGate(self, storedEpoch);
     addresses = new AddressPublisher(self.address(), runtime.transport(), cached);
     firstMetadataRule =
         new FirstMetadataRule(self.id(), seedIds, runtime.transport()::isSeedAddress);
@@ -186,20 +191,15 @@ public final class ControlPlane {
                   MetadataVersions.findRestoreTime(metadata.version()).orElse(Instant.EPOCH),
                   restoreTime));
     }
-    RestoreMarkers.writeMarker(files, epoch, MetadataVersions.getRestoreEpoch(metadata.version()));
     MetadataCache.writeFile(files, metadata.withRestoreEpoch(epoch));
   }
 
-  /** Returns whether to accept a frame with the given metadata version and feature level. */
-  public boolean admitFrame(int peerId, long metadataVersion, int featureLevel) {
-    return peerGate.admitFrame(peerId, metadataVersion, featureLevel);
-  }
-
   /**
-   * Lets a node with no metadata adopt what one peer has offered, without a second peer's support.
-   * Returns whether the node was waiting for that.
+   * Lets a node with no metadata adopt what one peer has offered, without a second peer's support,
+   * and any node fetch from any peer. Returns whether the node was waiting for that.
    */
   public boolean trustOfferedMetadata() {
+    isDiskTrusted = true;
     firstMetadataRule.trustOffers();
     return store.getMetadata() == null && firstMetadataRule.hasOffers();
   }
@@ -235,6 +235,10 @@ public final class ControlPlane {
       }
       return refusal == null ? replicaReason : replicaReason + "; " + refusal;
     }
+    String historyReason = localHistory.findReadBlockedReason();
+    if (historyReason != null) {
+      return historyReason;
+    }
     String addressProblem = findAddressProblem();
     if (addressProblem != null) {
       return "the node " + addressProblem;
@@ -255,15 +259,6 @@ public final class ControlPlane {
    */
   public boolean isSynchronized() {
     return isSynchronized;
-  }
-
-  /**
-   * Returns whether a metadata leader has confirmed, since this node started, that the node's
-   * version gaps cover any restore. Until then a version that the node lacks may be a discarded
-   * one.
-   */
-  public boolean areGapsComplete() {
-    return areGapsComplete;
   }
 
   /** Returns whether the heartbeats of a metadata leader are arriving. */
@@ -299,6 +294,7 @@ public final class ControlPlane {
     ClusterMetadata metadata = store.getMetadata();
     if (metadata != null) {
       cache.storeInBackground(metadata, nowNanos);
+      localHistory.recordStoredVersion(cache.getStoredVersion());
       addresses.onTick(metadata, hasLeaderContact(), nowNanos);
     }
     reporter.onTick(metadata, nowNanos);
@@ -320,38 +316,42 @@ public final class ControlPlane {
     }
     if (envelope.clusterId().equals(clusterId)) {
       dispatchMessage(fromNodeId, fromNodeId, envelope);
-      onPeerVersion(fromNodeId, envelope.senderVersion());
     } else {
       refuseMessage(fromNodeId, envelope);
     }
   }
 
-  /** Fetches the missing metadata from a peer whose version is newer. */
-  public void onPeerVersion(int peerId, long metadataVersion) {
-    if (store.getMetadata() == null) {
-      firstMetadataRule.recordVersion(peerId, metadataVersion);
+  /** Handles the stamp of an admitted frame, and fetches the peer's metadata if that is newer. */
+  public void onPeerMetadata(int peerId, MetadataStamp stamp) {
+    ClusterMetadata metadata = store.getMetadata();
+    if (metadata == null) {
+      firstMetadataRule.recordStamp(peerId, stamp);
     }
-    if (metadataVersion > store.getVersion()
-        && canFetchMetadata(peerId)
+    if (stamp.isHistoryOpen()) {
+      localHistory.recordOpenPeer(stamp.historyId());
+    }
+    if (stamp.version() > store.getVersion()
+        && (metadata == null || canFetchMetadata(peerId, stamp, metadata))
         && fetches.tryStartFetch(peerId, runtime.clock().getMonotonicNanos())) {
       channel.sendMessage(peerId, new Fetch());
     }
   }
 
+  /** Notes that a peer has a replica of the metadata group, which old metadata may not show. */
+  public void recordMetadataReplica(int peerId) {
+    metadataReplicaIds.add(peerId);
+  }
+
   /**
-   * An index node that missed an unmarked restore has discarded versions, which the next version
-   * gap must cover. So it supplies no member of the metadata group, and no starting replica node.
+   * After a full stop, a node that missed a restore looks like one that is ahead. So until a
+   * history is open, only the metadata group supplies metadata.
    */
-  private boolean canFetchMetadata(int peerId) {
-    ClusterMetadata metadata = store.getMetadata();
-    if (metadata == null
-        || metadata.featureLevel() < FeatureLevels.SECOND
-        || self.role() == NodeRole.INDEX
-        || (isSynchronized && host.getMetadataGroup() == null)) {
-      return true;
-    }
-    NodeEntry peer = metadata.findNode(peerId);
-    return peer == null || peer.info().role() != NodeRole.INDEX;
+  private boolean canFetchMetadata(int peerId, MetadataStamp stamp, ClusterMetadata metadata) {
+    return stamp.isHistoryOpen()
+        || localHistory.isOpen()
+        || isDiskTrusted
+        || metadataReplicaIds.contains(peerId)
+        || metadata.metadataPlacement().hosts().contains(peerId);
   }
 
   /**
@@ -411,7 +411,7 @@ public final class ControlPlane {
               channel,
               relay,
               store,
-              skipper,
+              localHistory,
               progress,
               downtimes,
               addresses,
@@ -435,7 +435,6 @@ public final class ControlPlane {
         firstMetadataRule.recordLeaderContact(senderId);
         if (store.getVersion() >= envelope.senderVersion()) {
           isSynchronized = true;
-          areGapsComplete |= heartbeat.areGapsComplete();
         }
         heartbeat.replayedEventCounts().forEach(progress::raiseCount);
         replayTotals = heartbeat.totalEventCounts();
@@ -456,7 +455,11 @@ public final class ControlPlane {
               senderId,
               new Envelope(clusterId, relayed.originVersion(), relayed.message()));
       case Fetch _ -> onFetch(senderId, envelope.senderVersion());
-      case Deltas deltas -> deltas.deltas().forEach(store::applyDelta);
+      case Deltas deltas -> {
+        if (store.belongsTo(deltas.history())) {
+          deltas.deltas().forEach(store::applyDelta);
+        }
+      }
       case Snapshot snapshot -> onSnapshot(senderId, snapshot);
       case Refusal _ -> {}
     }
@@ -483,10 +486,10 @@ public final class ControlPlane {
   }
 
   private void onSnapshot(int senderId, Snapshot snapshot) {
-    if (store.getMetadata() != null) {
-      store.installSnapshot(snapshot.metadata());
-    } else {
+    if (store.getMetadata() == null) {
       firstMetadataRule.recordOffer(senderId, snapshot, runtime.clock().getMonotonicNanos());
+    } else if (store.belongsTo(snapshot.metadata().history())) {
+      store.installSnapshot(snapshot.metadata());
     }
   }
 
@@ -572,6 +575,8 @@ public final class ControlPlane {
 
   private void updateNodes(ClusterMetadata metadata) {
     peerGate.applyMetadata(metadata);
+    localHistory.applyMetadata(
+        metadata.version(), metadata.history().getCurrentId(), metadata.recordedStarts());
     if (!metadata.nodes().equals(knownNodes)) {
       knownNodes = metadata.nodes();
       relay.updateNodes(knownNodes);

@@ -9,6 +9,7 @@ import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
@@ -36,7 +37,7 @@ final class Controller {
   private final ControlRelay relay;
   private final StatusService statuses;
   private final MetadataStore store;
-  private final VersionSkipper skipper;
+  private final HistoryRecorder history;
   private final ReplayProgress progress;
   private final NodeTracker tracker;
   private final CommandQueue commands;
@@ -55,14 +56,14 @@ final class Controller {
   private long measurementDeadlineNanos;
   private long hintDeadlineNanos;
   private long lastTickNanos;
-  private boolean areGapsComplete;
+  private long historyDeadlineNanos;
 
   Controller(
       long term,
       ControlChannel channel,
       ControlRelay relay,
       MetadataStore store,
-      VersionSkipper skipper,
+      LocalHistory localHistory,
       ReplayProgress progress,
       DowntimeTracker downtimes,
       AddressPublisher addresses,
@@ -73,7 +74,7 @@ final class Controller {
     this.channel = channel;
     this.relay = relay;
     this.store = store;
-    this.skipper = skipper;
+    history = new HistoryRecorder(localHistory);
     this.progress = progress;
     startNanos = nowNanos;
     lastTickNanos = nowNanos;
@@ -110,6 +111,7 @@ final class Controller {
         topology.recordReport(report.report(), metadata);
       }
       case VersionAck ack -> tracker.recordStoredVersion(senderId, ack.storedVersion());
+      case ControlMessage.HistoryReport report -> history.addReport(report.report());
       case AdminRequest admin -> commands.addCommand(senderId, admin, nowNanos);
       case StatusRequest statusRequest -> {
         // A new leader stays silent until it has the reports; the sender then asks again.
@@ -130,7 +132,6 @@ final class Controller {
       tracker.skipPeriod(nowNanos - lastTickNanos, nowNanos);
     }
     lastTickNanos = nowNanos;
-    areGapsComplete = skipper.areGapsComplete(metadata, timeMillis, nowNanos);
     ControlMessage update = store.createUpdate(pushedVersion);
     if (update != null) {
       pushedVersion = metadata.version();
@@ -179,11 +180,14 @@ final class Controller {
 
   private @Nullable MetadataDelta createDelta(
       ClusterMetadata metadata, RaftGroup group, long timeMillis, long nowNanos) {
-    MetadataDelta skip = skipper.createDelta(metadata, timeMillis, nowNanos);
-    if (skip != null) {
-      return skip;
+    MetadataDelta delta = history.createOpeningDelta(metadata);
+    if (delta == null && nowNanos >= historyDeadlineNanos) {
+      historyDeadlineNanos = nowNanos + metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS;
+      delta = history.createReportDelta(metadata);
     }
-    MetadataDelta delta = readiness.createReadyDelta(metadata, nowNanos);
+    if (delta == null) {
+      delta = readiness.createReadyDelta(metadata, nowNanos);
+    }
     if (delta == null
         && (nowNanos >= scanDeadlineNanos || topology.hasUnregisteredRelease(metadata))) {
       // Every delta costs several messages for each node, so large clusters batch more changes.
@@ -225,7 +229,6 @@ final class Controller {
   }
 
   private Heartbeat createHeartbeat() {
-    return new Heartbeat(
-        term, round, progress.copyCounts(), progress.collectCompleteTotals(), areGapsComplete);
+    return new Heartbeat(term, round, progress.copyCounts(), progress.collectCompleteTotals());
   }
 }

@@ -77,7 +77,17 @@ public final class FeatureLevels {
       return null;
     }
     return new MetadataDelta(
-        metadata.version() + 1, List.of(), Map.of(), null, Map.of(), null, 0, 0, timeMillis);
+        metadata.version() + 1,
+        List.of(),
+        Map.of(),
+        null,
+        Map.of(),
+        null,
+        0,
+        0,
+        timeMillis,
+        null,
+        Map.of());
   }
 
   /** Returns why {@code node} cannot run at {@code level}, or null if it can. */

@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import static io.freshpipe.protocol.message.MetadataVersions.getRestoreEpoch;
 import static io.freshpipe.protocol.message.MetadataVersions.getSequence;
 
+import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,8 +26,7 @@ final class FirstMetadataRule {
   private final int nodeId;
   private final Set<Integer> seedIds;
   private final Predicate<NodeAddress> isSeedAddress;
-  // 0 for a peer that has no metadata either.
-  private final Map<Integer, Long> versionsByPeer = new HashMap<>();
+  private final Map<Integer, MetadataStamp> stampsByPeer = new HashMap<>();
 
   private final Map<Integer, ClusterMetadata> offersByPeer = new HashMap<>();
 
@@ -45,8 +45,8 @@ final class FirstMetadataRule {
     this.isSeedAddress = isSeedAddress;
   }
 
-  void recordVersion(int peerId, long version) {
-    versionsByPeer.put(peerId, version);
+  void recordStamp(int peerId, MetadataStamp stamp) {
+    stampsByPeer.put(peerId, stamp);
   }
 
   /** Notes that a peer is the metadata leader, or is in contact with one. */
@@ -68,7 +68,7 @@ final class FirstMetadataRule {
     voterIdsByPeer.put(
         senderId,
         snapshot.voterIds().isEmpty() ? offer.metadataPlacement().hosts() : snapshot.voterIds());
-    recordVersion(senderId, offer.version());
+    recordStamp(senderId, offer.createStamp(NodeRole.REPLICA, false));
     offersByPeer.put(senderId, offer);
     if (listsMostSeeds(offer)) {
       foreignPeerIds.remove(senderId);
@@ -107,9 +107,11 @@ final class FirstMetadataRule {
     // A cluster that runs at the seed addresses has not been replaced by a copy with a later epoch.
     boolean overridesCopies =
         peerIdsWithLeader.contains(senderId) && !foreignPeerIds.contains(senderId);
-    if (versionsByPeer.entrySet().stream()
+    if (stampsByPeer.entrySet().stream()
         .filter(peer -> !(overridesCopies && foreignPeerIds.contains(peer.getKey())))
-        .anyMatch(peer -> getRestoreEpoch(peer.getValue()) > getRestoreEpoch(offer.version()))) {
+        .anyMatch(
+            peer ->
+                getRestoreEpoch(peer.getValue().version()) > getRestoreEpoch(offer.version()))) {
       return false;
     }
     return isOverridden
@@ -119,26 +121,41 @@ final class FirstMetadataRule {
 
   private boolean isConfirmedByPeers(int senderId, ClusterMetadata offer) {
     long supporterCount =
-        versionsByPeer.entrySet().stream()
+        stampsByPeer.entrySet().stream()
             .filter(peer -> supportsOffer(peer.getKey(), peer.getValue(), offer))
             .count();
     if (isFounding(offer)
         && supporterCount
-            < versionsByPeer.values().stream().filter(version -> version != 0).count()) {
+            < stampsByPeer.values().stream().filter(stamp -> stamp.version() != 0).count()) {
       return false;
     }
-    return supporterCount >= 2
-        || Objects.requireNonNull(voterIdsByPeer.get(senderId)).stream()
+    if (supporterCount >= 2) {
+      return true;
+    }
+    boolean isDisputed =
+        stampsByPeer.values().stream()
+            .anyMatch(stamp -> hasSameEpoch(stamp, offer) && !sharesHistory(stamp, offer));
+    return !isDisputed
+        && Objects.requireNonNull(voterIdsByPeer.get(senderId)).stream()
             .allMatch(
                 hostId ->
-                    hostId == nodeId || versionsByPeer.containsKey(hostId) || !isUp(hostId, offer));
+                    hostId == nodeId || stampsByPeer.containsKey(hostId) || !isUp(hostId, offer));
   }
 
-  private boolean supportsOffer(int peerId, long version, ClusterMetadata offer) {
+  private boolean supportsOffer(int peerId, MetadataStamp stamp, ClusterMetadata offer) {
     // No quorum has committed version 1, so only its contents show that two peers agree.
     return isFounding(offer)
-        ? version == offer.version() && offer.equals(offersByPeer.get(peerId))
-        : version != 0 && getRestoreEpoch(version) == getRestoreEpoch(offer.version());
+        ? stamp.version() == offer.version() && offer.equals(offersByPeer.get(peerId))
+        : hasSameEpoch(stamp, offer) && sharesHistory(stamp, offer);
+  }
+
+  private static boolean hasSameEpoch(MetadataStamp stamp, ClusterMetadata offer) {
+    return stamp.version() != 0
+        && getRestoreEpoch(stamp.version()) == getRestoreEpoch(offer.version());
+  }
+
+  private static boolean sharesHistory(MetadataStamp stamp, ClusterMetadata offer) {
+    return offer.history().containsVersion(stamp.version(), stamp.historyId());
   }
 
   private static boolean isFounding(ClusterMetadata metadata) {

@@ -10,7 +10,6 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.io.IOException;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -55,15 +54,6 @@ final class MetadataCache {
     return markedVersion == 0
         ? PeerIdentity.UNKNOWN_EPOCH
         : MetadataVersions.getRestoreEpoch(markedVersion);
-  }
-
-  /** Reads the {@link RestoreMarkers}, blocking. */
-  Map<Integer, Integer> loadPreviousEpochs() {
-    try {
-      return RestoreMarkers.readPreviousEpochs(files);
-    } catch (IOException e) {
-      throw createAccessFailure(e);
-    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.message.ClusterHistory;
 
 /** The stored formats of metadata and deltas, in the encoding of {@link RecordCodec}. */
 public final class MetadataCodec {
@@ -9,6 +10,9 @@ public final class MetadataCodec {
       new RecordCodec<>("metadata", FORMAT_VERSION, ClusterMetadata.class);
   private static final RecordCodec<MetadataDelta> DELTAS =
       new RecordCodec<>("metadata delta", FORMAT_VERSION, MetadataDelta.class);
+
+  private static final RecordCodec<SkippedVersions.StoredRanges> SKIPPED_VERSIONS =
+      new RecordCodec<>("metadata", FORMAT_VERSION, SkippedVersions.StoredRanges.class);
 
   private MetadataCodec() {}
 
@@ -19,9 +23,13 @@ public final class MetadataCodec {
   /** Decodes metadata, or throws {@link MalformedDataException}. */
   public static ClusterMetadata decodeMetadata(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);
-    return input.readByte() == MetadataVersion1Reader.FORMAT_VERSION
-        ? new MetadataVersion1Reader(input).readMetadata()
-        : METADATA.decodeValue(bytes);
+    if (input.readByte() == MetadataVersion1Reader.FORMAT_VERSION) {
+      return new MetadataVersion1Reader(input).readMetadata();
+    }
+    ClusterMetadata metadata = METADATA.decodeValue(bytes);
+    return metadata.history().equals(ClusterHistory.INITIAL)
+        ? metadata.withHistory(metadata.version(), SKIPPED_VERSIONS.decodeValue(bytes).toHistory())
+        : metadata;
   }
 
   static byte[] encodeDelta(MetadataDelta delta) {

@@ -1,8 +1,9 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.restore.RecordedStart;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.MetadataVersions;
-import io.freshpipe.protocol.message.VersionGap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * @param placements changed placements, by group id
  * @param catalog the new catalog, or null if it is unchanged
  * @param featureLevel the new feature level, or 0 if it is unchanged
- * @param skippedVersionCount how far the resulting version is above {@code version}; see {@link
- *     VersionGap}
+ * @param skippedVersionCount how far the resulting version is above {@code version}, in a delta
+ *     from before release 0.3.0
  * @param featureLevelTimeMillis the cluster time of a new {@code featureLevel}; without one, a
  *     corrected {@link ClusterMetadata#secondLevelTimeMillis}; or 0
+ * @param history the new history, or null if it is unchanged
+ * @param recordedStarts changed starts, by partition
  */
 record MetadataDelta(
     long version,
@@ -32,9 +35,10 @@ record MetadataDelta(
     @Nullable CommandOutcome outcome,
     int featureLevel,
     long skippedVersionCount,
-    long featureLevelTimeMillis) {
+    long featureLevelTimeMillis,
+    @Nullable ClusterHistory history,
+    Map<Integer, RecordedStart> recordedStarts) {
   static final int MAX_RECENT_COMMAND_COUNT = 64;
-  private static final int MAX_VERSION_GAP_COUNT = 256;
 
   MetadataDelta(
       long version,
@@ -44,7 +48,18 @@ record MetadataDelta(
       Map<Integer, Long> replayedEventCounts,
       @Nullable CommandOutcome outcome,
       int featureLevel) {
-    this(version, nodes, placements, catalog, replayedEventCounts, outcome, featureLevel, 0, 0);
+    this(
+        version,
+        nodes,
+        placements,
+        catalog,
+        replayedEventCounts,
+        outcome,
+        featureLevel,
+        0,
+        0,
+        null,
+        Map.of());
   }
 
   MetadataDelta(
@@ -55,6 +70,12 @@ record MetadataDelta(
       Map<Integer, Long> replayedEventCounts,
       @Nullable CommandOutcome outcome) {
     this(version, nodes, placements, catalog, replayedEventCounts, outcome, 0);
+  }
+
+  static MetadataDelta createHistoryDelta(
+      long version, @Nullable ClusterHistory history, Map<Integer, RecordedStart> starts) {
+    return new MetadataDelta(
+        version, List.of(), Map.of(), null, Map.of(), null, 0, 0, 0, history, starts);
   }
 
   /** Ignores the restore epoch, since a restored log holds deltas from before the restore. */
@@ -88,17 +109,25 @@ record MetadataDelta(
         newCounts,
         newCommands,
         Math.max(featureLevel, base.featureLevel()),
-        skippedVersionCount == 0 ? base.versionGaps() : addVersionGap(base),
+        mergeHistory(base),
+        recordedStarts.isEmpty() ? base.recordedStarts() : mergeStarts(base),
         featureLevel == FeatureLevels.SECOND || (featureLevel == 0 && featureLevelTimeMillis != 0)
             ? featureLevelTimeMillis
             : base.secondLevelTimeMillis());
   }
 
-  private List<VersionGap> addVersionGap(ClusterMetadata base) {
-    List<VersionGap> gaps = new ArrayList<>(base.versionGaps());
-    long first = MetadataVersions.getSequence(version);
-    gaps.add(new VersionGap(first, first + skippedVersionCount - 1));
-    return gaps.subList(Math.max(0, gaps.size() - MAX_VERSION_GAP_COUNT), gaps.size());
+  private ClusterHistory mergeHistory(ClusterMetadata base) {
+    if (skippedVersionCount > 0) {
+      long first = MetadataVersions.getSequence(version);
+      return new SkippedVersions(first, first + skippedVersionCount - 1).addIdTo(base.history());
+    }
+    return history == null ? base.history() : history;
+  }
+
+  private Map<Integer, RecordedStart> mergeStarts(ClusterMetadata base) {
+    Map<Integer, RecordedStart> starts = new TreeMap<>(base.recordedStarts());
+    starts.putAll(recordedStarts);
+    return starts;
   }
 
   private List<NodeEntry> mergeNodes(ClusterMetadata base) {

@@ -6,6 +6,7 @@ import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -45,6 +46,12 @@ final class MetadataStore {
     return metadata == null ? 0 : metadata.version();
   }
 
+  /** Returns false if this node's metadata is of another history than a peer's update. */
+  boolean belongsTo(ClusterHistory history) {
+    return metadata != null
+        && history.containsVersion(metadata.version(), metadata.history().getCurrentId());
+  }
+
   /** Applies a committed delta if it has the next version. */
   void applyDelta(MetadataDelta delta) {
     if (metadata != null && delta.followsVersion(metadata.version())) {
@@ -82,7 +89,7 @@ final class MetadataStore {
     // Each change of the catalog holds all of it, and the event loop encodes the message.
     return deltas.stream().filter(delta -> delta.catalog() != null).count() > 1
         ? new Snapshot(metadata)
-        : new Deltas(deltas);
+        : new Deltas(deltas, metadata.history());
   }
 
   /** Applies the group's newly committed entries, and compacts its log. */

@@ -7,6 +7,7 @@ import io.freshpipe.core.control.ControlMessage.PeriodicRequest;
 import io.freshpipe.core.control.ControlMessage.Registration;
 import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
+import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Regrouping;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -54,6 +55,7 @@ final class NodeReporter {
   private long reportDeadlineNanos;
   private long keepaliveDeadlineNanos;
   private long pollDeadlineNanos;
+  private long historyDeadlineNanos;
   private long polledStateHash;
   private int replicaCount;
   private long reportedDigest;
@@ -141,11 +143,22 @@ final class NodeReporter {
     if (nowNanos >= pollDeadlineNanos) {
       sendReportIfNeeded(metadata, nowNanos);
     }
+    if (nowNanos >= historyDeadlineNanos) {
+      sendHistoryReport(metadata, nowNanos);
+    }
     long storedVersion = storedVersionSupplier.getAsLong();
     if (reportedVersion != metadata.version()
         || reportedStoredVersion != storedVersion
         || (nowNanos >= keepaliveDeadlineNanos && keepaliveDeadlineNanos < reportDeadlineNanos)) {
       sendToLeader(new VersionAck(storedVersion), metadata, nowNanos);
+    }
+  }
+
+  private void sendHistoryReport(ClusterMetadata metadata, long nowNanos) {
+    LocalHistory.Report report = host.getLocalHistory().takeReport();
+    if (report != null) {
+      historyDeadlineNanos = nowNanos + metadata.nodes().size() * REPORT_INTERVAL_PER_NODE_NANOS;
+      relay.sendUpstream(List.of(leaderId), new ControlMessage.HistoryReport(report), nowNanos);
     }
   }
 

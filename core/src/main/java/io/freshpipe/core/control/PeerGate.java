@@ -2,9 +2,10 @@ package io.freshpipe.core.control;
 
 import static io.freshpipe.core.transport.PeerIdentity.UNKNOWN_EPOCH;
 
+import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
-import io.freshpipe.protocol.message.VersionGap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -21,7 +22,6 @@ public final class PeerGate {
   private static final Logger LOG = LoggerFactory.getLogger(PeerGate.class);
 
   private final NodeInfo self;
-  private final Map<Integer, Integer> previousEpochs;
   private final Map<Integer, String> refusalsByPeer = new ConcurrentSkipListMap<>();
   // A refused process can share its node id with an admitted one, whose frames clear the refusal.
   private final Map<Integer, String> loggedRefusals = new ConcurrentHashMap<>();
@@ -29,8 +29,7 @@ public final class PeerGate {
   private volatile @Nullable ClusterMetadata ownMetadata;
 
   /** {@code storedEpoch} is the restore epoch of the node's disk, or {@code UNKNOWN_EPOCH}. */
-  PeerGate(NodeInfo self, int storedEpoch, Map<Integer, Integer> previousEpochs) {
-    this.previousEpochs = previousEpochs;
+  PeerGate(NodeInfo self, int storedEpoch) {
     this.self = self;
     ownEpoch = storedEpoch;
   }
@@ -43,13 +42,13 @@ public final class PeerGate {
   public PeerIdentity createIdentity(long incarnation) {
     ClusterMetadata metadata = ownMetadata;
     return metadata == null
-        ? new PeerIdentity(incarnation, ownEpoch, 0, 0, previousEpochs)
+        ? new PeerIdentity(incarnation, ownEpoch, 0, 0, HistoryId.INITIAL)
         : new PeerIdentity(
             incarnation,
             ownEpoch,
             metadata.getPartitionCount(),
             metadata.version(),
-            previousEpochs);
+            metadata.history().getCurrentId());
   }
 
   /** Returns why a connection is refused, or null. With no identity, the latest frame decides. */
@@ -58,10 +57,8 @@ public final class PeerGate {
       return refusalsByPeer.get(peerId);
     }
     String refusal =
-        findHistoryMismatch(peerId, identity.restoreEpoch(), identity.metadataVersion());
-    if (refusal == null) {
-      refusal = findPreviousEpochMismatch(peerId, identity.previousEpochs());
-    }
+        findHistoryMismatch(
+            peerId, identity.restoreEpoch(), identity.metadataVersion(), identity.historyId());
     if (refusal == null) {
       refusal = findPartitionMismatch(peerId, identity.partitionCount());
     }
@@ -71,10 +68,9 @@ public final class PeerGate {
     return refusal;
   }
 
-  /** Returns whether to accept a frame. {@code peerVersion} is 0 if the peer has no metadata. */
-  boolean admitFrame(int peerId, long peerVersion, int peerFeatureLevel) {
-    String refusal =
-        peerVersion == 0 ? null : findFrameRefusal(peerId, peerVersion, peerFeatureLevel);
+  /** Returns whether to accept a frame. */
+  public boolean admitFrame(int peerId, MetadataStamp stamp) {
+    String refusal = stamp.version() == 0 ? null : findFrameRefusal(peerId, stamp);
     if (refusal == null) {
       refusalsByPeer.remove(peerId);
     } else {
@@ -95,19 +91,30 @@ public final class PeerGate {
     }
   }
 
-  private @Nullable String findFrameRefusal(int peerId, long peerVersion, int peerFeatureLevel) {
+  private @Nullable String findFrameRefusal(int peerId, MetadataStamp stamp) {
     String mismatch =
-        findHistoryMismatch(peerId, MetadataVersions.getRestoreEpoch(peerVersion), peerVersion);
-    return mismatch != null ? mismatch : FeatureLevels.findIncompatibility(self, peerFeatureLevel);
+        findHistoryMismatch(
+            peerId,
+            MetadataVersions.getRestoreEpoch(stamp.version()),
+            stamp.version(),
+            stamp.historyId());
+    return mismatch != null
+        ? mismatch
+        : FeatureLevels.findIncompatibility(self, stamp.featureLevel());
   }
 
-  private @Nullable String findHistoryMismatch(int peerId, int peerEpoch, long peerVersion) {
+  /**
+   * An id that is newer than this node's metadata cannot be checked here. The peer then decides.
+   */
+  private @Nullable String findHistoryMismatch(
+      int peerId, int peerEpoch, long peerVersion, HistoryId historyId) {
     String mismatch = findEpochMismatch(peerId, peerEpoch);
     ClusterMetadata metadata = ownMetadata;
     if (mismatch == null
         && metadata != null
-        && VersionGap.isSkipped(metadata.versionGaps(), peerVersion)) {
-      return "node %d has changes from after the backup or copy that node %d started from; restore both from the same backup, or empty the outdated node's data_dir"
+        && !historyId.followsVersion(metadata.version())
+        && !metadata.history().containsVersion(peerVersion, historyId)) {
+      return "nodes %d and %d have different histories, since one of them missed a restore; restore both from the same backup, or empty the outdated node's data_dir"
           .formatted(peerId, self.id());
     }
     return mismatch;
@@ -120,23 +127,6 @@ public final class PeerGate {
     }
     return "node %d was %s, but node %d was %s; restore both from the same backup with the same --time, or empty the outdated node's data_dir"
         .formatted(peerId, describeRestore(peerEpoch), self.id(), describeRestore(epoch));
-  }
-
-  /** Compares the restores that both disks have recorded. An emptied disk has recorded none. */
-  private @Nullable String findPreviousEpochMismatch(int peerId, Map<Integer, Integer> peerEpochs) {
-    for (Map.Entry<Integer, Integer> restore : previousEpochs.entrySet()) {
-      int peerEpoch = peerEpochs.getOrDefault(restore.getKey(), restore.getValue());
-      if (peerEpoch != restore.getValue()) {
-        return "before both were %s, the data of node %d was %s, but that of node %d was %s; empty the data_dir of the node that missed a restore, or restore both from a backup of one history"
-            .formatted(
-                describeRestore(restore.getKey()),
-                peerId,
-                describeRestore(peerEpoch),
-                self.id(),
-                describeRestore(restore.getValue()));
-      }
-    }
-    return null;
   }
 
   private @Nullable String findPartitionMismatch(int peerId, int peerCount) {

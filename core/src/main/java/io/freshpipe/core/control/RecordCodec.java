@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.ClusterHistory;
 import java.io.ByteArrayOutputStream;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -36,7 +37,8 @@ import tools.jackson.dataformat.smile.SmileMapper;
  * back-references for repeated names. The names of components and enum constants are the format.
  *
  * <p>A reader ignores a component that it does not know. An absent primitive is zero, an absent
- * collection is empty, and any other component is required unless it is {@link Nullable}.
+ * collection or history is empty, and any other component is required unless it is {@link
+ * Nullable}.
  */
 final class RecordCodec<T> {
   private static final SmileMapper MAPPER =
@@ -159,7 +161,10 @@ final class RecordCodec<T> {
         return JsonSetter.Value.empty();
       }
       return JsonSetter.Value.forValueNulls(
-          parameter.getType().isContainerType() ? Nulls.AS_EMPTY : Nulls.FAIL, Nulls.FAIL);
+          parameter.getType().isContainerType() || component.getType() == ClusterHistory.class
+              ? Nulls.AS_EMPTY
+              : Nulls.FAIL,
+          Nulls.FAIL);
     }
   }
 }

@@ -4,9 +4,7 @@ import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.serving.IndexBatch;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A message between an index node and a replica. Messages arrive in order, with losses. */
 public sealed interface FeedMessage {
@@ -64,23 +62,9 @@ public sealed interface FeedMessage {
   /** The answer to a {@link BaseRequest}. */
   record BaseStatus(int partition, int viewId, BaseOffer offer) implements Downstream {}
 
-  /**
-   * One element of a subscription. {@code sequence} counts from 1, so a loss shows as a gap.
-   *
-   * @param sourceTimeGaps the feeder's; null if the subscription has already delivered them, or if
-   *     the feeder's release has none
-   */
-  record Delivery(
-      int partition,
-      long subscriptionId,
-      long sequence,
-      Payload payload,
-      @Nullable SourceTimeGaps sourceTimeGaps)
-      implements Downstream {
-    public Delivery(int partition, long subscriptionId, long sequence, Payload payload) {
-      this(partition, subscriptionId, sequence, payload, null);
-    }
-  }
+  /** One element of a subscription. {@code sequence} counts from 1, so a loss shows as a gap. */
+  record Delivery(int partition, long subscriptionId, long sequence, Payload payload)
+      implements Downstream {}
 
   /** What a {@link Delivery} carries. */
   sealed interface Payload {}

@@ -22,7 +22,6 @@ import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import java.util.List;
 import java.util.Objects;
 
@@ -42,8 +41,6 @@ public final class FeedMessageCodec {
   private static final int CATCH_UP = 2;
   private static final int VIEW_BEHIND = 3;
   private static final int RESTART = 4;
-
-  private static final int DELIVERY_GAPS_TAG = 1;
 
   private FeedMessageCodec() {}
 
@@ -73,17 +70,9 @@ public final class FeedMessageCodec {
         writeFields(output, offer.foldedCount(), offer.totalCount());
         output.writeString(Objects.requireNonNullElse(offer.throttleReason(), ""));
       }
-      case Delivery(
-              int partition,
-              long subscriptionId,
-              long sequence,
-              Payload payload,
-              SourceTimeGaps gaps) -> {
+      case Delivery(int partition, long subscriptionId, long sequence, Payload payload) -> {
         writeFields(output, DELIVERY, partition, subscriptionId, sequence);
         writePayload(payload, output);
-        if (gaps != null) {
-          output.writeField(DELIVERY_GAPS_TAG, () -> gaps.writeTo(output));
-        }
       }
     }
   }
@@ -113,8 +102,7 @@ public final class FeedMessageCodec {
               input.readVarInt(),
               input.readVarLong(),
               input.readVarLong(),
-              readPayload(input, pool),
-              input.seekField(DELIVERY_GAPS_TAG) ? SourceTimeGaps.readFrom(input) : null);
+              readPayload(input, pool));
       default -> throw new MalformedDataException("unknown feed message type " + type);
     };
   }

@@ -14,7 +14,6 @@ import io.freshpipe.core.view.ViewPrograms;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,6 @@ public final class IndexCopy implements ReadSource {
   private long inactiveLoadDeadlineNanos = Long.MAX_VALUE;
   private Position position = new Position(new IndexedWatermark(0, Watermark.INITIAL), 0);
   private Watermark logWatermark = Watermark.INITIAL;
-  private SourceTimeGaps sourceTimeGaps = SourceTimeGaps.NONE;
   private long subscriptionId;
   private long receivedSequence;
   private long batchCount;
@@ -94,11 +92,6 @@ public final class IndexCopy implements ReadSource {
   @Override
   public Watermark getGroupWatermark(int groupId) {
     return laggingGroups.getWatermark(groupId, index.getMark().watermark());
-  }
-
-  @Override
-  public SourceTimeGaps getSourceTimeGaps() {
-    return sourceTimeGaps;
   }
 
   @Override
@@ -268,7 +261,6 @@ public final class IndexCopy implements ReadSource {
           return;
         }
         if (delivery.sequence() == ++receivedSequence && index.hasQueueSpace()) {
-          sourceTimeGaps = Objects.requireNonNullElse(delivery.sourceTimeGaps(), sourceTimeGaps);
           applyPayload(delivery.payload());
         } else {
           renewSubscription();

@@ -39,6 +39,7 @@ public final class IndexService {
   private final Map<Integer, IndexCopy> copies = new TreeMap<>();
   private final Map<Integer, Feed> feedsByNodeId = new TreeMap<>();
 
+  private @Nullable ClusterMetadata appliedMetadata;
   private long subscriptionCount;
 
   /** What the next {@link FeedMessage.Progress} tells one feeder. */
@@ -111,6 +112,13 @@ public final class IndexService {
     int nodeId = host.getNodeId();
     for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
       Placement placement = metadata.getPlacement(partition);
+      int lossCount = metadata.getRecordedStart(partition).lossCount();
+      // The copy may have events that the log has lost.
+      if (copies.containsKey(partition)
+          && appliedMetadata != null
+          && appliedMetadata.getRecordedStart(partition).lossCount() != lossCount) {
+        copies.remove(partition).delete();
+      }
       if (placement.indexCopies().getHosts().contains(nodeId)) {
         copies
             .computeIfAbsent(
@@ -129,6 +137,7 @@ public final class IndexService {
         copies.remove(partition).delete();
       }
     }
+    appliedMetadata = metadata;
     copies.values().forEach(copy -> copy.setViewIds(programs.getViewIds()));
   }
 

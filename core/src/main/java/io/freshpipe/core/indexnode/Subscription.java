@@ -14,7 +14,6 @@ import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewPrograms;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -48,7 +47,6 @@ final class Subscription {
   private final ArrayDeque<GroupCursor> joiningGroups = new ArrayDeque<>();
   private final List<FeedMessage.JoiningView> uncompiledViews;
   private @Nullable Processor processor;
-  private @Nullable SourceTimeGaps sentGaps;
   private long sentCount;
   private long sentIndex;
   private long sentProofNanos;
@@ -354,12 +352,9 @@ final class Subscription {
   }
 
   private void sendPayload(FeedMessage.Payload payload) {
-    SourceTimeGaps gaps = log.getSourceTimeGaps();
-    SourceTimeGaps changedGaps = gaps.equals(sentGaps) ? null : gaps;
-    sentGaps = gaps;
     host.sendFeedMessage(
         subscriber.getNodeId(),
         new FeedMessage.Delivery(
-            request.partition(), request.subscriptionId(), ++sentCount, payload, changedGaps));
+            request.partition(), request.subscriptionId(), ++sentCount, payload));
   }
 }

@@ -1,15 +1,13 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.StreamFingerprint;
-import io.freshpipe.protocol.message.VersionGap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,56 +18,34 @@ final class ForeignRequests {
   private ForeignRequests() {}
 
   /** Returns null if the node may serve {@code request}. */
-  static @Nullable Response findRefusal(
-      ShardContext context, ControlPlane control, Request request) {
+  static @Nullable Response findRefusal(ShardContext context, Request request) {
     return switch (request) {
-      case Request.Write write when isFromOtherEpoch(context, write.metadataVersion()) ->
-          context.createFailure(
-              write,
-              write.metadataVersion() < context.getMetadataVersion()
-                  ? ErrorCode.STALE_CATALOG
-                  : ErrorCode.UNAVAILABLE,
-              "the write has another restore epoch than node " + context.getNodeId());
-      case Request.Read read when isDiscarded(context, read.sessionSequence()) ->
-          context.createFailure(
-              read, ErrorCode.UNAVAILABLE, "the session is from before a restore of the cluster");
-      case Request.Read read
-          when read.sessionSequence() > MetadataVersions.getSequence(context.getMetadataVersion())
-              && !control.areGapsComplete() ->
-          context.createFailure(
-              read,
-              ErrorCode.BEHIND,
-              "the session has seen metadata that node "
-                  + context.getNodeId()
-                  + " lacks, so it may be from before a restore of the cluster");
-      case Request.Write write when isDiscarded(context, write.metadataVersion()) ->
-          context.createFailure(
-              write,
-              ErrorCode.STALE_CATALOG,
-              "the client's catalog is from before a restore of the cluster");
+      case Request.Write write when !write.historyId().equals(context.getLocalHistory().getId()) ->
+          refuseHistory(context, write);
       case Request.Write write when hasForeignStream(context, write) ->
           context.createFailure(
               write,
               ErrorCode.STALE_CATALOG,
               "the client's catalog is of another cluster; if this one was rebuilt or restored,"
                   + " create a new client");
-      case Request.ReportSource report when isFromOtherEpoch(context, report.metadataVersion()) ->
-          context.createFailure(
-              report,
-              ErrorCode.UNAVAILABLE,
-              "the report has another restore epoch than node " + context.getNodeId());
+      case Request.ReportSource report when !isValid(context, report.historyId()) ->
+          refuseHistory(context, report);
       default -> null;
     };
   }
 
-  private static boolean isFromOtherEpoch(ShardContext context, long metadataVersion) {
-    return MetadataVersions.getRestoreEpoch(metadataVersion)
-        != MetadataVersions.getRestoreEpoch(context.getMetadataVersion());
+  private static boolean isValid(ShardContext context, HistoryId id) {
+    ClusterMetadata metadata = context.getMetadata();
+    return metadata != null && metadata.history().isValid(id);
   }
 
-  private static boolean isDiscarded(ShardContext context, long metadataVersion) {
-    ClusterMetadata metadata = context.getMetadata();
-    return metadata != null && VersionGap.isSkipped(metadata.versionGaps(), metadataVersion);
+  private static Response refuseHistory(ShardContext context, Request request) {
+    return context.createFailure(
+        request,
+        ErrorCode.OTHER_HISTORY,
+        "the client has another history id than node "
+            + context.getNodeId()
+            + ", as after a restart or restore of all nodes");
   }
 
   private static boolean hasForeignStream(ShardContext context, Request.Write write) {

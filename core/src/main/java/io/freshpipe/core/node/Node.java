@@ -28,11 +28,13 @@ import io.freshpipe.core.raft.RaftMessageCodec;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.core.transport.ClusterClock;
+import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.core.transport.PeerAdmission;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.core.transport.PeerNetwork;
@@ -188,7 +190,7 @@ public final class Node {
         || (request instanceof Request.Write write && !write.backfill())) {
       admission.recordLiveRequest();
     }
-    Response refusal = ForeignRequests.findRefusal(context, control, request);
+    Response refusal = ForeignRequests.findRefusal(context, request);
     if (refusal != null) {
       reply.accept(refusal);
       return;
@@ -345,6 +347,9 @@ public final class Node {
     }
     for (RaftGroup group : replicaSet.getGroups()) {
       if (isGroupSelected.test(group.getGroupId()) && group.trustDisk()) {
+        if (group.getGroupId() != ClusterMetadata.METADATA_GROUP) {
+          context.getLocalHistory().reportLoss(group.getGroupId());
+        }
         groupIds.add(group.getGroupId());
       }
     }
@@ -506,8 +511,8 @@ public final class Node {
 
   private final class FrameReceiver implements PeerNetwork.Receiver {
     @Override
-    public boolean admitFrame(int peerId, long metadataVersion, int featureLevel) {
-      return control.admitFrame(peerId, metadataVersion, featureLevel);
+    public boolean admitFrame(int peerId, MetadataStamp metadata) {
+      return control.getPeerGate().admitFrame(peerId, metadata);
     }
 
     @Override
@@ -528,9 +533,11 @@ public final class Node {
     }
 
     @Override
-    public void onPeerMetadataVersion(FrameStamp stamp, long metadataVersion) {
-      context.getPeerVersions().recordFrame(stamp, metadataVersion, context.getMetadataVersion());
-      control.onPeerVersion(stamp.senderId(), metadataVersion);
+    public void onPeerMetadata(FrameStamp stamp, MetadataStamp metadata) {
+      context
+          .getPeerVersions()
+          .recordFrame(stamp, metadata.version(), context.getMetadataVersion());
+      control.onPeerMetadata(stamp.senderId(), metadata);
       sources.onFrame(stamp);
     }
 
@@ -544,6 +551,9 @@ public final class Node {
           }
           RaftMessage message = RaftMessageCodec.readMessage(reader);
           yield stamp -> {
+            if (groupId == ClusterMetadata.METADATA_GROUP) {
+              control.recordMetadataReplica(stamp.senderId());
+            }
             RaftGroup group = replicaSet.findGroup((int) groupId);
             // An old disk may have lost a command too, so the metadata must precede a report.
             boolean isReportEarly =
@@ -604,6 +614,11 @@ public final class Node {
     @Override
     public @Nullable RaftGroup getMetadataGroup() {
       return replicaSet.findGroup(ClusterMetadata.METADATA_GROUP);
+    }
+
+    @Override
+    public LocalHistory getLocalHistory() {
+      return context.getLocalHistory();
     }
 
     @Override

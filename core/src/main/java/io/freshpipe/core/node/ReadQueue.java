@@ -60,14 +60,6 @@ final class ReadQueue implements ReadHandler {
     boolean isSatisfiedBy(Watermark watermark) {
       return watermark.proofNanos() > minProofNanos && watermark.offset() >= request.minOffset();
     }
-
-    /**
-     * Returns whether a {@code latest} read's session has seen a later entry. Its token may omit
-     * the offset, and after a restore no gap covers that entry until the next event.
-     */
-    boolean hasSeenEntryAfter(long sourceTime) {
-      return minProofNanos != Watermark.NO_PROOF && request.sessionSourceTime() > sourceTime;
-    }
   }
 
   /** Retries only one read, so that the cost of a loaded row does not grow with the queue. */
@@ -283,12 +275,12 @@ final class ReadQueue implements ReadHandler {
 
   private boolean tryAnswerFromGroups(
       PendingRead read, ViewDefinition view, List<RowStore> groups, long nowNanos) {
-    if (stages.getSourceTimeGaps().containsTime(read.request().sessionSourceTime())) {
-      fail(
-          read,
-          ErrorCode.HISTORY_DISCARDED,
-          "the session has seen events that a restore discarded from partition "
-              + stages.partition());
+    String blockedReason =
+        stages.hasRecordedStart()
+            ? context.getLocalHistory().findReadBlockedReason()
+            : "the replica's log lacks the start that the metadata has recorded";
+    if (blockedReason != null) {
+      fail(read, ErrorCode.UNAVAILABLE, blockedReason);
       return true;
     }
     Watermark watermark = getWatermark(groups.getFirst());
@@ -296,9 +288,7 @@ final class ReadQueue implements ReadHandler {
     for (RowStore rows : groups) {
       hasOneOffset &= getWatermark(rows).offset() == watermark.offset();
     }
-    if (hasOneOffset
-        && read.isSatisfiedBy(watermark)
-        && !read.hasSeenEntryAfter(stages.index().getMark().getSourceTime())) {
+    if (hasOneOffset && read.isSatisfiedBy(watermark)) {
       return tryAnswerFromRows(read, view, groups, watermark, nowNanos);
     }
     if (nowNanos < read.deadlineNanos()) {
@@ -310,10 +300,6 @@ final class ReadQueue implements ReadHandler {
 
   private String describeLag(PendingRead read, ViewDefinition view, long nowNanos) {
     Watermark watermark = stages.index().getMark().watermark();
-    if (read.isSatisfiedBy(watermark) && read.hasSeenEntryAfter(watermark.sourceTime())) {
-      return "partition %d lacks the session's last event; a restore may have discarded it"
-          .formatted(stages.partition());
-    }
     if (read.isSatisfiedBy(watermark)) {
       return "features of version %d of view %s are behind the index of partition %d"
           .formatted(view.version(), view.name(), stages.partition());
@@ -465,7 +451,7 @@ final class ReadQueue implements ReadHandler {
         features.toByteArray(),
         ViewFingerprint.computeHash(view, context.getCatalog(), context.getPartitionCount()),
         read.clockCheck().createClockLimits(watermark),
-        stages.index().getMark().getSourceTime());
+        context.getLocalHistory().getId());
   }
 
   private void fail(PendingRead read, ErrorCode code, String message) {

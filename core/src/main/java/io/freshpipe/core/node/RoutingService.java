@@ -5,7 +5,6 @@ import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.GetRouting;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.message.VersionGap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Queue;
@@ -133,7 +132,8 @@ final class RoutingService {
     }
     boolean isTableOutdated =
         metadata.version() > request.knownMetadataVersion()
-            || VersionGap.isSkipped(metadata.versionGaps(), request.knownMetadataVersion());
+            || (request.knownHistoryId() != null
+                && !metadata.history().getCurrentId().equals(request.knownHistoryId()));
     return new Response.Routing(
         request.requestId(),
         context.getClusterClock().getTimeMillis(),
@@ -159,6 +159,7 @@ final class RoutingService {
 
   private boolean isConfirmed() {
     return control.hasLeaderContact()
+        && context.getLocalHistory().isOpen()
         && !isIsolated()
         && !context.hasNewerMetadataSince(getLeaseStartNanos());
   }

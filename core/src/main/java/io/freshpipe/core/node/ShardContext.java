@@ -15,6 +15,7 @@ import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.processor.ProjectionWorkers;
 import io.freshpipe.core.raft.TransferReason;
+import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.HeapBudget;
@@ -22,6 +23,7 @@ import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.serving.AnswerComposers;
 import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.core.transport.ClusterClock;
+import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.core.transport.PeerMetadataVersions;
 import io.freshpipe.core.transport.PeerNetwork;
@@ -41,6 +43,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private static final long READY_PROPAGATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final NodeServices services;
+  private final LocalHistory localHistory;
   private final NodeRuntime runtime;
   private final ShardReplication replication;
   private final BackfillScheduler backfillScheduler = new BackfillScheduler();
@@ -61,6 +64,7 @@ final class ShardContext implements PartitionHost, ServingHost {
 
   ShardContext(NodeServices services, NodeRuntime runtime) {
     this.services = services;
+    localHistory = new LocalHistory(runtime.random().nextLong());
     this.runtime = IoMeter.meterRuntime(runtime);
     NodeSettings settings = services.getSettings();
     BackgroundScheduler scheduler = services.getScheduler();
@@ -164,6 +168,11 @@ final class ShardContext implements PartitionHost, ServingHost {
   @Override
   public boolean hasNewerMetadataSince(long sinceNanos) {
     return peerVersions.hasNewerVersionSince(sinceNanos, getMetadataVersion());
+  }
+
+  @Override
+  public LocalHistory getLocalHistory() {
+    return localHistory;
   }
 
   PeerMetadataVersions getPeerVersions() {
@@ -270,16 +279,22 @@ final class ShardContext implements PartitionHost, ServingHost {
 
   /** Sends a message that need not stay in order with those of flushes. */
   void sendImmediately(int peerId, PeerChannel channel, Consumer<ByteWriter> bodyWriter) {
-    network.sendImmediately(peerId, channel, bodyWriter, getMetadataVersion(), getFeatureLevel());
+    network.sendImmediately(peerId, channel, bodyWriter, createStamp());
   }
 
   private int getFeatureLevel() {
     return metadata == null ? 0 : metadata.featureLevel();
   }
 
+  private MetadataStamp createStamp() {
+    return metadata == null
+        ? MetadataStamp.NONE
+        : metadata.createStamp(services.getSettings().self().role(), localHistory.isOpen());
+  }
+
   /** Sends one frame to each peer that has messages, and returns the number of frames. */
   int sendFrames() {
     replication.writeMessages();
-    return network.sendFrames(getMetadataVersion(), getFeatureLevel());
+    return network.sendFrames(createStamp());
   }
 }

@@ -89,7 +89,9 @@ final class LogArchiver {
         group.getBytesBetween(0, mark.index())
             > host.getLimits().getTuning().sealBytes() * MAX_UNCOMPACTED_SEALS;
     if (!isNeeded || isLarge || host.getLimits().findExceededLiveLimit() != null) {
-      group.compact(mark.index(), SnapshotStateCodec.encodeState(mark, log.getSourceTimeGaps()));
+      group.compact(
+          mark.index(),
+          SnapshotStateCodec.encodeState(mark, log.getStarts().getStart(mark.index())));
     }
   }
 

@@ -3,6 +3,7 @@ package io.freshpipe.core.partition;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.raft.RaftHost;
 import io.freshpipe.core.raft.TransferReason;
+import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.transport.ClusterClock;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ public interface PartitionHost extends StageHost {
   IngestStatistics getIngestStatistics();
 
   long getMetadataVersion();
+
+  LocalHistory getLocalHistory();
 
   HistoryResources getHistoryResources();
 

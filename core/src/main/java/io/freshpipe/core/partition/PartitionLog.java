@@ -15,9 +15,9 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftListener;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +39,7 @@ public final class PartitionLog implements RaftListener {
   private final RaftGroup group;
   private final PartitionHistory history;
   private final LogArchiver archiver;
+  private final LogStartTracker starts;
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
   private final RecentIdsMaintainer recentIds;
@@ -46,7 +47,6 @@ public final class PartitionLog implements RaftListener {
 
   private @Nullable OfferedSnapshot offeredSnapshot;
   private IndexedWatermark mark;
-  private GapTracker gapTracker;
   private long lastOffset;
   private long lastSourceTime;
   // The entry that ends at lastOffset, or 0 if that is unknown, and its source time.
@@ -101,7 +101,7 @@ public final class PartitionLog implements RaftListener {
     group = new RaftGroup(host.getReplication(), storage, this);
 
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
-    gapTracker = new GapTracker(group.getSnapshot());
+    starts = new LogStartTracker(group, host.getLocalHistory(), host.getRuntime().random());
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
     recentIds = new RecentIdsMaintainer(this, host);
@@ -146,9 +146,8 @@ public final class PartitionLog implements RaftListener {
     return mark;
   }
 
-  /** Returns the known gaps, through at least the log's watermark. */
-  public SourceTimeGaps getSourceTimeGaps() {
-    return gapTracker.getGaps();
+  public LogStartTracker getStarts() {
+    return starts;
   }
 
   /** Returns the mark of the log's base, up to which records are only in history. */
@@ -168,7 +167,18 @@ public final class PartitionLog implements RaftListener {
   }
 
   public void submitWrite(Request.Write request, Consumer<Response> reply) {
-    writes.submitWrite(request, reply);
+    String reason = group.isLeader() ? starts.findWriteBlockedReason() : null;
+    if (reason == null) {
+      writes.submitWrite(request, reply);
+    } else {
+      reply.accept(
+          new Response.Failure(
+              request.requestId(),
+              ErrorCode.UNAVAILABLE,
+              group.getLeaderId(),
+              host.getMetadataVersion(),
+              reason));
+    }
   }
 
   /** Returns the records of an entry after the base, or null if it has none. */
@@ -193,6 +203,7 @@ public final class PartitionLog implements RaftListener {
 
   public void onTick(long nowNanos) {
     group.onTick(nowNanos);
+    starts.onTick();
     writes.onTick();
     onProgress();
   }
@@ -226,6 +237,7 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public void onEntryAppended(LogEntry entry) {
+    starts.addEntry(entry);
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
       return;
@@ -261,6 +273,7 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public void onEntryDiscarded(LogEntry entry) {
+    starts.discardEntry(entry);
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
       return;
@@ -289,9 +302,10 @@ public final class PartitionLog implements RaftListener {
     if (commit == null) {
       return;
     }
-    gapTracker.scanEntries(group, mark, commit.commitIndex());
     long proofNanos =
-        CatalogCheck.selectProof(host, commit.proofNanos(), mark.watermark().proofNanos());
+        starts.hasRecordedStart()
+            ? CatalogCheck.selectProof(host, commit.proofNanos(), mark.watermark().proofNanos())
+            : mark.watermark().proofNanos();
     isProofWithheld = proofNanos < commit.proofNanos();
     if (isProofWithheld) {
       requestTicks();
@@ -331,7 +345,7 @@ public final class PartitionLog implements RaftListener {
   @Override
   public void onSnapshotInstalled() {
     mark = getSnapshotWatermark();
-    gapTracker = new GapTracker(group.getSnapshot());
+    starts.loadStarts();
     lastBatchIndex = 0;
     lastOffset = mark.getOffset();
     recentIds.addUncountedRange(lastSourceTime, mark.getSourceTime());
@@ -426,20 +440,6 @@ public final class PartitionLog implements RaftListener {
 
   long getLastSourceTime() {
     return lastSourceTime;
-  }
-
-  /**
-   * Returns the source time of the last batch through {@code committedIndex}, or of a later
-   * committed one. {@link #getLastSourceTime} can be that of a truncated entry.
-   */
-  long findCommittedSourceTime(long committedIndex) {
-    for (long index = committedIndex; index > mark.index(); index--) {
-      RecordBatch batch = getBatch(index);
-      if (batch != null) {
-        return batch.sourceTime();
-      }
-    }
-    return mark.getSourceTime();
   }
 
   /** Returns why the replica admits no more writes, or null. */

@@ -3,12 +3,10 @@ package io.freshpipe.core.partition;
 import io.freshpipe.core.feature.RecordCostMeter;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -72,7 +70,7 @@ final class PendingWrite {
     }
   }
 
-  void sendAcknowledgment(PartitionLog log) {
+  void sendAcknowledgment() {
     reply.accept(
         new Response.Written(
             request.requestId(),
@@ -80,11 +78,6 @@ final class PendingWrite {
             sourceTime,
             duplicates.getIndexes(),
             duplicates.getDetails(),
-            deferred,
-            Map.of(),
-            log.findCommittedSourceTime(index),
-            request.sessionSourceTime() == SourceTimeGaps.NO_TIME
-                ? SourceTimeGaps.NONE
-                : log.getSourceTimeGaps().selectAfter(request.sessionSourceTime())));
+            deferred));
   }
 }

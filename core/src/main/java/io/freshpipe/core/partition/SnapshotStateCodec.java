@@ -3,35 +3,33 @@ package io.freshpipe.core.partition;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.raft.LogSnapshot;
+import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 
 /**
  * The state in a partition's {@link LogSnapshot}: the offset and source time of its last record,
- * and optionally the {@link SourceTimeGaps} before it. The previous release ignores and drops
- * those.
+ * and the last {@link LogStart}.
  */
 public final class SnapshotStateCodec {
   private static final int FORMAT_VERSION = 1;
-  private static final int GAPS_TAG = 1;
+
+  // Tag 1 is reserved: snapshots from before release 0.3.0 may have it.
+  private static final int START_TAG = 2;
 
   private SnapshotStateCodec() {}
 
   public static byte[] encodeMark(IndexedWatermark snapshotWatermark) {
-    return encodeState(snapshotWatermark, SourceTimeGaps.NONE);
+    return encodeState(snapshotWatermark, LogStart.NONE);
   }
 
-  static byte[] encodeState(IndexedWatermark snapshotWatermark, SourceTimeGaps gaps) {
+  static byte[] encodeState(IndexedWatermark snapshotWatermark, LogStart start) {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
     writer.writeVarLong(snapshotWatermark.getOffset());
     writer.writeVarLong(snapshotWatermark.getSourceTime());
-    SourceTimeGaps compactedGaps = gaps.selectThrough(snapshotWatermark.getSourceTime());
-    if (!compactedGaps.isEmpty()) {
-      writer.writeField(GAPS_TAG, () -> compactedGaps.writeTo(writer));
-    }
+    writer.writeField(START_TAG, () -> start.writeTo(writer));
     return writer.toByteArray();
   }
 
@@ -39,10 +37,10 @@ public final class SnapshotStateCodec {
     return new IndexedWatermark(base.index(), readWatermark(new ByteReader(base.state())));
   }
 
-  static SourceTimeGaps decodeGaps(LogSnapshot base) {
+  static LogStart decodeStart(LogSnapshot base) {
     ByteReader reader = new ByteReader(base.state());
     readWatermark(reader);
-    return reader.seekField(GAPS_TAG) ? SourceTimeGaps.readFrom(reader) : SourceTimeGaps.NONE;
+    return reader.seekField(START_TAG) ? LogStart.readFrom(reader) : LogStart.NONE;
   }
 
   private static Watermark readWatermark(ByteReader reader) {

@@ -19,7 +19,9 @@ public record LogEntry(long index, long term, Kind kind, byte[] payload) {
     /** A payload for the group's state machine. */
     DATA(1),
     /** A {@link Membership}. */
-    MEMBERSHIP(2);
+    MEMBERSHIP(2),
+    /** The start of a history id in a partition's log. */
+    START(3);
 
     private final int code;
 

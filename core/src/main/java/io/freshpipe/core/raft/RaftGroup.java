@@ -282,7 +282,11 @@ public final class RaftGroup {
 
   /** Appends an entry, and returns its index; or 0 unless {@link #canPropose}. */
   public long propose(byte[] payload) {
-    return canPropose() ? appendOwnEntry(LogEntry.Kind.DATA, payload) : 0;
+    return propose(LogEntry.Kind.DATA, payload);
+  }
+
+  public long propose(LogEntry.Kind kind, byte[] payload) {
+    return canPropose() ? appendOwnEntry(kind, payload) : 0;
   }
 
   /** Replaces the committed entries up to {@code index} by {@code state}. */

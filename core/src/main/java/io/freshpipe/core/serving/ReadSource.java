@@ -2,7 +2,6 @@ package io.freshpipe.core.serving;
 
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,10 @@ public interface ReadSource {
     return index().getMark().watermark();
   }
 
-  /** Returns the log's known gaps, through at least the index's watermark. */
-  SourceTimeGaps getSourceTimeGaps();
+  /** Returns false if the node's own log lacks the start that the metadata has recorded. */
+  default boolean hasRecordedStart() {
+    return true;
+  }
 
   /** Starts a quorum round, so that the proof instant soon passes the present. */
   void requestProof();

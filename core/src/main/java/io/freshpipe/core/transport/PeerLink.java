@@ -18,8 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * varint  sequence number
  * varint  sender's monotonic clock
  * int64   sender's wall clock
- * varint  sender's metadata version
- * varint  feature level of that metadata
+ * ...     sender's {@link MetadataStamp}
  * int64   receiver's incarnation, as the sender last saw it
  * varint  echo: the latest clock reading received from that incarnation
  * byte    1 if the sender needs an answer: to adopt that incarnation, or as a clock sample
@@ -80,8 +79,7 @@ final class PeerLink {
       long sequence,
       long senderNanos,
       long wallMillis,
-      long metadataVersion,
-      int featureLevel,
+      MetadataStamp metadata,
       long echoIncarnation,
       long echoNanos,
       boolean needsAnswer) {
@@ -100,8 +98,7 @@ final class PeerLink {
           reader.readVarLong(),
           reader.readVarLong(),
           reader.readLong(),
-          reader.readVarLong(),
-          reader.readVarInt(),
+          MetadataStamp.readFrom(reader),
           reader.readLong(),
           reader.readVarLong(),
           reader.readBoolean());
@@ -205,13 +202,13 @@ final class PeerLink {
     return Receipt.ADOPTED;
   }
 
-  byte[] takeFrame(int ownId, NodeClock clock, long metadataVersion, int featureLevel) {
+  byte[] takeFrame(int ownId, NodeClock clock, MetadataStamp metadata) {
     if (messages.getSize() > 0) {
       writeFrameFields(messages);
     }
     endLastMessage();
     isScheduled = false;
-    return createFrame(messages, ownId, clock, metadataVersion, featureLevel);
+    return createFrame(messages, ownId, clock, metadata);
   }
 
   /** Appends the frame's optional fields to its last message, which must still be open. */
@@ -222,8 +219,7 @@ final class PeerLink {
   }
 
   /** Moves the complete messages in {@code body} into the link's next frame. */
-  byte[] createFrame(
-      ByteWriter body, int ownId, NodeClock clock, long metadataVersion, int featureLevel) {
+  byte[] createFrame(ByteWriter body, int ownId, NodeClock clock, MetadataStamp metadata) {
     boolean isHandshakePending =
         adoptedIncarnation == NO_INCARNATION || echoIncarnation != adoptedIncarnation;
     if (isHandshakePending) {
@@ -236,8 +232,7 @@ final class PeerLink {
     header.writeVarLong(++sentFrameCount);
     header.writeVarLong(clock.getMonotonicNanos());
     header.writeLong(clock.getWallMillis());
-    header.writeVarLong(metadataVersion);
-    header.writeVarLong(featureLevel);
+    metadata.writeTo(header);
     header.writeLong(echoIncarnation);
     header.writeVarLong(echoNanos);
     header.writeBoolean(isHandshakePending || isAnswerRequested);

@@ -41,7 +41,7 @@ public final class PeerNetwork {
   /** Receives the contents of valid frames. */
   public interface Receiver {
     /** Returns whether to accept a frame. A refused one has no effect. */
-    boolean admitFrame(int peerId, long metadataVersion, int featureLevel);
+    boolean admitFrame(int peerId, MetadataStamp metadata);
 
     /** Reports a peer's new incarnation, before any of its messages. */
     void onPeerRestarted(int peerId);
@@ -52,7 +52,7 @@ public final class PeerNetwork {
      */
     void onIncarnationConflict(int peerId);
 
-    void onPeerMetadataVersion(FrameStamp stamp, long metadataVersion);
+    void onPeerMetadata(FrameStamp stamp, MetadataStamp metadata);
 
     /** Reads exactly one message, changes no state, and returns the action that applies it. */
     Consumer<FrameStamp> decodeMessage(PeerChannel channel, ByteReader reader);
@@ -178,10 +178,10 @@ public final class PeerNetwork {
   }
 
   /** Sends the scheduled frames, and returns their number. */
-  public int sendFrames(long metadataVersion, int featureLevel) {
+  public int sendFrames(MetadataStamp metadata) {
     int frameCount = scheduledLinks.size();
     for (PeerLink link : scheduledLinks) {
-      byte[] frame = link.takeFrame(nodeId, clock, metadataVersion, featureLevel);
+      byte[] frame = link.takeFrame(nodeId, clock, metadata);
       if (!isPeerBlocked.test(link.getPeerId())) {
         transport.sendFrame(link.getPeerId(), frame);
         sentBytes += frame.length;
@@ -194,11 +194,7 @@ public final class PeerNetwork {
 
   /** Sends one message in a frame of its own, ahead of those that wait for the next flush. */
   public void sendImmediately(
-      int peerId,
-      PeerChannel channel,
-      Consumer<ByteWriter> bodyWriter,
-      long metadataVersion,
-      int featureLevel) {
+      int peerId, PeerChannel channel, Consumer<ByteWriter> bodyWriter, MetadataStamp metadata) {
     if (isPeerBlocked.test(peerId) || !transport.isWritable(peerId)) {
       return;
     }
@@ -208,8 +204,7 @@ public final class PeerNetwork {
     bodyWriter.accept(message);
     getLink(peerId).writeFrameFields(message);
     message.endDelimited(start);
-    byte[] frame =
-        getLink(peerId).createFrame(message, nodeId, clock, metadataVersion, featureLevel);
+    byte[] frame = getLink(peerId).createFrame(message, nodeId, clock, metadata);
     transport.sendFrame(peerId, frame);
     sentBytes += frame.length;
     sentFrameCount++;
@@ -234,8 +229,7 @@ public final class PeerNetwork {
   private void applyFrame(
       PeerLink.Header header, List<Consumer<FrameStamp>> messages, Receiver receiver) {
     int peerId = header.senderId();
-    if (isPeerBlocked.test(peerId)
-        || !receiver.admitFrame(peerId, header.metadataVersion(), header.featureLevel())) {
+    if (isPeerBlocked.test(peerId) || !receiver.admitFrame(peerId, header.metadata())) {
       return;
     }
     long nowNanos = clock.getMonotonicNanos();
@@ -271,7 +265,7 @@ public final class PeerNetwork {
     if (header.needsAnswer() && clusterClock.isTrusted()) {
       clusterClock.writeTime(beginMessage(peerId, PeerChannel.CLUSTER_TIME));
     }
-    receiver.onPeerMetadataVersion(stamp, header.metadataVersion());
+    receiver.onPeerMetadata(stamp, header.metadata());
     messages.forEach(message -> message.accept(stamp));
   }
 

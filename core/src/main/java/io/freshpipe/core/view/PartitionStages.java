@@ -6,7 +6,6 @@ import io.freshpipe.core.processor.LiveGroups;
 import io.freshpipe.core.processor.Processor;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.ReadSource;
-import io.freshpipe.protocol.message.SourceTimeGaps;
 import org.jspecify.annotations.Nullable;
 
 /** The stages of one replica, which a feature group joins once it is built. */
@@ -29,8 +28,8 @@ public record PartitionStages(
   }
 
   @Override
-  public SourceTimeGaps getSourceTimeGaps() {
-    return log.getSourceTimeGaps();
+  public boolean hasRecordedStart() {
+    return log.getStarts().hasRecordedStart();
   }
 
   @Override

@@ -100,7 +100,8 @@ class ClusterMembershipTest {
     cluster.nodes.values().forEach(node -> node.isPaused = false);
     cluster.runFor(5000);
 
-    assertThat(cluster.getMetadata().version()).isEqualTo(1);
+    // Version 2 adds the first history id.
+    assertThat(cluster.getMetadata().version()).isEqualTo(2);
   }
 
   @Test

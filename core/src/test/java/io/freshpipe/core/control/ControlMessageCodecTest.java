@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.core.control.ControlMessage.Envelope;
+import io.freshpipe.core.restore.LocalHistory;
+import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Stage;
 import java.util.Arrays;
 import java.util.List;
@@ -66,13 +70,16 @@ class ControlMessageCodecTest {
             new ControlMessage.StatusRequest(-3, true),
             new ControlMessage.RelayRequest(List.of(1, 2), new ControlMessage.VersionAck(5)),
             new ControlMessage.Relayed(3, 4, new ControlMessage.LeaderHint(2, List.of())),
-            new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L), Map.of(3, 5L), true),
+            new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L), Map.of(3, 5L)),
+            new ControlMessage.HistoryReport(
+                new LocalHistory.Report(
+                    Map.of(1, new LogStart(new HistoryId(2, -3), 4, List.of(5L))), Map.of(6, 7))),
             new ControlMessage.LeaderHint(2, List.of()),
             new ControlMessage.AdminReply(1, effect.result()),
             new ControlMessage.StatusReply(1, status, null),
             new ControlMessage.StatusReply(1, status, ControlMessageCodec.encodeTopology(topology)),
             new ControlMessage.Fetch(),
-            new ControlMessage.Deltas(List.of(delta)),
+            new ControlMessage.Deltas(List.of(delta), ClusterHistory.INITIAL),
             new ControlMessage.Snapshot(metadata),
             new ControlMessage.Refusal()));
   }

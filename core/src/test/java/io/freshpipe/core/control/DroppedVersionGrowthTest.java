@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.pipeline.VersionReservations;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.ClusterHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -94,7 +95,9 @@ class DroppedVersionGrowthTest {
             .toDelta(1, metadata.version() + 2, 0);
     return ControlMessageCodec.encodeEnvelope(
             new ControlMessage.Envelope(
-                TestNodes.CLUSTER_ID, 0, new ControlMessage.Deltas(List.of(delta))))
+                TestNodes.CLUSTER_ID,
+                0,
+                new ControlMessage.Deltas(List.of(delta), ClusterHistory.INITIAL)))
         .length;
   }
 }

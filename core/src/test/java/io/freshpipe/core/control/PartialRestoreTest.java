@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The metadata group starts from an unmarked backup, beside a node that keeps its later disk. */
 class PartialRestoreTest {
@@ -17,17 +16,8 @@ class PartialRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "before an election, discarded metadata looks like a change that the node missed",
-      withExceptions = DiscardedMetadataError.class)
   void replicaNodeSuppliesNoDiscardedMetadata() {
-    if (adoptsDiscardedMetadata(NodeRole.REPLICA)) {
-      throw new DiscardedMetadataError();
-    }
-  }
-
-  private static final class DiscardedMetadataError extends AssertionError {
-    private static final long serialVersionUID = 1;
+    assertThat(adoptsDiscardedMetadata(NodeRole.REPLICA)).isFalse();
   }
 
   private static boolean adoptsDiscardedMetadata(NodeRole unrestoredRole) {

@@ -14,12 +14,14 @@ import io.freshpipe.core.raft.RaftHost;
 import io.freshpipe.core.raft.RaftListener;
 import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.SharedWal;
+import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.ManualTaskExecutor;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.core.runtime.WalDevice;
+import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
@@ -70,6 +72,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   private final Map<Integer, List<RaftMessage>> unsentMessages = new HashMap<>();
   private final CatchUpBudget catchUpBudget = new CatchUpBudget(0);
   private final SharedWal wal;
+  private final LocalHistory localHistory;
   private final ManualTaskExecutor executor = new ManualTaskExecutor();
   private final Queue<Runnable> callbacks = new ArrayDeque<>();
   private final Map<Integer, TestNode> incarnations = new HashMap<>();
@@ -87,6 +90,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
     this.info = info;
     this.files = files;
     this.walBatches = walBatches;
+    localHistory = new LocalHistory(cluster.random.nextLong());
     wal = new SharedWal(this, this);
     try {
       wal.recoverGroups().forEach(this::openGroup);
@@ -162,6 +166,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
 
   @Override
   public void sendControlMessage(int nodeId, byte[] payload) {
+    MetadataStamp metadata = createStamp();
     if (!cluster.isMessageDropped.test(
         nodeId, ControlMessageCodec.decodeEnvelope(payload).message())) {
       cluster.sendFrame(
@@ -172,6 +177,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
             recipient.senderIds.add(info.id());
             recipient.receivedBytes += payload.length;
             recipient.control.onMessage(info.id(), payload);
+            recipient.control.onPeerMetadata(info.id(), metadata);
           });
     }
   }
@@ -277,6 +283,18 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         false);
   }
 
+  @Override
+  public LocalHistory getLocalHistory() {
+    return localHistory;
+  }
+
+  private MetadataStamp createStamp() {
+    ClusterMetadata metadata = control.getMetadata();
+    return metadata == null
+        ? MetadataStamp.NONE
+        : metadata.createStamp(info.role(), localHistory.isOpen());
+  }
+
   private void openGroup(GroupStorage storage) {
     group = new RaftGroup(this, storage, new RaftListener() {});
   }
@@ -321,12 +339,13 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
     List<RaftMessage> messages =
         Objects.requireNonNullElse(unsentMessages.remove(peerId), List.of());
     long sentNanos = getNowNanos();
-    long sentVersion = version;
+    MetadataStamp metadata = createStamp();
     cluster.sendFrame(
         this,
         peerId,
         recipient -> {
-          recipient.control.onPeerVersion(info.id(), sentVersion);
+          recipient.control.onPeerMetadata(info.id(), metadata);
+          recipient.control.recordMetadataReplica(info.id());
           FrameStamp stamp = new FrameStamp(info.id(), sentNanos, sentNanos, getNowNanos());
           if (recipient.group != null) {
             messages.forEach(message -> recipient.group.onMessage(message, stamp));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.runtime.ManualClock;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,8 @@ class ProducerMonitorTest {
 
   private void refuseWrite(boolean isBackfill, ErrorCode code) {
     monitor
-        .observeWrite(new Request.Write(1, 3, 1, isBackfill, new byte[0]), _ -> {})
+        .observeWrite(
+            new Request.Write(1, 3, 1, HistoryId.INITIAL, isBackfill, new byte[0]), _ -> {})
         .accept(new Response.Failure(1, code, 1, 1, "the disk is full"));
     clock.advanceMillis(2000);
   }

@@ -118,7 +118,14 @@ final class CatalogProbe {
             .getFirst();
     boolean isDropped = stream.id() < minStreamId;
     node.onClientRequest(
-        new Request.Write(1, record.partition(), metadata.version(), false, record.bytes(), false),
+        new Request.Write(
+            1,
+            record.partition(),
+            metadata.version(),
+            metadata.history().getCurrentId(),
+            false,
+            record.bytes(),
+            false),
         response -> {
           if (isDropped && response instanceof Response.Written) {
             throw new InvariantViolation(

@@ -147,7 +147,7 @@ final class ClientHistory {
   }
 
   void recordRead(int clientId, ReadResult result, long requiredOffset) {
-    if (result.cause() == ReadCause.CLUSTER_RESTORED && !observer.hasRolledBack()) {
+    if (result.cause() == ReadCause.CLUSTER_RESTORED && !observer.mayHaveLostEntries()) {
       throw new InvariantViolation("only a loss of entries resets a session", result.toString());
     }
     if (result.status() == ReadStatus.REFUSED || !observer.isChecked(result.partition())) {

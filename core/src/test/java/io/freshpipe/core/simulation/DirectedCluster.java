@@ -18,6 +18,7 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
@@ -80,6 +81,10 @@ final class DirectedCluster implements AutoCloseable {
     SimulatedClient client = new SimulatedClient(cluster, nextClientId++);
     timeline.runFor(100 * MILLISECOND);
     return client;
+  }
+
+  HistoryId getHistoryId() {
+    return cluster.getNewestMetadata().history().getCurrentId();
   }
 
   List<Integer> listNodesExcept(Collection<Integer> excludedIds) {

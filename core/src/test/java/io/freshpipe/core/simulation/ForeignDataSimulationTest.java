@@ -15,13 +15,13 @@ import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -41,15 +41,14 @@ class ForeignDataSimulationTest {
   }
 
   @Test
-  void writeOfAnotherEpochIsRefused() throws IOException {
-    long earlierVersion = getNode(1).getMetadata().version();
+  void writeWithAnotherHistoryIdIsRefused() throws IOException {
+    HistoryId earlierId = test.getHistoryId();
     markRestored(machines);
     startMachines();
 
-    assertThat(sendWrite(earlierVersion).code()).isEqualTo(ErrorCode.STALE_CATALOG);
-    assertThat(
-            sendWrite(MetadataVersions.withRestoreEpoch(earlierVersion, Integer.MAX_VALUE)).code())
-        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(sendWrite(earlierId).code()).isEqualTo(ErrorCode.OTHER_HISTORY);
+    assertThat(sendWrite(new HistoryId(Long.MAX_VALUE, 1)).code())
+        .isEqualTo(ErrorCode.OTHER_HISTORY);
   }
 
   @Test
@@ -88,19 +87,6 @@ class ForeignDataSimulationTest {
                 .getPeerAdmission()
                 .findRefusal(1, getNode(1).getPeerAdmission().getIdentity()))
         .contains("node 3 was never restored");
-  }
-
-  @Test
-  void nodeThatMissedARestoreIsRefusedAfterLaterRestores() throws IOException {
-    markRestored(machines.subList(0, 2));
-    for (int minuteCount = 1; minuteCount <= 2; minuteCount++) {
-      markRestored(machines, RESTORE_TIME.plusSeconds(60L * minuteCount));
-      machines.forEach(SimulatedMachine::startProcess);
-
-      assertThat(findRefusal(1, 3)).contains("node 3 was never restored");
-      assertThat(findRefusal(3, 1)).contains("node 3 was never restored");
-      assertThat(findRefusal(1, 2)).isNull();
-    }
   }
 
   @Test
@@ -150,7 +136,10 @@ class ForeignDataSimulationTest {
     startEmptiedNodeBesideSecondNode();
 
     assertThat(getNode(3).getMetadata().getPartitionCount()).isEqualTo(PARTITION_COUNT);
-    assertThat(getNode(3).getPeerAdmission().findRefusal(2, new PeerIdentity(1, 0, 1, 1, Map.of())))
+    assertThat(
+            getNode(3)
+                .getPeerAdmission()
+                .findRefusal(2, new PeerIdentity(1, 0, 1, 1, HistoryId.INITIAL)))
         .contains("node 2 was formatted for 1 partitions");
   }
 
@@ -221,12 +210,9 @@ class ForeignDataSimulationTest {
         .findRefusal(peerId, PeerIdentity.readFrom(new ByteReader(hello.toByteArray())));
   }
 
-  private Response.Failure sendWrite(long metadataVersion) {
-    Response.Failure failure =
-        (Response.Failure)
-            test.sendRequest(1, new Request.Write(1, 0, metadataVersion, false, new byte[0]));
-    assertThat(failure.message()).contains("another restore epoch");
-    return failure;
+  private Response.Failure sendWrite(HistoryId id) {
+    return (Response.Failure)
+        test.sendRequest(1, new Request.Write(1, 0, id.metadataVersion(), id, false, new byte[0]));
   }
 
   private void markRestored(List<SimulatedMachine> restoredMachines) throws IOException {

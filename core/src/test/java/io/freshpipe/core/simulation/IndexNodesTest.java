@@ -23,6 +23,7 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.SourceProgress;
@@ -268,9 +269,12 @@ class IndexNodesTest {
           SourceProgress progress =
               new SourceProgress(
                   timeline.getWallMillis(), ((Response.SourceWatermark) response).barrier());
-          getNode(5).onClientRequest(new Request.ReportSource(2, 1, "east", progress, 1), _ -> {});
+          getNode(5)
+              .onClientRequest(
+                  new Request.ReportSource(2, 1, "east", progress, HistoryId.INITIAL), _ -> {});
         };
-    Request barrierRequest = new Request.ReportSource(1, 1, "east", SourceProgress.NONE, 1);
+    Request barrierRequest =
+        new Request.ReportSource(1, 1, "east", SourceProgress.NONE, HistoryId.INITIAL);
     cluster.findProcess(5).runOnLoop(() -> getNode(5).onClientRequest(barrierRequest, echoBarrier));
     timeline.runFor(300 * MILLISECOND);
 

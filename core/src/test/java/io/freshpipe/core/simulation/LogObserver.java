@@ -35,7 +35,7 @@ final class LogObserver {
   private final ViewHistory views = new ViewHistory();
   private ClusterMetadata newestMetadata;
   private int partitionStride = 1;
-  private boolean hasRolledBack;
+  private boolean mayHaveLostEntries;
 
   /** A step of the protocol just after which a fault is most likely to expose a bug. */
   enum Milestone {
@@ -82,9 +82,15 @@ final class LogObserver {
     return groupId == ClusterMetadata.METADATA_GROUP || groupId % partitionStride == 0;
   }
 
-  /** Returns whether an action of {@link #prepareRollback} has run. */
-  boolean hasRolledBack() {
-    return hasRolledBack;
+  /** Returns whether a rollback or {@link #trustDisk} has run. */
+  boolean mayHaveLostEntries() {
+    return mayHaveLostEntries;
+  }
+
+  /** Runs an operator's {@code recover}, after which sessions are refused once. */
+  void trustDisk(SimulatedProcess process) {
+    mayHaveLostEntries = true;
+    process.runOnLoop(() -> process.getNode().trustDisk(_ -> true));
   }
 
   ViewHistory getViews() {
@@ -109,10 +115,14 @@ final class LogObserver {
     GroupTruth truth = getTruth(partition);
     long commitIndex = getCommitIndex(partition);
     int recordCount = truth.records.size();
+    ClusterMetadata metadata = newestMetadata;
     Set<Long> terms = Set.copyOf(truth.leaderByTerm.keySet());
     Map<Long, Long> proofByOffset = Map.copyOf(truth.proofByOffset);
     return () -> {
-      hasRolledBack = true;
+      mayHaveLostEntries = true;
+      if (partition == ClusterMetadata.METADATA_GROUP) {
+        newestMetadata = metadata;
+      }
       truth.leaderByTerm.keySet().retainAll(terms);
       truth.acceptedNanos.keySet().removeIf(position -> !terms.contains(position.term()));
       truth.committedEntries.keySet().removeIf(index -> index > commitIndex);

@@ -200,7 +200,9 @@ class MissedCommandTest {
             .getRecords()
             .getFirst()
             .bytes();
-    Request write = new Request.Write(1, partition, getMetadata().version(), false, record, false);
+    Request write =
+        new Request.Write(
+            1, partition, getMetadata().version(), test.getHistoryId(), false, record, false);
     if (isDuplicate) {
       assertThat(test.sendRequest(leaderId, write)).isInstanceOf(Response.Written.class);
     }

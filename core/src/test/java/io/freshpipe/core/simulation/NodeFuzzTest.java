@@ -12,6 +12,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -87,7 +88,7 @@ class NodeFuzzTest {
                     new PartitionedWatermark<>(timeline.getWallMillis(), Map.of(0, 1L)),
                     new Barrier(1, 2, 3, 4),
                     Map.of(0, Barrier.NONE)),
-                1));
+                HistoryId.INITIAL));
     List<Response> responses = new ArrayList<>();
     int requestCount = 0;
     for (int index = 0; index < 20_000; index++) {
@@ -133,7 +134,13 @@ class NodeFuzzTest {
     Map<String, Object> event =
         Map.of("event_id", "e", "event_time", timeline.getWallMillis(), "card", "c", "amount", 5L);
     byte[] record = client.encodePayment(event).getRecords().getFirst().bytes();
-    return new Request.Write(1, 0, cluster.getNewestMetadata().version(), false, record);
+    return new Request.Write(
+        1,
+        0,
+        cluster.getNewestMetadata().version(),
+        cluster.getNewestMetadata().history().getCurrentId(),
+        false,
+        record);
   }
 
   private byte[] mutateBytes(byte[] original) {

@@ -149,7 +149,8 @@ class OutdatedCatalogTest {
             leader
                 .getNode()
                 .onClientRequest(
-                    new Request.Write(1, partition, oldVersion, false, record, true),
+                    new Request.Write(
+                        1, partition, oldVersion, test.getHistoryId(), false, record, true),
                     responses::add));
     test.waitUntil(() -> !responses.isEmpty());
 

@@ -119,7 +119,7 @@ final class PairScenarios {
     context.runBetween(3000, 3500);
     for (int nodeId : nodeIds.subList(0, 2)) {
       SimulatedProcess process = context.cluster.findProcess(nodeId);
-      process.runOnLoop(() -> process.getNode().trustDisk(_ -> true));
+      context.cluster.getObserver().trustDisk(process);
     }
     requireCommits(context);
   }
@@ -145,7 +145,7 @@ final class PairScenarios {
     context.runBetween(2500, 3500);
     for (SimulatedMachine machine : context.cluster.getMachines()) {
       SimulatedProcess process = machine.getProcess();
-      process.runOnLoop(() -> process.getNode().trustDisk(_ -> true));
+      context.cluster.getObserver().trustDisk(process);
       context.runBetween(0, 200);
     }
     context.runBetween(1000, 1500);

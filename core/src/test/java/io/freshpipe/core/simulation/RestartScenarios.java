@@ -177,7 +177,7 @@ final class RestartScenarios {
       throw new InvariantViolation("a restarted replica waits for both reports", roles.toString());
     }
     SimulatedProcess process = context.cluster.findProcess(roles.first());
-    process.runOnLoop(() -> process.getNode().trustDisk(_ -> true));
+    context.cluster.getObserver().trustDisk(process);
     long commitIndex = context.cluster.getObserver().getCommitIndex(0);
     context.requireProgress(
         "two replicas commit again",

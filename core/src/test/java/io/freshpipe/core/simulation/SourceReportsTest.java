@@ -14,6 +14,7 @@ import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.SourcePart;
@@ -422,7 +423,8 @@ class SourceReportsTest {
   }
 
   private Response sendProgress(int nodeId, SourceProgress progress) {
-    return nodes.sendRequest(nodeId, new Request.ReportSource(1, 1, "east", progress, 1));
+    return nodes.sendRequest(
+        nodeId, new Request.ReportSource(1, 1, "east", progress, HistoryId.INITIAL));
   }
 
   private Long findAgeMillis(int nodeId) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.SourceProgress;
@@ -48,6 +48,7 @@ class StreamFingerprintTest {
               1,
               0,
               1,
+              rebuilt.getHistoryId(),
               false,
               event.getRecords().getFirst().bytes(),
               false,
@@ -63,18 +64,19 @@ class StreamFingerprintTest {
   }
 
   @Test
-  void sourceReportOfAnotherEpochIsRefused() {
+  void sourceReportOfAnotherHistoryIsRefused() {
     try (DirectedCluster test = new DirectedCluster(3, 1)) {
       test.applyPipeline(1, STREAM);
 
       assertThat(
               test.sendRequest(
                   1,
-                  new Request.ReportSource(
-                      1, 1, "east", SourceProgress.NONE, MetadataVersions.withRestoreEpoch(1, 7))))
+                  new Request.ReportSource(1, 1, "east", SourceProgress.NONE, new HistoryId(2, 7))))
           .isInstanceOf(Response.Failure.class);
       assertThat(
-              test.sendRequest(1, new Request.ReportSource(1, 1, "east", SourceProgress.NONE, 1)))
+              test.sendRequest(
+                  1,
+                  new Request.ReportSource(1, 1, "east", SourceProgress.NONE, HistoryId.INITIAL)))
           .isInstanceOf(Response.SourceWatermark.class);
     }
   }

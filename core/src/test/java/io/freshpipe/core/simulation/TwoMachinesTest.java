@@ -27,7 +27,7 @@ class TwoMachinesTest {
     for (int i = 0; i < 200; i++) {
       long startNanos = nodes.timeline.getNowNanos();
       Request read =
-          new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 50, 0, 750, false, 0);
+          new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 50, 750, false);
       assertThat(((Response.Context) nodes.sendRequest(1 + i % 2, read)).boundNanos())
           .isLessThan(SECOND);
       assertThat(nodes.timeline.getNowNanos() - startNanos)

@@ -2,26 +2,18 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadCause;
-import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
-import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.node.Node;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.transport.PeerIdentity;
-import io.freshpipe.protocol.message.Request;
-import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,239 +23,35 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes start from a cold backup, without the {@code restore} command. */
 class UnmarkedRestoreTest {
-  private static final String PIPELINE =
-      """
-      streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}
-      views:
-        totals:
-          version: 1
-          entity: card
-          features: {total: {stream: payments, function: count, window: 1h}}
-      """;
-
   private static final int PARTITION_COUNT = 9;
 
-  private DirectedCluster test = new DirectedCluster(9, PARTITION_COUNT);
-  private Session session = new Session();
-  private List<SimulatedDisk> backup;
-  private List<Runnable> observerRollbacks;
+  private RestoreFixture fixture;
+  private DirectedCluster test;
+  private Session session;
+  private RestoreFixture.Backup backup;
   private SimulatedClient client;
   private List<Integer> metadataIds;
-  // Its partition shares no node with the metadata group.
+
+  // It shares no node with the metadata group.
+  private int partition;
   private String key;
 
   @BeforeEach
-  void readEventsThatTheBackupLacks() {
-    test.applyPipeline(1, PIPELINE);
-    test.waitUntilReady("totals", 1);
-    ClusterMetadata metadata = test.cluster.getNewestMetadata();
-    metadataIds = metadata.metadataPlacement().hosts();
-    int partition =
-        IntStream.range(0, PARTITION_COUNT)
-            .filter(
-                each ->
-                    metadata.getPlacement(each).hosts().stream().noneMatch(metadataIds::contains))
-            .findFirst()
-            .orElseThrow();
-    key = DirectedCluster.findKey(partition, PARTITION_COUNT);
-    takeBackup();
-    restartWithDisks(copyDisks());
-    client = test.connectClient();
-    writeEvents("observed", 5);
-    assertThat(readKey(client, session).offset()).isEqualTo(5);
+  void startClusterWithoutIndexNodes() {
+    readEventsThatTheBackupLacks(0);
   }
 
   @AfterEach
   void closeCluster() {
-    test.close();
-  }
-
-  @Test
-  void tokenIsRefusedOnce() {
-    restoreBackup();
-    writeEvents("other", 10);
-
-    assertRefusedOnce(test.connectClient(), Session.fromToken(session.toToken()));
-  }
-
-  @Test
-  void clientWithTheDiscardedRoutingTableIsRefusedOnce() {
-    // The client's refresh and its read then arrive together.
-    test.cutLinks(List.of(client.getId()), test.listNodesExcept(List.of()));
-    restoreBackup();
-    writeEvents("other", 10);
-    test.restoreLinks();
-
-    assertRefusedOnce(client, session);
-  }
-
-  @Test
-  void nodeRefusesAReadOfTheDiscardedHistory() {
-    restoreBackup();
-    Request read =
-        new Request.Read(
-            1,
-            0,
-            "totals",
-            1,
-            new byte[] {1},
-            0,
-            false,
-            50,
-            session.getMetadataSequence(),
-            0,
-            false,
-            0);
-
-    assertThat(test.sendRequest(1, read))
-        .isInstanceOfSatisfying(
-            Response.Failure.class,
-            failure -> assertThat(failure.message()).contains("before a restore"));
-  }
-
-  @Test
-  void nodeWithTheDiscardedHistoryIsRefused() {
-    PeerIdentity discarded = test.cluster.findProcess(3).getNode().getPeerAdmission().getIdentity();
-    restoreBackup();
-
-    assertThat(test.cluster.findProcess(1).getNode().getPeerAdmission().findRefusal(3, discarded))
-        .contains("from after the backup");
-  }
-
-  @Test
-  void sessionIsRefusedWithoutAMetadataLeader() {
-    test.cutLinks(metadataIds, metadataIds);
-    restoreBackup();
-    writeEvents("other", 10);
-
-    assertThat(readKey(test.connectClient(), session).status()).isEqualTo(ReadStatus.REFUSED);
-
-    test.restoreLinks();
-    assertRefusedOnce(test.connectClient(), session);
-  }
-
-  @Test
-  void sessionSurvivesARestartWithoutAMetadataLeader() {
-    test.cutLinks(metadataIds, metadataIds);
-    restartWithDisks(copyDisks());
-
-    assertThat(readKey(test.connectClient(), session).status()).isEqualTo(ReadStatus.FRESH);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restoreThatLowersTheEpochRefusesSessionsOnce(boolean isMarked) throws IOException {
-    Instant restoreTime = Instant.parse("2030-01-02T03:04:00Z");
-    List<SimulatedDisk> secondBackup = backup.stream().map(SimulatedDisk::copy).toList();
-    markBackup(restoreTime);
-    restoreBackup();
-    assertRefusedOnce(client, session);
-    writeEvents("discarded", 5);
-    assertThat(readKey(client, session).offset()).isEqualTo(5);
-    Session continuedSession = Session.fromToken(session.toToken());
-
-    backup = secondBackup;
-    if (isMarked) {
-      markBackup(restoreTime.minusSeconds(60));
-    }
-    restoreBackup();
-    writeEvents("other", 10);
-
-    assertRefusedOnce(test.connectClient(), continuedSession);
-    assertRefusedOnce(client, session);
-  }
-
-  @Test
-  void sessionIsRefusedIfNoLeaderFollowedTheBackup() {
-    takeBackup();
-    test.cutLinks(metadataIds, metadataIds);
-    restartWithDisks(copyDisks());
-    writeEvents("discarded", 5);
-    assertThat(readKey(client, session).offset()).isEqualTo(10);
-    test.restoreLinks();
-
-    assertRefusedOnceAfterRestore();
+    fixture.close();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void sessionIsRefusedAtFeatureLevel1(int indexNodeCount) {
-    startAtFeatureLevel1(indexNodeCount);
+  void tokenIsRefusedOnce(int indexNodeCount) {
+    replaceCluster(indexNodeCount);
 
     assertRefusedOnceAfterRestore();
-  }
-
-  @Test
-  void sessionIsRefusedIfTheMetadataGroupKeepsItsDisks() {
-    List<SimulatedDisk> disks = new ArrayList<>(copyDisks());
-    int partition = readKey(client, session).partition();
-    for (int nodeId : test.cluster.getNewestMetadata().getPlacement(partition).hosts()) {
-      disks.set(nodeId - 1, backup.get(nodeId - 1));
-    }
-    observerRollbacks.get(partition - ClusterMetadata.METADATA_GROUP).run();
-    restartWithDisks(disks);
-    writeEvents("other", 10);
-
-    assertRefusedOnce(test.connectClient(), Session.fromToken(session.toToken()));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void writeOfTheSessionDoesNotHideTheRestore(int featureLevel) {
-    if (featureLevel == 1) {
-      startAtFeatureLevel1(0);
-    }
-    restoreBackup();
-    writeEvents("other", 10, session);
-
-    assertRefusedOnce(test.connectClient(), Session.fromToken(session.toToken()));
-  }
-
-  @Test
-  void sessionWhoseWriteWasDiscardedIsRefused() {
-    startAtFeatureLevel1(0);
-    session = new Session();
-    writeEvents("discarded", 1, session);
-
-    assertRefusedOnceAfterRestore();
-  }
-
-  @Test
-  void resetSessionIsRefusedBeforeThePartitionHasANewEvent() {
-    startAtFeatureLevel1(0);
-    session.discardOffsetsOnce(session.getResetCount());
-    assertThat(session.takeUnreportedReset()).isTrue();
-    writeEvents("unread", 1, session);
-    restoreBackup();
-
-    ReadResult result = readKey(test.connectClient(), Session.fromToken(session.toToken()));
-
-    assertThat(result.cause()).isEqualTo(ReadCause.UNAVAILABLE);
-  }
-
-  @Test
-  void gapSurvivesCompactionAndARestart() {
-    startAtFeatureLevel1(0);
-    restoreBackup();
-    writeEvents("other", 10);
-    test.timeline.runFor(2 * LogTuning.DEFAULT.sealAgeNanos());
-    restartWithDisks(copyDisks());
-
-    assertRefusedOnce(test.connectClient(), session);
-  }
-
-  @Test
-  void sessionSurvivesARestoreThatKeepsItsEvents() {
-    startAtFeatureLevel1(0);
-    takeBackup();
-    restartWithDisks(copyDisks());
-    Session laterSession = new Session();
-    writeEvents("discarded", 1, laterSession);
-    restoreBackup();
-    writeEvents("other", 10, session);
-
-    assertThat(readKey(client, session).offset()).isEqualTo(15);
-    assertRefusedOnce(client, laterSession);
   }
 
   @Test
@@ -274,119 +62,273 @@ class UnmarkedRestoreTest {
   }
 
   @Test
-  void sessionSurvivesARestartOfAllNodes() {
-    restartWithDisks(copyDisks());
+  void clientWithTheDiscardedRoutingTableIsRefusedOnce() {
+    // The client's refresh and its read then arrive together.
+    test.cutLinks(List.of(client.getId()), fixture.listNodeIds());
+    restoreBackup();
+    writeEvents(10);
+    test.restoreLinks();
 
-    assertThat(readKey(test.connectClient(), session).status()).isEqualTo(ReadStatus.FRESH);
+    fixture.assertRefusedOnce(client, session, key);
   }
 
-  /** Replaces the cluster by one without version gaps, so that only source times show a restore. */
-  private void startAtFeatureLevel1(int indexNodeCount) {
-    test.close();
-    test =
-        new DirectedCluster(
-            new SimulatedCluster.Shape(
-                9,
-                indexNodeCount,
-                PARTITION_COUNT,
-                Timeline.MILLISECOND,
-                1L << 30,
-                1L << 30,
-                3_600_000,
-                LogTuning.DEFAULT));
+  @Test
+  void nodeWithTheDiscardedHistoryIsRefused() {
+    PeerIdentity discarded = getNode(3).getPeerAdmission().getIdentity();
+
+    restoreBackup();
+
+    assertThat(getNode(1).getPeerAdmission().findRefusal(3, discarded))
+        .contains("missed a restore");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sessionIsRefusedWithoutAMetadataLeader(boolean isTokenFull) {
+    if (isTokenFull) {
+      fillToken();
+    }
+    test.cutLinks(metadataIds, metadataIds);
+    restoreBackup();
+
+    assertThat(readKey(test.connectClient()).cause()).isEqualTo(ReadCause.UNAVAILABLE);
+    assertThat(readKey(client).cause()).isEqualTo(ReadCause.UNAVAILABLE);
+
+    test.restoreLinks();
+    writeEvents(10);
+    assertTokenIsRefusedOnce();
+  }
+
+  @Test
+  void noWriteIsAcknowledgedUntilAMetadataLeaderFollowsTheBackup() {
+    test.cutLinks(metadataIds, metadataIds);
+    fixture.restartAllNodes();
+
+    assertThat(fixture.tryWriteEvents(client, session, key, 5))
+        .noneMatch(WriteResult::isAcknowledged);
+    assertThat(readKey(client).offset()).isEqualTo(5);
+
+    test.restoreLinks();
+    writeEvents(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sessionSurvivesARestartOfAllNodes(boolean hasMetadataLeader) {
+    test.cutLinks(hasMetadataLeader ? List.of() : metadataIds, metadataIds);
+
+    fixture.restartAllNodes();
+
+    assertThat(readKey(test.connectClient()).status()).isEqualTo(ReadStatus.FRESH);
+    assertThat(readKey(client).status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  @Test
+  void restartOfEachNodeInTurnKeepsTheHistoryId() {
+    HistoryId id = test.getHistoryId();
+
+    for (int nodeId : fixture.listNodeIds()) {
+      fixture.stopNodes(List.of(nodeId));
+      fixture.startNodes(List.of(nodeId));
+    }
+
+    assertThat(test.getHistoryId()).isEqualTo(id);
+    writeEvents(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreThatLowersTheEpochRefusesSessionsOnce(boolean isMarked) throws IOException {
+    restoreDisks();
+    fixture.markRestored(fixture.listNodeIds(), 0);
+    fixture.startNodes(fixture.listNodeIds());
+    fixture.assertRefusedOnce(client, session, key);
+    writeEvents(5);
+    assertThat(readKey(client).offset()).isEqualTo(5);
+
+    restoreDisks();
+    fixture.markRestored(isMarked ? fixture.listNodeIds() : List.of(), -1);
+    fixture.startNodes(fixture.listNodeIds());
+    writeEvents(10);
+
+    assertTokenIsRefusedOnce();
+    fixture.assertRefusedOnce(client, session, key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sessionIsRefusedIfTheMetadataGroupKeepsItsDisks(boolean isTokenFull) {
+    if (isTokenFull) {
+      fillToken();
+    }
+
+    restorePartition(fixture.listNodeIds());
+    writeEvents(10);
+
+    assertTokenIsRefusedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void sessionIsRefusedIfAllOtherNodesKeepRunning(int indexNodeCount) {
+    replaceCluster(indexNodeCount);
+    // The index nodes see the log again only when it is longer than before.
+    test.cutLinks(
+        fixture.listNodeIds().subList(9, 9 + indexNodeCount), fixture.listHostIds(partition));
+
+    restorePartition(fixture.listHostIds(partition));
+    String otherKey =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "d-" + index)
+            .filter(each -> fixture.readKey(client, new Session(), each).partition() == partition)
+            .findFirst()
+            .orElseThrow();
+    fixture.writeEvents(new Session(), otherKey, 5);
+    writeEvents(1);
+    test.restoreLinks();
+    test.timeline.runFor(3 * Timeline.SECOND);
+
+    assertThat(fixture.assertRefusedOnce(client, session, key).features().getValue("total"))
+        .isEqualTo(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void restoredPartitionAnswersNoReadUntilItsLossIsRecorded(int indexNodeCount) {
+    replaceCluster(indexNodeCount);
+    fillToken();
+    test.cutLinks(metadataIds, metadataIds);
+
+    restorePartition(fixture.listNodeIds());
+
+    assertThat(readKey(test.connectClient()).cause()).isEqualTo(ReadCause.UNAVAILABLE);
+  }
+
+  @Test
+  void writeOfTheSessionDoesNotHideTheRestore() {
+    restoreBackup();
+    fixture.writeEvents(session, key, 10);
+
+    assertTokenIsRefusedOnce();
+  }
+
+  @Test
+  void sessionWhoseWriteWasDiscardedIsRefused() {
     session = new Session();
-    readEventsThatTheBackupLacks();
+    fixture.writeEvents(session, key, 1);
+
+    assertRefusedOnceAfterRestore();
+  }
+
+  @Test
+  void resetSessionIsRefusedBeforeThePartitionHasANewEvent() {
+    restoreBackup();
+    assertThat(readKey(client).cause()).isEqualTo(ReadCause.CLUSTER_RESTORED);
+    // The token omits this write's offset.
+    fixture.writeEvents(session, key, 1);
+
+    restoreBackup();
+
+    assertTokenIsRefusedOnce();
+  }
+
+  @Test
+  void logStartSurvivesCompactionAndARestart() {
+    Session discardedSession = session;
+    restoreBackup();
+    session = new Session();
+    fixture.writeEvents(session, key, 10);
+
+    test.timeline.runFor(2 * LogTuning.DEFAULT.sealAgeNanos());
+    fixture.restartAllNodes();
+
+    assertThat(readKey(client).offset()).isEqualTo(10);
+    fixture.assertRefusedOnce(client, discardedSession, key);
+  }
+
+  @Test
+  void sessionSurvivesARestoreThatKeepsItsEvents() {
+    backup = fixture.takeBackup();
+    fixture.startNodes(fixture.listNodeIds());
+    Session laterSession = new Session();
+    fixture.writeEvents(laterSession, key, 1);
+
+    restoreBackup();
+    fixture.writeEvents(session, key, 10);
+
+    assertThat(readKey(client).offset()).isEqualTo(15);
+    fixture.assertRefusedOnce(client, laterSession, key);
+  }
+
+  private void readEventsThatTheBackupLacks(int indexNodeCount) {
+    fixture = new RestoreFixture(9, indexNodeCount, PARTITION_COUNT);
+    test = fixture.test;
+    metadataIds = fixture.listHostIds(ClusterMetadata.METADATA_GROUP);
+    partition =
+        IntStream.range(0, PARTITION_COUNT)
+            .filter(each -> fixture.listHostIds(each).stream().noneMatch(metadataIds::contains))
+            .findFirst()
+            .orElseThrow();
+    key = DirectedCluster.findKey(partition, PARTITION_COUNT);
+    backup = fixture.takeBackup();
+    fixture.startNodes(fixture.listNodeIds());
+    client = test.connectClient();
+    session = new Session();
+    writeEvents(5);
+    test.timeline.runFor(Timeline.SECOND);
+    ReadResult result = readKey(client);
+    assertThat(result.offset()).as(result.toString()).isEqualTo(5);
+  }
+
+  private void replaceCluster(int indexNodeCount) {
+    if (indexNodeCount > 0) {
+      fixture.close();
+      readEventsThatTheBackupLacks(indexNodeCount);
+    }
+  }
+
+  /** Stands for the reads of a cluster with 1,000 partitions, which displace the key's offset. */
+  private void fillToken() {
+    IntStream.range(PARTITION_COUNT, 1000).forEach(each -> session.recordWrite(each, 1));
+    session = Session.fromToken(session.toToken());
+    assertThat(session.getOffset(partition)).isEmpty();
   }
 
   private void assertRefusedOnceAfterRestore() {
     restoreBackup();
-    writeEvents("other", 10);
-    assertRefusedOnce(test.connectClient(), Session.fromToken(session.toToken()));
+    writeEvents(10);
+    assertTokenIsRefusedOnce();
   }
 
-  /** Stands for the reads of a cluster with 1,000 partitions, which displace all source times. */
-  private void fillToken() {
-    for (int partition = PARTITION_COUNT; partition < 1000; partition++) {
-      session.recordWrite(partition, 1);
-    }
+  private void assertTokenIsRefusedOnce() {
+    fixture.assertRefusedOnce(test.connectClient(), Session.fromToken(session.toToken()), key);
   }
 
-  private void takeBackup() {
-    backup = copyDisks();
-    observerRollbacks =
-        IntStream.range(ClusterMetadata.METADATA_GROUP, PARTITION_COUNT)
-            .mapToObj(test.cluster.getObserver()::prepareRollback)
-            .toList();
-  }
-
-  private void assertRefusedOnce(SimulatedClient reader, Session readSession) {
-    assertThat(readKey(reader, readSession).cause()).isEqualTo(ReadCause.CLUSTER_RESTORED);
-    assertThat(readKey(reader, readSession).status()).isEqualTo(ReadStatus.FRESH);
-  }
-
-  private List<SimulatedDisk> copyDisks() {
-    return test.cluster.getMachines().stream().map(machine -> machine.getDisk().copy()).toList();
-  }
-
-  private void markBackup(Instant restoreTime) throws IOException {
-    for (SimulatedDisk disk : backup) {
-      ControlPlane.markRestored(disk.getFiles(), restoreTime);
-    }
+  private void restoreDisks() {
+    fixture.stopNodes(fixture.listNodeIds());
+    fixture.restoreDisks(backup, fixture.listNodeIds());
   }
 
   private void restoreBackup() {
-    observerRollbacks.forEach(Runnable::run);
-    restartWithDisks(backup);
+    restoreDisks();
+    fixture.startNodes(fixture.listNodeIds());
   }
 
-  private void restartWithDisks(List<SimulatedDisk> disks) {
-    test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
-    test.timeline.runFor(5 * Timeline.SECOND);
-    for (SimulatedMachine machine : test.cluster.getMachines()) {
-      machine.replaceDisk(disks.get(machine.getId() - 1));
-      machine.startProcess();
-    }
-    test.timeline.runFor(5 * Timeline.SECOND);
+  private void restorePartition(List<Integer> restartedIds) {
+    fixture.stopNodes(restartedIds);
+    fixture.restorePartition(backup, partition);
+    fixture.startNodes(restartedIds);
   }
 
-  private void writeEvents(String idPrefix, int eventCount) {
-    writeEvents(idPrefix, eventCount, new Session());
+  private void writeEvents(int eventCount) {
+    fixture.writeEvents(new Session(), key, eventCount);
   }
 
-  private void writeEvents(String idPrefix, int eventCount, Session writeSession) {
-    List<WriteResult> results =
-        test.startWrite(
-            test.connectClient(),
-            "payments",
-            IntStream.range(0, eventCount)
-                .mapToObj(
-                    index ->
-                        Map.of(
-                            "event_id",
-                            idPrefix + index,
-                            "event_time",
-                            test.timeline.getWallMillis(),
-                            "card",
-                            key))
-                .toList(),
-            WriteOptions.DEFAULT.withSession(writeSession));
-    test.waitUntil(() -> !results.isEmpty());
-    assertThat(results).allMatch(WriteResult::isAcknowledged);
+  private ReadResult readKey(SimulatedClient reader) {
+    return fixture.readKey(reader, session, key);
   }
 
-  private ReadResult readKey(SimulatedClient reader, Session readSession) {
-    List<ReadResult> results = new ArrayList<>();
-    ReadOptions options =
-        ReadOptions.DEFAULT.withSession(readSession).withTimeout(Duration.ofSeconds(10));
-    reader.runOnLoop(
-        () ->
-            reader
-                .getCore()
-                .read(
-                    List.of(new KeyRead("totals", key)),
-                    options,
-                    context -> results.addAll(context.results())));
-    test.waitUntil(() -> !results.isEmpty());
-    return results.getFirst();
+  private Node getNode(int nodeId) {
+    return test.cluster.findProcess(nodeId).getNode();
   }
 }

@@ -25,7 +25,7 @@ class PeerHandshakeTest {
     idle.flushTo(sender);
     sender.flushTo(idle);
     assertThat(idle.adoptedIds).containsExactly(2);
-    idle.network.sendFrames(1, 1);
+    idle.network.sendFrames(MetadataStamp.NONE);
     idle.frames.clear();
     assertThat(sender.adoptedIds).isEmpty();
 
@@ -50,7 +50,7 @@ class PeerHandshakeTest {
 
     void flushTo(Endpoint peer) {
       clock.advanceMillis(1);
-      network.sendFrames(1, 1);
+      network.sendFrames(MetadataStamp.NONE);
       frames.forEach(frame -> peer.network.decodeFrame(frame, peer).run());
       frames.clear();
     }
@@ -69,7 +69,7 @@ class PeerHandshakeTest {
     public void updateAddresses(List<NodeAddress> nodes) {}
 
     @Override
-    public boolean admitFrame(int peerId, long metadataVersion, int featureLevel) {
+    public boolean admitFrame(int peerId, MetadataStamp metadata) {
       return true;
     }
 
@@ -82,7 +82,7 @@ class PeerHandshakeTest {
     public void onIncarnationConflict(int peerId) {}
 
     @Override
-    public void onPeerMetadataVersion(FrameStamp stamp, long metadataVersion) {}
+    public void onPeerMetadata(FrameStamp stamp, MetadataStamp metadata) {}
 
     @Override
     public Consumer<FrameStamp> decodeMessage(PeerChannel channel, ByteReader reader) {

@@ -43,7 +43,7 @@ class PeerLinkTest {
 
   private byte[] takeFrame(PeerLink link) {
     clock.advanceMillis(1);
-    return link.takeFrame(3 - link.getPeerId(), clock, 1, 1);
+    return link.takeFrame(3 - link.getPeerId(), clock, MetadataStamp.NONE);
   }
 
   private Receipt deliverFrame(byte[] frame, PeerLink link) {

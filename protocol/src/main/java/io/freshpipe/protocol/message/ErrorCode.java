@@ -32,8 +32,8 @@ public enum ErrorCode implements CodedEnum {
   REDIRECTED(30, NOT_LEADER),
   /** The key's row has exceeded the size limit, and lacks events. Other keys are not affected. */
   ROW_TOO_LARGE(20, BEHIND),
-  /** The read's {@code sessionSourceTime} is in one of the partition's {@link SourceTimeGaps}. */
-  HISTORY_DISCARDED(40, BEHIND),
+  /** The request's {@link HistoryId} is not the node's. It had no effect; refresh the table. */
+  OTHER_HISTORY(40, UNAVAILABLE),
   /**
    * A newer catalog may have a field for a property that the write dropped, or lacks one of its
    * streams. Nothing was appended; refresh the routing table, and encode the events again.

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The parts of a metadata version. The low 32 bits count the changes. The high bits are the restore
  * epoch: the minute since the Unix epoch at which the cluster was last restored from a backup, or
- * 0. So versions increase across a restore, and every message with a version tells of it.
+ * 0. Nodes of different epochs refuse each other.
  */
 public final class MetadataVersions {
   private static final int SEQUENCE_BITS = 32;

@@ -2,6 +2,7 @@ package io.freshpipe.protocol.message;
 
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message from a client to a node. A frame holds any number of requests. Each gets one {@link
@@ -11,14 +12,24 @@ import java.util.List;
 public sealed interface Request {
   long requestId();
 
-  /** Asks for {@link Response.Routing}. */
-  record GetRouting(long requestId, long knownMetadataVersion) implements Request {}
+  /**
+   * Asks for {@link Response.Routing}.
+   *
+   * @param knownHistoryId if not null, a node with another id sends its table whatever its version
+   */
+  record GetRouting(long requestId, long knownMetadataVersion, @Nullable HistoryId knownHistoryId)
+      implements Request {
+    public GetRouting(long requestId, long knownMetadataVersion) {
+      this(requestId, knownMetadataVersion, null);
+    }
+  }
 
   /**
    * Appends records, in order, at a partition's leader. The client has validated their event times.
    * A backfill write can wait up to a second for admission before it fails with {@code THROTTLED}.
    *
    * @param metadataVersion the version whose catalog encoded the records
+   * @param historyId the client's current id, which must be the leader's
    * @param records concatenated records in the format of {@code RecordCursor}
    * @param dropsFields whether an event had a property that is no field in {@code metadataVersion}
    * @param allowsDeferral whether the leader may leave out the keys that wait for a slow history
@@ -27,26 +38,25 @@ public sealed interface Request {
    * @param targetNodeId the leader to which the receiver forwards the write, since the client
    *     cannot reach it, or {@code NO_NODE}
    * @param batchId see {@link RecordBatch#batchId}
-   * @param sessionSourceTime the lowest source time that the records' sessions hold for the
-   *     partition, or 0. The acknowledgment has the {@link SourceTimeGaps} after it
    */
   record Write(
       long requestId,
       int partition,
       long metadataVersion,
+      HistoryId historyId,
       boolean backfill,
       byte[] records,
       boolean dropsFields,
       boolean allowsDeferral,
       List<StreamFingerprint> streams,
       int targetNodeId,
-      int batchId,
-      long sessionSourceTime)
+      int batchId)
       implements Request {
     public Write(
         long requestId,
         int partition,
         long metadataVersion,
+        HistoryId historyId,
         boolean backfill,
         byte[] records,
         boolean dropsFields,
@@ -57,20 +67,21 @@ public sealed interface Request {
           requestId,
           partition,
           metadataVersion,
+          historyId,
           backfill,
           records,
           dropsFields,
           allowsDeferral,
           streams,
           targetNodeId,
-          RecordBatch.NO_BATCH_ID,
-          SourceTimeGaps.NO_TIME);
+          RecordBatch.NO_BATCH_ID);
     }
 
     public Write(
         long requestId,
         int partition,
         long metadataVersion,
+        HistoryId historyId,
         boolean backfill,
         byte[] records,
         boolean dropsFields,
@@ -79,6 +90,7 @@ public sealed interface Request {
           requestId,
           partition,
           metadataVersion,
+          historyId,
           backfill,
           records,
           dropsFields,
@@ -88,18 +100,24 @@ public sealed interface Request {
     }
 
     public Write(
-        long requestId, int partition, long metadataVersion, boolean backfill, byte[] records) {
-      this(requestId, partition, metadataVersion, backfill, records, false);
+        long requestId,
+        int partition,
+        long metadataVersion,
+        HistoryId historyId,
+        boolean backfill,
+        byte[] records) {
+      this(requestId, partition, metadataVersion, historyId, backfill, records, false);
     }
 
     public Write(
         long requestId,
         int partition,
         long metadataVersion,
+        HistoryId historyId,
         boolean backfill,
         byte[] records,
         boolean dropsFields) {
-      this(requestId, partition, metadataVersion, backfill, records, dropsFields, false);
+      this(requestId, partition, metadataVersion, historyId, backfill, records, dropsFields, false);
     }
 
     public Write withTarget(long newRequestId, int newTargetNodeId) {
@@ -107,14 +125,14 @@ public sealed interface Request {
           newRequestId,
           partition,
           metadataVersion,
+          historyId,
           backfill,
           records,
           dropsFields,
           allowsDeferral,
           streams,
           newTargetNodeId,
-          batchId,
-          sessionSourceTime);
+          batchId);
     }
   }
 
@@ -125,13 +143,9 @@ public sealed interface Request {
    *
    * @param version a view version, or {@code Catalog.ACTIVE_VERSION}
    * @param waitMillis how long the replica may wait before it fails with {@code BEHIND}
-   * @param sessionSequence the metadata sequence that the session has observed, or 0. The read
-   *     fails if it is in a {@link VersionGap}
    * @param clockCheckMillis how long the replica may wait for a peer to show that it was not
    *     suspended, before it answers with an unproven bound; 0 for the default
    * @param checksClockLimits whether the replica may skip that wait, and return {@link ClockLimits}
-   * @param sessionSourceTime the source time that the session holds for the partition, or 0. The
-   *     read fails if it is in one of the {@link SourceTimeGaps}
    */
   record Read(
       long requestId,
@@ -142,10 +156,8 @@ public sealed interface Request {
       long minOffset,
       boolean latest,
       int waitMillis,
-      long sessionSequence,
       int clockCheckMillis,
-      boolean checksClockLimits,
-      long sessionSourceTime)
+      boolean checksClockLimits)
       implements Request {
 
     public Read(
@@ -157,7 +169,7 @@ public sealed interface Request {
         long minOffset,
         boolean latest,
         int waitMillis) {
-      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, 0, 0, false, 0);
+      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, 0, false);
     }
 
     /** Returns a read that waits for {@code offset} in place of the latest writes. */
@@ -171,10 +183,8 @@ public sealed interface Request {
           Math.max(minOffset, offset),
           false,
           waitMillis,
-          sessionSequence,
           clockCheckMillis,
-          checksClockLimits,
-          sessionSourceTime);
+          checksClockLimits);
     }
   }
 
@@ -188,10 +198,10 @@ public sealed interface Request {
    * Reports a declared source's progress, and asks for {@link Response.SourceWatermark}. Only the
    * node that issued a barrier can accept it.
    *
-   * @param metadataVersion the version whose catalog assigned {@code streamId}
+   * @param historyId the client's current id, which must be valid at the node
    */
   record ReportSource(
-      long requestId, int streamId, String source, SourceProgress progress, long metadataVersion)
+      long requestId, int streamId, String source, SourceProgress progress, HistoryId historyId)
       implements Request {}
 
   /**

@@ -2,7 +2,6 @@ package io.freshpipe.protocol.message;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,7 @@ public sealed interface Response {
   /**
    * The node's metadata and cluster time.
    *
-   * @param table null unless it is newer than the client's
+   * @param table null unless it is newer than the client's, or has another history id
    * @param confirmed whether the node is in contact with a metadata leader; if not, a name that its
    *     catalog lacks may still exist
    */
@@ -35,11 +34,6 @@ public sealed interface Response {
    * @param duplicateDetails one for each duplicate, in order; empty if the node sent none
    * @param deferred the indexes of the records that were left out, which the client must send again
    *     before any later record of their keys; empty unless the write allows deferral
-   * @param sourceTimesByIndex the source times of future-dated records, where they are below {@code
-   *     sourceTime}
-   * @param committedSourceTime the source time of a committed entry at or after {@code lastOffset},
-   *     or 0 if the node sent none
-   * @param sourceTimeGaps the gaps after the write's {@code sessionSourceTime}
    */
   record Written(
       long requestId,
@@ -47,29 +41,8 @@ public sealed interface Response {
       long sourceTime,
       BitSet duplicates,
       List<Duplicate> duplicateDetails,
-      BitSet deferred,
-      Map<Integer, Long> sourceTimesByIndex,
-      long committedSourceTime,
-      SourceTimeGaps sourceTimeGaps)
+      BitSet deferred)
       implements Response {
-    public Written(
-        long requestId,
-        long lastOffset,
-        long sourceTime,
-        BitSet duplicates,
-        List<Duplicate> duplicateDetails,
-        BitSet deferred) {
-      this(
-          requestId,
-          lastOffset,
-          sourceTime,
-          duplicates,
-          duplicateDetails,
-          deferred,
-          Map.of(),
-          SourceTimeGaps.NO_TIME,
-          SourceTimeGaps.NONE);
-    }
 
     public Written(long requestId, long lastOffset, long sourceTime, BitSet duplicates) {
       this(requestId, lastOffset, sourceTime, duplicates, List.of(), new BitSet());
@@ -96,8 +69,7 @@ public sealed interface Response {
    * @param features a value with a {@code ValueTag} for each feature and derived feature
    * @param viewFingerprint see {@link ViewFingerprint}
    * @param clockLimits what the client must check before it uses {@code boundNanos}
-   * @param committedSourceTime the source time of a committed entry at or after {@code offset}, or
-   *     0 if the node sent none
+   * @param historyId the node's current id
    */
   record Context(
       long requestId,
@@ -113,7 +85,7 @@ public sealed interface Response {
       byte[] features,
       long viewFingerprint,
       ClockLimits clockLimits,
-      long committedSourceTime)
+      HistoryId historyId)
       implements Response {
     /** The bound of an answer whose age the node cannot prove: 50 years. */
     public static final long UNPROVEN_BOUND_NANOS = TimeUnit.DAYS.toNanos(50 * 365);
@@ -145,7 +117,7 @@ public sealed interface Response {
           features,
           ViewFingerprint.NONE,
           ClockLimits.NONE,
-          SourceTimeGaps.NO_TIME);
+          HistoryId.INITIAL);
     }
 
     /** Returns this answer for a client that could not check its {@code clockLimits}. */
@@ -164,7 +136,7 @@ public sealed interface Response {
           features,
           viewFingerprint,
           ClockLimits.NONE,
-          committedSourceTime);
+          historyId);
     }
 
     /**

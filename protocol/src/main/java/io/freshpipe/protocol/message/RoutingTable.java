@@ -9,7 +9,6 @@ import java.util.List;
  *
  * @param replicas the node ids of each partition's replicas, with the preferred leader first
  * @param indexNodes the node ids of each partition's index copies; none if its replicas serve reads
- * @param versionGaps the versions that the cluster has skipped, in ascending order
  */
 public record RoutingTable(
     long metadataVersion,
@@ -17,15 +16,15 @@ public record RoutingTable(
     List<List<Integer>> replicas,
     List<List<Integer>> indexNodes,
     Catalog catalog,
-    List<VersionGap> versionGaps) {
-  /** Creates the table of a cluster that has skipped no version. */
+    ClusterHistory history) {
+  /** Creates the table of a cluster that has had no metadata leader. */
   public RoutingTable(
       long metadataVersion,
       List<NodeAddress> nodes,
       List<List<Integer>> replicas,
       List<List<Integer>> indexNodes,
       Catalog catalog) {
-    this(metadataVersion, nodes, replicas, indexNodes, catalog, List.of());
+    this(metadataVersion, nodes, replicas, indexNodes, catalog, ClusterHistory.INITIAL);
   }
 
   /** Creates the table of a cluster without index nodes. */
@@ -38,8 +37,8 @@ public record RoutingTable(
         metadataVersion, nodes, replicas, Collections.nCopies(replicas.size(), List.of()), catalog);
   }
 
-  RoutingTable withVersionGaps(List<VersionGap> gaps) {
-    return new RoutingTable(metadataVersion, nodes, replicas, indexNodes, catalog, gaps);
+  public RoutingTable withHistory(ClusterHistory newHistory) {
+    return new RoutingTable(metadataVersion, nodes, replicas, indexNodes, catalog, newHistory);
   }
 
   /** Returns the nodes that answer a partition's reads. */

@@ -7,9 +7,7 @@ import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +53,6 @@ public final class WireCodec {
   private static final int CONTEXT_CLOCK_LIMITS_TAG = 2;
   private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
   private static final int WRITTEN_DEFERRED_TAG = 2;
-  private static final int WRITTEN_SOURCE_TIMES_TAG = 3;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
   private static final int READ_CLOCK_CHECK_TAG = 2;
   private static final int READ_CHECKS_CLOCK_LIMITS_TAG = 3;
@@ -65,13 +62,6 @@ public final class WireCodec {
   private static final int WRITE_TARGET_NODE_TAG = 4;
   private static final int WRITE_BATCH_ID_TAG = 5;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
-  private static final int ROUTING_VERSION_GAPS_TAG = 2;
-  private static final int READ_SESSION_SEQUENCE_TAG = 1;
-  private static final int READ_SESSION_TIME_TAG = 4;
-  private static final int WRITE_SESSION_TIME_TAG = 6;
-  private static final int CONTEXT_COMMITTED_TIME_TAG = 3;
-  private static final int WRITTEN_COMMITTED_TIME_TAG = 4;
-  private static final int WRITTEN_GAPS_TAG = 5;
 
   private static final Stage[] STAGES = Stage.values();
   private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
@@ -94,23 +84,19 @@ public final class WireCodec {
       writer.writeVarLong(read.minOffset());
       writer.writeBoolean(read.latest());
       writer.writeVarLong(read.waitMillis());
-      if (read.sessionSequence() != 0) {
-        writer.writeField(
-            READ_SESSION_SEQUENCE_TAG, () -> writer.writeVarLong(read.sessionSequence()));
-      }
       if (read.clockCheckMillis() > 0) {
         writer.writeField(READ_CLOCK_CHECK_TAG, () -> writer.writeVarLong(read.clockCheckMillis()));
       }
       if (read.checksClockLimits()) {
         writer.writeField(READ_CHECKS_CLOCK_LIMITS_TAG, () -> {});
       }
-      writeTimeField(READ_SESSION_TIME_TAG, read.sessionSourceTime(), writer);
     } else if (request instanceof Request.ReadClock) {
       writeHeader(READ_CLOCK, request.requestId(), writer);
     } else if (request instanceof Request.Write write) {
       writeHeader(WRITE, write.requestId(), writer);
       writer.writeVarLong(write.partition());
       writer.writeVarLong(write.metadataVersion());
+      write.historyId().writeTo(writer);
       writer.writeBoolean(write.backfill());
       writer.writeBytes(write.records());
       if (write.dropsFields()) {
@@ -130,13 +116,12 @@ public final class WireCodec {
       if (write.batchId() != RecordBatch.NO_BATCH_ID) {
         writer.writeField(WRITE_BATCH_ID_TAG, () -> writer.writeVarLong(write.batchId()));
       }
-      writeTimeField(WRITE_SESSION_TIME_TAG, write.sessionSourceTime(), writer);
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
       writer.writeVarLong(report.streamId());
       writer.writeString(report.source());
       report.progress().writeTo(writer);
-      writer.writeVarLong(report.metadataVersion());
+      report.historyId().writeTo(writer);
     } else if (request instanceof Request.AdvanceSequence advance) {
       writeHeader(ADVANCE_SEQUENCE, advance.requestId(), writer);
       writer.writeLong(advance.sequence().producerId());
@@ -149,7 +134,13 @@ public final class WireCodec {
       writer.writeVarLong(inspect.partition());
     } else {
       writeHeader(GET_ROUTING, request.requestId(), writer);
-      writer.writeSignedVarLong(((Request.GetRouting) request).knownMetadataVersion());
+      Request.GetRouting getRouting = (Request.GetRouting) request;
+      HistoryId knownId = getRouting.knownHistoryId();
+      writer.writeSignedVarLong(getRouting.knownMetadataVersion());
+      writer.writeBoolean(knownId != null);
+      if (knownId != null) {
+        knownId.writeTo(writer);
+      }
     }
   }
 
@@ -178,16 +169,15 @@ public final class WireCodec {
               reader.readVarLong(),
               reader.readBoolean(),
               reader.readVarInt(),
-              seekField.test(READ_SESSION_SEQUENCE_TAG) ? reader.readVarLong() : 0,
               seekField.test(READ_CLOCK_CHECK_TAG) ? reader.readVarInt() : 0,
-              seekField.test(READ_CHECKS_CLOCK_LIMITS_TAG),
-              readTimeField(READ_SESSION_TIME_TAG, seekField, reader));
+              seekField.test(READ_CHECKS_CLOCK_LIMITS_TAG));
       case READ_CLOCK -> new Request.ReadClock(requestId);
       case WRITE ->
           new Request.Write(
               requestId,
               reader.readVarInt(),
               reader.readVarLong(),
+              HistoryId.readFrom(reader),
               reader.readBoolean(),
               reader.readBytes(),
               seekField.test(WRITE_DROPS_FIELDS_TAG),
@@ -196,8 +186,7 @@ public final class WireCodec {
                   ? reader.readList(() -> readFingerprint(reader))
                   : List.of(),
               seekField.test(WRITE_TARGET_NODE_TAG) ? reader.readVarInt() : NodeAddress.NO_NODE,
-              seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID,
-              readTimeField(WRITE_SESSION_TIME_TAG, seekField, reader));
+              seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID);
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(
@@ -205,7 +194,7 @@ public final class WireCodec {
               reader.readVarInt(),
               reader.readString(),
               SourceProgress.readFrom(reader),
-              reader.readVarLong());
+              HistoryId.readFrom(reader));
       case ADVANCE_SEQUENCE ->
           new Request.AdvanceSequence(
               requestId,
@@ -215,7 +204,11 @@ public final class WireCodec {
                   reader.readVarInt(),
                   (int) reader.readSignedVarLong()),
               (int) reader.readSignedVarLong());
-      case GET_ROUTING -> new Request.GetRouting(requestId, reader.readSignedVarLong());
+      case GET_ROUTING ->
+          new Request.GetRouting(
+              requestId,
+              reader.readSignedVarLong(),
+              reader.readBoolean() ? HistoryId.readFrom(reader) : null);
       default -> throw new UnknownRequestException(type, requestId);
     };
   }
@@ -247,37 +240,12 @@ public final class WireCodec {
         writer.writeField(
             WRITTEN_DEFERRED_TAG, () -> writer.writeBytes(written.deferred().toByteArray()));
       }
-      if (!written.sourceTimesByIndex().isEmpty()) {
-        writer.writeField(
-            WRITTEN_SOURCE_TIMES_TAG, () -> writeSourceTimes(written.sourceTimesByIndex(), writer));
-      }
-      writeTimeField(WRITTEN_COMMITTED_TIME_TAG, written.committedSourceTime(), writer);
-      if (!written.sourceTimeGaps().isEmpty()) {
-        writer.writeField(WRITTEN_GAPS_TAG, () -> written.sourceTimeGaps().writeTo(writer));
-      }
     } else if (response instanceof Response.Failure failure
         && failure.code() != failure.code().getGeneralError()) {
       writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
     } else if (response instanceof Response.Routing routing) {
       writeRoutingFields(routing, writer);
     }
-  }
-
-  private static void writeSourceTimes(Map<Integer, Long> timesByIndex, ByteWriter writer) {
-    writer.writeVarLong(timesByIndex.size());
-    timesByIndex.forEach(
-        (index, time) -> {
-          writer.writeVarLong(index);
-          writer.writeVarLong(time);
-        });
-  }
-
-  private static Map<Integer, Long> readSourceTimes(ByteReader reader) {
-    Map<Integer, Long> timesByIndex = new HashMap<>();
-    for (int count = reader.readVarInt(); count > 0; count--) {
-      timesByIndex.put(reader.readVarInt(), reader.readVarLong());
-    }
-    return timesByIndex;
   }
 
   private static void writeContextFields(Response.Context context, ByteWriter writer) {
@@ -287,34 +255,11 @@ public final class WireCodec {
     if (context.clockLimits().isCheckRequired()) {
       writer.writeField(CONTEXT_CLOCK_LIMITS_TAG, () -> context.clockLimits().writeTo(writer));
     }
-    writeTimeField(CONTEXT_COMMITTED_TIME_TAG, context.committedSourceTime(), writer);
-  }
-
-  private static void writeTimeField(int tag, long sourceTime, ByteWriter writer) {
-    if (sourceTime != SourceTimeGaps.NO_TIME) {
-      writer.writeField(tag, () -> writer.writeVarLong(sourceTime));
-    }
-  }
-
-  private static long readTimeField(int tag, IntPredicate seekField, ByteReader reader) {
-    return seekField.test(tag) ? reader.readVarLong() : SourceTimeGaps.NO_TIME;
   }
 
   private static void writeRoutingFields(Response.Routing routing, ByteWriter writer) {
     if (!routing.confirmed()) {
       writer.writeField(ROUTING_UNCONFIRMED_TAG, () -> {});
-    }
-    RoutingTable table = routing.table();
-    if (table != null && !table.versionGaps().isEmpty()) {
-      writer.writeField(
-          ROUTING_VERSION_GAPS_TAG,
-          () ->
-              writer.writeList(
-                  table.versionGaps(),
-                  gap -> {
-                    writer.writeVarLong(gap.first());
-                    writer.writeVarLong(gap.last());
-                  }));
     }
   }
 
@@ -322,11 +267,6 @@ public final class WireCodec {
     long clusterTimeMillis = reader.readVarLong();
     RoutingTable table = reader.readBoolean() ? readRoutingTable(reader) : null;
     boolean isConfirmed = !reader.seekField(ROUTING_UNCONFIRMED_TAG);
-    if (table != null && reader.seekField(ROUTING_VERSION_GAPS_TAG)) {
-      table =
-          table.withVersionGaps(
-              reader.readList(() -> new VersionGap(reader.readVarLong(), reader.readVarLong())));
-    }
     return new Response.Routing(requestId, clusterTimeMillis, table, isConfirmed);
   }
 
@@ -395,12 +335,7 @@ public final class WireCodec {
                   : List.of(),
               reader.seekField(WRITTEN_DEFERRED_TAG)
                   ? BitSet.valueOf(reader.readBytes())
-                  : new BitSet(),
-              reader.seekField(WRITTEN_SOURCE_TIMES_TAG) ? readSourceTimes(reader) : Map.of(),
-              readTimeField(WRITTEN_COMMITTED_TIME_TAG, reader::seekField, reader),
-              reader.seekField(WRITTEN_GAPS_TAG)
-                  ? SourceTimeGaps.readFrom(reader)
-                  : SourceTimeGaps.NONE);
+                  : new BitSet());
       case FAILURE -> readFailure(requestId, reader);
       case SEQUENCE_POSITION ->
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
@@ -425,6 +360,7 @@ public final class WireCodec {
     writer.writeList(
         table.indexNodes(), nodeIds -> writer.writeList(nodeIds, id -> writer.writeVarLong(id)));
     CatalogCodec.write(table.catalog(), writer);
+    table.history().writeTo(writer);
   }
 
   public static RoutingTable readRoutingTable(ByteReader reader) {
@@ -433,7 +369,8 @@ public final class WireCodec {
         reader.readList(() -> readNodeAddress(reader)),
         reader.readList(() -> reader.readList(reader::readVarInt)),
         reader.readList(() -> reader.readList(reader::readVarInt)),
-        CatalogCodec.read(reader));
+        CatalogCodec.read(reader),
+        ClusterHistory.readFrom(reader));
   }
 
   public static void writeNodeAddress(NodeAddress node, ByteWriter writer) {
@@ -481,6 +418,7 @@ public final class WireCodec {
 
   private static void writeContext(Response.Context context, ByteWriter writer) {
     writeHeader(CONTEXT, context.requestId(), writer);
+    context.historyId().writeTo(writer);
     writer.writeVarLong(context.metadataVersion());
     writer.writeVarLong(context.viewId());
     writer.writeVarLong(context.offset());
@@ -494,6 +432,7 @@ public final class WireCodec {
   }
 
   private static Response readContext(long requestId, ByteReader reader) {
+    HistoryId historyId = HistoryId.readFrom(reader);
     return new Response.Context(
         requestId,
         reader.readVarLong(),
@@ -510,7 +449,7 @@ public final class WireCodec {
         reader.seekField(CONTEXT_CLOCK_LIMITS_TAG)
             ? ClockLimits.readFrom(reader)
             : ClockLimits.NONE,
-        readTimeField(CONTEXT_COMMITTED_TIME_TAG, reader::seekField, reader));
+        historyId);
   }
 
   private static Response readFailure(long requestId, ByteReader reader) {

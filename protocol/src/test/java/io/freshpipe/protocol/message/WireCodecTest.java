@@ -9,7 +9,6 @@ import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -32,11 +31,13 @@ class WireCodecTest {
   void requestsRoundTripAndTruncationIsDetected() {
     List.<Request>of(
             new Request.GetRouting(1, -1),
-            new Request.Write(2, 3, 4, true, new byte[] {5}),
-            new Request.Write(2, 3, 4, true, new byte[] {5}, false, false, List.of(), 6, 7, 8),
-            new Request.Write(2, 3, 4, false, new byte[] {5}, true, true),
+            new Request.Write(2, 3, 4, new HistoryId(3, -9), true, new byte[] {5}),
+            new Request.Write(
+                2, 3, 4, new HistoryId(3, -9), true, new byte[] {5}, false, false, List.of(), 6, 7),
+            new Request.GetRouting(1, 4, new HistoryId(3, -9)),
+            new Request.Write(2, 3, 4, new HistoryId(3, -9), false, new byte[] {5}, true, true),
             new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11),
-            new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11, 12, 13, true, 14),
+            new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11, 13, true),
             new Request.Inspect(12, 13))
         .forEach(request -> checkCodec(request, WireCodec::writeRequest, WireCodec::readRequest));
   }
@@ -45,10 +46,11 @@ class WireCodecTest {
   void responsesRoundTripAndTruncationIsDetected() {
     RoutingTable table =
         new RoutingTable(
-            3,
-            List.of(new NodeAddress(1, "a", "b", "c", "d")),
-            List.of(List.of(1, 2)),
-            Catalog.EMPTY);
+                3,
+                List.of(new NodeAddress(1, "a", "b", "c", "d")),
+                List.of(List.of(1, 2)),
+                Catalog.EMPTY)
+            .withHistory(ClusterHistory.INITIAL.withId(new HistoryId(3, -9), true));
     List.<Response>of(
             new Response.Routing(1, 2, table),
             new Response.Routing(1, 2, null),
@@ -57,16 +59,7 @@ class WireCodecTest {
             new Response.Written(1, 2, 3, new BitSet(), List.of(), BitSet.valueOf(new long[] {6})),
             new Response.Context(
                 1, 2, 3, 4, 5, 6, -7, -8, Stage.INDEX, "stream/source", new byte[] {9}),
-            new Response.Written(
-                1,
-                2,
-                3,
-                new BitSet(),
-                List.of(),
-                new BitSet(),
-                Map.of(0, 4L),
-                5,
-                SourceTimeGaps.NONE.withGap(6, 7)),
+            new Response.Written(1, 2, 3, new BitSet(), List.of(), new BitSet()),
             new Response.ReplicaStatus(
                 1, 2, 3, "starting", List.of(new Response.StageWatermark(4, 5, -1))),
             new Response.Failure(1, ErrorCode.BEHIND, 2, 3, "message"))

@@ -9,6 +9,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Handshake;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.WireCodec;
@@ -137,7 +138,8 @@ class ClientMemoryTest {
       throws IOException {
     ByteWriter frame = new ByteWriter();
     WireCodec.writeRequest(
-        new Request.Write(1, partition, 0, isBackfill, new byte[byteCount]), frame);
+        new Request.Write(1, partition, 0, HistoryId.INITIAL, isBackfill, new byte[byteCount]),
+        frame);
     writeFrame(socket, frame.toByteArray());
   }
 }

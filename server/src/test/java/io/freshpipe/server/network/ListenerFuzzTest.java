@@ -9,6 +9,7 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Handshake;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -70,7 +71,8 @@ class ListenerFuzzTest {
     ByteWriter hello = new ByteWriter();
     Handshake.writeHello("token", hello);
     ByteWriter requests = new ByteWriter();
-    WireCodec.writeRequest(new Request.Write(1, 2, 3, false, new byte[9]), requests);
+    WireCodec.writeRequest(
+        new Request.Write(1, 2, 3, HistoryId.INITIAL, false, new byte[9]), requests);
     WireCodec.writeRequest(new Request.Read(2, 3, "view", 1, new byte[4], 5, true, 6), requests);
     byte[] conversation = joinFrames(hello.toByteArray(), requests.toByteArray());
     for (int index = 0; index < INPUT_COUNT; index++) {

@@ -6,13 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.core.transport.PeerAdmission;
 import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -159,7 +159,7 @@ class PeerAdmissionTest {
         new PeerAdmission() {
           @Override
           public PeerIdentity getIdentity() {
-            return new PeerIdentity(ownIncarnation, 0, 1, metadataVersion, Map.of());
+            return new PeerIdentity(ownIncarnation, 0, 1, metadataVersion, HistoryId.INITIAL);
           }
 
           @Override

@@ -14,23 +14,24 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.RoutingTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Offsets, acknowledgments and answers count only in their own restore epoch. */
-class RestoreEpochTest {
-  private static final long RESTORED_VERSION = MetadataVersions.withRestoreEpoch(1, 7);
+/** Offsets, acknowledgments and answers count only under a valid history id. */
+class MarkedRestoreTest {
+  private static final RoutingTable RESTORED_TABLE =
+      FakeCluster.addHistoryId(FakeCluster.createTable(2), 7, true);
 
   private final FakeCluster cluster = new FakeCluster();
   private final List<WriteResult> results = new ArrayList<>();
 
   @Test
   void answerOfAnUnrestoredNodeIsIgnored() {
-    cluster.table = FakeCluster.createTable(RESTORED_VERSION);
+    cluster.table = RESTORED_TABLE;
     cluster.runFor(6000);
-    cluster.getNode(1).answerVersion = 1L;
+    cluster.getNode(1).offeredTable = FakeCluster.createTable(1);
 
     ReadResult result = readKey();
 
@@ -41,7 +42,7 @@ class RestoreEpochTest {
   @Test
   void readThatFirstMeetsTheRestoreIsRefusedOnce() {
     readKey();
-    cluster.table = FakeCluster.createTable(RESTORED_VERSION);
+    cluster.table = RESTORED_TABLE;
 
     assertThat(readKey().cause()).isEqualTo(ReadCause.CLUSTER_RESTORED);
     assertThat(readKey().status()).isEqualTo(ReadStatus.FRESH);
@@ -83,9 +84,8 @@ class RestoreEpochTest {
   }
 
   private void restoreCluster() {
-    cluster.table = FakeCluster.createTable(RESTORED_VERSION);
-    cluster.writeValidator =
-        write -> write.metadataVersion() == RESTORED_VERSION ? null : ErrorCode.STALE_CATALOG;
+    cluster.table = RESTORED_TABLE;
+    cluster.writeValidator = write -> null;
   }
 
   private EncodedEvent encode() {

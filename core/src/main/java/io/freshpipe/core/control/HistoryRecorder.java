@@ -1,0 +1,91 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.restore.LocalHistory;
+import io.freshpipe.core.restore.LogStart;
+import io.freshpipe.core.restore.RecordedStart;
+import io.freshpipe.protocol.message.ClusterHistory;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the metadata leader's changes to the {@link ClusterHistory} and the recorded log starts.
+ */
+final class HistoryRecorder {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryRecorder.class);
+
+  private final LocalHistory localHistory;
+  private final Map<Integer, LogStart> reportedStarts = new TreeMap<>();
+  private final Map<Integer, Integer> reportedLossCounts = new TreeMap<>();
+
+  HistoryRecorder(LocalHistory localHistory) {
+    this.localHistory = localHistory;
+  }
+
+  void addReport(LocalHistory.Report report) {
+    reportedStarts.putAll(report.starts());
+    reportedLossCounts.putAll(report.lossCounts());
+  }
+
+  /** Returns the delta that must precede all others after a full stop, or null. */
+  @Nullable MetadataDelta createOpeningDelta(ClusterMetadata metadata) {
+    return localHistory.isOpen()
+        ? null
+        : MetadataDelta.createHistoryDelta(
+            metadata.version() + 1, addId(metadata, localHistory.isMarkedRestored()), Map.of());
+  }
+
+  /** Returns the delta that records the reports, or null. Any loss invalidates all sessions. */
+  @Nullable MetadataDelta createReportDelta(ClusterMetadata metadata) {
+    Map<Integer, RecordedStart> changes = new TreeMap<>();
+    reportedStarts.forEach(
+        (partition, start) -> {
+          RecordedStart recorded = metadata.getRecordedStart(partition);
+          // A log commits one start for each history id, so that of another id is outdated.
+          if (start.historyId().equals(metadata.history().getCurrentId())
+              && start.id() != recorded.id()) {
+            int lossCount = recorded.lossCount() + (start.includesStart(recorded) ? 0 : 1);
+            changes.put(partition, new RecordedStart(start.id(), lossCount));
+          }
+        });
+    reportedLossCounts.forEach(
+        (partition, lossCount) -> {
+          RecordedStart recorded = metadata.getRecordedStart(partition);
+          if (lossCount == recorded.lossCount()) {
+            changes.put(
+                partition,
+                new RecordedStart(changes.getOrDefault(partition, recorded).id(), lossCount + 1));
+          }
+        });
+    reportedStarts.clear();
+    reportedLossCounts.clear();
+    if (changes.isEmpty()) {
+      return null;
+    }
+    List<Integer> truncatedPartitions =
+        changes.entrySet().stream()
+            .filter(
+                change ->
+                    change.getValue().lossCount()
+                        > metadata.getRecordedStart(change.getKey()).lossCount())
+            .map(Map.Entry::getKey)
+            .toList();
+    ClusterHistory history = null;
+    if (!truncatedPartitions.isEmpty()) {
+      LOG.warn(
+          "Partitions {} were recovered, or started from older disks, and may have lost acknowledged events; every session is refused once",
+          truncatedPartitions);
+      history = addId(metadata, true);
+    }
+    return MetadataDelta.createHistoryDelta(metadata.version() + 1, history, changes);
+  }
+
+  private ClusterHistory addId(ClusterMetadata metadata, boolean invalidatesEarlierIds) {
+    return metadata
+        .history()
+        .withId(localHistory.createId(metadata.version() + 1), invalidatesEarlierIds);
+  }
+}

@@ -1,0 +1,91 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.core.raft.LogEntry;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.restore.LocalHistory;
+import io.freshpipe.core.restore.LogStart;
+import io.freshpipe.core.restore.RecordedStart;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's {@link LogStart} entries. As the leader, it appends and reports one for each history
+ * id.
+ */
+public final class LogStartTracker {
+  private final RaftGroup group;
+  private final LocalHistory history;
+  private final RandomGenerator random;
+  private final NavigableMap<Long, LogStart> startsByIndex = new TreeMap<>();
+  private LogStart lastStart = LogStart.NONE;
+
+  LogStartTracker(RaftGroup group, LocalHistory history, RandomGenerator random) {
+    this.group = group;
+    this.history = history;
+    this.random = random;
+    loadStarts();
+  }
+
+  /**
+   * Returns false if the replica has yet to catch up, or its log was restored without the metadata.
+   */
+  public boolean hasRecordedStart() {
+    return lastStart.includesStart(getRecordedStart());
+  }
+
+  /** Returns why a leader may not append records yet, or null. */
+  @Nullable String findWriteBlockedReason() {
+    return history.allowsWrites()
+            && lastStart.historyId().equals(history.getId())
+            && lastStart.id() == getRecordedStart().id()
+        ? null
+        : "after a stop of all nodes, writes wait until a metadata leader has recorded the partition's start";
+  }
+
+  /** Returns the last start at or before the entry {@code index}. */
+  LogStart getStart(long index) {
+    return startsByIndex.floorEntry(index).getValue();
+  }
+
+  void onTick() {
+    if (!group.canPropose() || !history.isOpen()) {
+      return;
+    }
+    if (history.getId().followsVersion(lastStart.historyId().metadataVersion())) {
+      ByteWriter payload = new ByteWriter();
+      lastStart.createNext(history.getId(), random.nextLong(), getRecordedStart()).writeTo(payload);
+      group.propose(LogEntry.Kind.START, payload.toByteArray());
+    } else if (lastStart.id() != getRecordedStart().id()
+        && startsByIndex.lastKey() <= group.getCommitIndex()) {
+      history.reportStart(group.getGroupId(), lastStart);
+    }
+  }
+
+  /** Reads the starts from the log's snapshot and entries. */
+  void loadStarts() {
+    startsByIndex.clear();
+    lastStart = SnapshotStateCodec.decodeStart(group.getSnapshot());
+    startsByIndex.put(0L, lastStart);
+    group.getEntriesThrough(group.getLastIndex()).forEach(this::addEntry);
+  }
+
+  void addEntry(LogEntry entry) {
+    if (entry.kind() == LogEntry.Kind.START) {
+      lastStart = LogStart.readFrom(new ByteReader(entry.payload()));
+      startsByIndex.put(entry.index(), lastStart);
+    }
+  }
+
+  void discardEntry(LogEntry entry) {
+    startsByIndex.remove(entry.index());
+    lastStart = startsByIndex.lastEntry().getValue();
+  }
+
+  private RecordedStart getRecordedStart() {
+    return history.getRecordedStart(group.getGroupId());
+  }
+}

@@ -1,0 +1,126 @@
+package io.freshpipe.core.restore;
+
+import io.freshpipe.protocol.message.HistoryId;
+import io.freshpipe.protocol.message.MetadataVersions;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one process knows of the cluster's history id. Its partitions and its control plane share
+ * it, on the event loop.
+ *
+ * <p>The history is <em>open</em> once the process knows that its id was added after the last full
+ * stop: it added the id, or heard from a running process whose history is open. Only then are
+ * writes accepted, since a backup may have been taken under any other id.
+ */
+public final class LocalHistory {
+  private final long nonce;
+  private final Map<Integer, LogStart> unrecordedStarts = new TreeMap<>();
+
+  // The recorded loss count of each partition when an operator trusted this node's disk.
+  private final Map<Integer, Integer> unrecordedLosses = new TreeMap<>();
+  private Map<Integer, RecordedStart> recordedStarts = Map.of();
+  private HistoryId id = HistoryId.INITIAL;
+  private boolean isOpen;
+  private boolean isStored;
+  private boolean isSuperseded;
+  private boolean isMarkedRestored;
+
+  /** {@code nonce} must be random. */
+  public LocalHistory(long nonce) {
+    this.nonce = nonce;
+  }
+
+  public HistoryId getId() {
+    return id;
+  }
+
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  /** Returns whether {@code restore} has marked the node's data since its id was added. */
+  public boolean isMarkedRestored() {
+    return isMarkedRestored;
+  }
+
+  /** Returns an id that opens this process's history once the metadata has it. */
+  public HistoryId createId(long metadataVersion) {
+    return new HistoryId(metadataVersion, nonce);
+  }
+
+  public RecordedStart getRecordedStart(int partition) {
+    return recordedStarts.getOrDefault(partition, RecordedStart.NONE);
+  }
+
+  public void applyMetadata(
+      long version, HistoryId currentId, Map<Integer, RecordedStart> newRecordedStarts) {
+    if (!currentId.equals(id)) {
+      id = currentId;
+      isStored = false;
+      isSuperseded = false;
+    }
+    isOpen |= id.nonce() == nonce;
+    isMarkedRestored =
+        MetadataVersions.getRestoreEpoch(version)
+            != MetadataVersions.getRestoreEpoch(id.metadataVersion());
+    recordedStarts = newRecordedStarts;
+    unrecordedLosses
+        .entrySet()
+        .removeIf(loss -> loss.getValue() != getRecordedStart(loss.getKey()).lossCount());
+  }
+
+  /** Notes the metadata version that a restart would load. */
+  public void recordStoredVersion(long version) {
+    isStored = version >= id.metadataVersion();
+  }
+
+  /** Notes the id of a peer whose history is open. */
+  public void recordOpenPeer(HistoryId peerId) {
+    isOpen |= peerId.equals(id);
+    isSuperseded |= peerId.followsVersion(id.metadataVersion());
+  }
+
+  /** Returns why an answer must not be given under the node's id, or null. */
+  public @Nullable String findReadBlockedReason() {
+    if (isMarkedRestored) {
+      return "the node was restored, and waits for a metadata leader";
+    }
+    return isSuperseded ? "the node is fetching the cluster's new history id" : null;
+  }
+
+  /** Returns whether writes may be acknowledged under the node's id. */
+  public boolean allowsWrites() {
+    return isOpen && isStored;
+  }
+
+  /**
+   * Queues a committed start for the metadata leader. The caller repeats it until it is recorded.
+   */
+  public void reportStart(int partition, LogStart start) {
+    unrecordedStarts.put(partition, start);
+  }
+
+  /** Reports, until it is recorded, that a partition may have lost committed entries. */
+  public void reportLoss(int partition) {
+    unrecordedLosses.put(partition, getRecordedStart(partition).lossCount());
+  }
+
+  /** Returns what the metadata leader has yet to record, or null. */
+  public @Nullable Report takeReport() {
+    if (unrecordedStarts.isEmpty() && unrecordedLosses.isEmpty()) {
+      return null;
+    }
+    Report report = new Report(new TreeMap<>(unrecordedStarts), new TreeMap<>(unrecordedLosses));
+    unrecordedStarts.clear();
+    return report;
+  }
+
+  /**
+   * A node's requests to the metadata leader, by partition.
+   *
+   * @param lossCounts the recorded counts to increment
+   */
+  public record Report(Map<Integer, LogStart> starts, Map<Integer, Integer> lossCounts) {}
+}
