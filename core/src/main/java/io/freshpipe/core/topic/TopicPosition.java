@@ -17,6 +17,10 @@ public record TopicPosition(long offset, int leaderEpoch, int resetCount, long e
   private static final Comparator<TopicPosition> ORDER =
       Comparator.comparingInt(TopicPosition::resetCount).thenComparingLong(TopicPosition::offset);
 
+  public static TopicPosition min(TopicPosition first, TopicPosition second) {
+    return first.compareTo(second) <= 0 ? first : second;
+  }
+
   @Override
   public int compareTo(TopicPosition other) {
     return ORDER.compare(this, other);

@@ -3,7 +3,7 @@ package io.freshpipe.core.topic;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of one reader, or the sum of a topic's readers. Record counts are differences of
+ * The progress of one reader. Record counts are differences of
  * offsets, so they include transaction markers and compacted records.
  *
  * @param partIndex which share of the topic's partitions the reader has, out of {@code partCount}
@@ -21,4 +21,8 @@ public record TopicReaderStatus(
     long loadedRecordCount,
     long loadRecordCount,
     long expiredRecordCount,
-    @Nullable String problem) {}
+    @Nullable String problem) {
+  public TopicReaderStatus withProblem(String newProblem) {
+    return new TopicReaderStatus(stream, topic, partIndex, partCount, lagRecordCount, loadedRecordCount, loadRecordCount, expiredRecordCount, newProblem);
+  }
+}

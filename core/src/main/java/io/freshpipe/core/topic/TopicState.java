@@ -21,7 +21,11 @@ public record TopicState(
     Map<Integer, TopicPosition> positions,
     @Nullable String loss) {
   /** The offsets from {@code start} to before {@code end}. */
-  public record LoadRange(long start, long end) {}
+  public record LoadRange(long start, long end) {
+    public long countOffsetsBelow(long offset) {
+      return Math.max(0, Math.min(end, offset) - start);
+    }
+  }
 
   /** A partition that was added later has an empty range at offset 0. */
   public LoadRange getLoadRange(int partition) {

@@ -1,0 +1,187 @@
+package io.freshpipe.server.format;
+
+import java.time.LocalDate;
+import java.io.IOException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
+import java.util.Map;
+import java.nio.ByteBuffer;
+import io.freshpipe.client.InvalidInputException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.io.EOFException;
+import java.time.temporal.ChronoUnit;
+import org.apache.avro.Schema;
+import org.apache.avro.LogicalType;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+
+/**
+ * Parses Avro records with their writer's schema. Avro's generic reader would allocate whatever length a
+ * damaged record declares, so this class walks the schema with Avro's decoder.
+ *
+ * @param isKnownName whether the stream has a field at a dotted path, which selects among aliases
+ */
+record AvroParser(Schema schema, Predicate<String> isKnownName) implements PayloadParser {
+  /** A null takes no byte, so the payload's size does not limit the values. */
+  private static final int MAX_VALUE_COUNT = 1_000_000;
+
+  @Override
+  @SuppressWarnings("unchecked") // Every map of the reader has this type.
+  public Map<String, @Nullable Object> parsePayload(ByteBuffer payload, LongConsumer heapCounter) {
+    BinaryDecoder decoder =
+        DecoderFactory.get().binaryDecoder(payload.array(), payload.arrayOffset() + payload.position(), payload.remaining(), null);
+    try {
+      Object value = new ValueReader(decoder, payload.remaining(), heapCounter, isKnownName).readValue(schema, "", 0);
+      if (!decoder.isEnd()) {
+        throw new InvalidInputException("invalid Avro: bytes follow the record's last field");
+      }
+      if (!(value instanceof Map)) {
+        throw new InvalidInputException("an event must be an Avro record");
+      }
+      return (Map<String, @Nullable Object>) value;
+    } catch (EOFException e) {
+      throw new InvalidInputException("invalid Avro: the record ends before its last field");
+    } catch (IOException | AvroRuntimeException | UnsupportedOperationException e) {
+      throw new InvalidInputException("invalid Avro: " + e.getMessage());
+    }
+  }
+
+  private static final class ValueReader {
+    private final BinaryDecoder decoder;
+    private final int payloadBytes;
+    private final LongConsumer heapCounter;
+    private final Predicate<String> isKnownName;
+    private int valueCount;
+
+    ValueReader(BinaryDecoder decoder, int payloadBytes, LongConsumer heapCounter, Predicate<String> isKnownName) {
+      this.decoder = decoder;
+      this.payloadBytes = payloadBytes;
+      this.heapCounter = heapCounter;
+      this.isKnownName = isKnownName;
+    }
+
+    @Nullable Object readValue(Schema type, String path, int depth) throws IOException {
+      if (depth > MAX_DEPTH || ++valueCount > MAX_VALUE_COUNT) {
+        throw new InvalidInputException(
+            "the Avro record exceeds the limit of %d levels or %d values".formatted(MAX_DEPTH, MAX_VALUE_COUNT));
+      }
+      return switch (type.getType()) {
+        case NULL -> null;
+        case BOOLEAN -> decoder.readBoolean();
+        case INT -> convertInteger(decoder.readInt(), type.getLogicalType());
+        case LONG -> convertInteger(decoder.readLong(), type.getLogicalType());
+        case FLOAT -> decoder.readFloat();
+        case DOUBLE -> decoder.readDouble();
+        case STRING -> readText();
+        case BYTES -> convertBytes(readBytes(decoder.readLong()), type.getLogicalType());
+        case FIXED -> convertBytes(readBytes(type.getFixedSize()), type.getLogicalType());
+        case ENUM -> readChoice(type.getEnumSymbols());
+        case UNION -> readValue(readChoice(type.getTypes()), path, depth);
+        case RECORD -> readRecord(type, path, depth + 1);
+        case MAP -> readMap(type.getValueType(), path, depth + 1);
+        case ARRAY -> skipArray(type.getElementType(), path, depth + 1);
+      };
+    }
+
+    private Map<String, @Nullable Object> readRecord(Schema type, String path, int depth) throws IOException {
+      heapCounter.accept((long) MEMBER_BYTES * type.getFields().size());
+      Map<String, @Nullable Object> members = HashMap.newHashMap(type.getFields().size());
+      for (Schema.Field field : type.getFields()) {
+        String name = selectName(type, field, path);
+        members.put(name, readValue(field.schema(), joinPath(path, name), depth));
+      }
+      return members;
+    }
+
+    /** A renamed field still fills the stream's field that has its former name. */
+    private String selectName(Schema record, Schema.Field field, String path) {
+      if (field.aliases().isEmpty() || isKnownName.test(joinPath(path, field.name()))) {
+        return field.name();
+      }
+      return field.aliases().stream()
+          .filter(alias -> record.getField(alias) == null && isKnownName.test(joinPath(path, alias)))
+          .findFirst()
+          .orElse(field.name());
+    }
+
+    private Map<String, @Nullable Object> readMap(Schema valueType, String path, int depth) throws IOException {
+      Map<String, @Nullable Object> members = new HashMap<>();
+      for (long count = decoder.readMapStart(); count > 0; count = decoder.mapNext()) {
+        for (long i = 0; i < count; i++) {
+          heapCounter.accept(MEMBER_BYTES);
+          String name = readText().toString();
+          members.put(name, readValue(valueType, joinPath(path, name), depth));
+        }
+      }
+      return members;
+    }
+
+    /** No field takes an array, so its elements are not kept. */
+    private List<?> skipArray(Schema elementType, String path, int depth) throws IOException {
+      for (long count = decoder.readArrayStart(); count > 0; count = decoder.arrayNext()) {
+        for (long i = 0; i < count; i++) {
+          readValue(elementType, path, depth);
+        }
+      }
+      return List.of();
+    }
+
+    private <T> T readChoice(List<T> choices) throws IOException {
+      int index = decoder.readInt();
+      if (index < 0 || index >= choices.size()) {
+        throw new InvalidInputException(
+            "invalid Avro: a union or enum with %d members has the index %d".formatted(choices.size(), index));
+      }
+      return choices.get(index);
+    }
+
+    private Object readText() throws IOException {
+      return PayloadParser.decodeText(ByteBuffer.wrap(readBytes(decoder.readLong())));
+    }
+
+    private byte[] readBytes(long length) throws IOException {
+      if (length < 0 || length > payloadBytes) {
+        throw new InvalidInputException(
+            "invalid Avro: a record of %d bytes has a value of %d bytes".formatted(payloadBytes, length));
+      }
+      heapCounter.accept(2 * length);
+      byte[] bytes = new byte[(int) length];
+      decoder.readFixed(bytes);
+      return bytes;
+    }
+  }
+
+  /** A path stops growing beyond the length of any field's name. */
+  private static String joinPath(String path, String name) {
+    int maxLength = 1024;
+    return path.isEmpty() ? name : path.length() > maxLength ? path : path + "." + name;
+  }
+
+  private static Object convertInteger(long value, @Nullable LogicalType type) {
+    return switch (type == null ? "" : type.getName()) {
+      case "date" -> LocalDate.ofEpochDay(value).toString();
+      case "timestamp-millis" -> Instant.ofEpochMilli(value);
+      case "timestamp-micros" -> Instant.EPOCH.plus(value, ChronoUnit.MICROS);
+      case "timestamp-nanos" -> Instant.EPOCH.plusNanos(value);
+      case "local-timestamp-millis" -> LocalDate.EPOCH.atStartOfDay().plus(value, ChronoUnit.MILLIS);
+      case "local-timestamp-micros" -> LocalDate.EPOCH.atStartOfDay().plus(value, ChronoUnit.MICROS);
+      case "local-timestamp-nanos" -> LocalDate.EPOCH.atStartOfDay().plusNanos(value);
+      default -> value;
+    };
+  }
+
+  private static Object convertBytes(byte[] bytes, @Nullable LogicalType type) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    return switch (type) {
+      case LogicalTypes.Decimal decimal -> PayloadParser.decodeDecimal(bytes, decimal.getScale());
+      case LogicalTypes.Uuid _ -> new UUID(buffer.getLong(), buffer.getLong()).toString();
+      case null, default -> PayloadParser.decodeText(buffer);
+    };
+  }
+}

@@ -1,0 +1,28 @@
+package io.freshpipe.server.topic;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import org.apache.kafka.common.Node;
+
+/** Requests about one topic to single brokers. Each future completes in time, on the reader's thread. */
+interface Brokers {
+  /** A partition's leader. {@code brokerId} is negative if it has none. */
+  record Leader(int brokerId, int epoch) {}
+
+  /**
+   * What one broker knows.
+   *
+   * @param topicId empty if it knows no such topic
+   * @param brokers those that it considers to be up
+   */
+  record View(String topicId, Map<Integer, Leader> leaders, List<Node> brokers) {}
+
+  /** Asks the next of the bootstrap servers. */
+  CompletableFuture<View> fetchBootstrapView();
+
+  CompletableFuture<View> fetchView(Node broker);
+
+  /** Returns the high watermarks, or fails unless {@code broker} leads each partition in that epoch. */
+  CompletableFuture<Map<Integer, Long>> fetchEndOffsets(Node broker, Map<Integer, Integer> epochsByPartition);
+}

@@ -1,0 +1,34 @@
+package io.freshpipe.server.topic;
+
+import io.freshpipe.core.control.ClusterMetadata;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/**
+ * Assigns one part of a topic to whichever node leads {@code anchorPartition}. So readers leave a failed, slow or
+ * draining node as quickly as leaderships do, with no failure detector of their own.
+ */
+record ReaderAssignment(StreamSchema stream, SourcePart part, int anchorPartition) {
+  /** Gives each topic one part for each node that is some partition's preferred leader, up to the limit. */
+  static List<ReaderAssignment> listAssignments(ClusterMetadata metadata) {
+    Map<Integer, Integer> anchorsByNode = new TreeMap<>();
+    for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
+      anchorsByNode.putIfAbsent(metadata.getPlacement(partition).target().getFirst(), partition);
+    }
+    List<Integer> anchors = List.copyOf(anchorsByNode.values());
+    int partCount = Math.min(anchors.size(), SourcePart.MAX_COUNT);
+    List<ReaderAssignment> assignments = new ArrayList<>();
+    for (StreamSchema stream : metadata.catalog().streams()) {
+      // Topics with few partitions must not all start at the same node.
+      int firstIndex = Math.floorMod(Hashing.komihash5_0().hashIntToLong(stream.id()), anchors.size());
+      for (int index = 0; index < partCount && stream.getTopic().hasReader(); index++) {
+        assignments.add(new ReaderAssignment(stream, new SourcePart(index, partCount), anchors.get((firstIndex + index) % anchors.size())));
+      }
+    }
+    return assignments;
+  }
+}

@@ -1,0 +1,30 @@
+package io.freshpipe.server.topic;
+
+import io.freshpipe.server.format.SchemaPendingException;
+import java.util.concurrent.CompletableFuture;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.control.TopicStoreService;
+import java.util.List;
+
+/** What a reader needs from its node. Every future completes in time, on any thread. */
+interface ReaderHost {
+  CompletableFuture<TopicStoreService.Result> submitCommand(TopicCommand command);
+
+  CompletableFuture<Barrier> fetchBarrier();
+
+  void reportProgress(SourceProgress progress);
+
+  /** Throws {@link SchemaPendingException} if the call must be repeated. */
+  EncodedEvent decodeValue(byte[] value);
+
+  /** Writes each list in one call of the client, in which no event overtakes a failed one of its key. */
+  List<CompletableFuture<List<WriteResult>>> writeEvents(List<List<EncodedEvent>> batches);
+
+  /** The future fails unless all records are stored. */
+  CompletableFuture<?> storeInvalidRecords(List<QueuedRecord> records);
+
+  /** Pays for the initial load's work since the last permit, and returns whether more may start. */
+  boolean tryTakePermit();
+}

@@ -1,0 +1,111 @@
+package io.freshpipe.server.topic;
+
+import io.freshpipe.core.topic.TopicReaderStatus;
+import java.util.concurrent.CompletableFuture;
+import io.freshpipe.core.topic.TopicKey;
+import java.util.Map;
+import io.freshpipe.server.process.FatalErrors;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.server.config.KafkaClusterConfig;
+import java.util.function.LongSupplier;
+import org.slf4j.LoggerFactory;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import java.util.concurrent.CompletionException;
+
+/** Runs one {@link TopicReader} after another on real connections, until it is stopped. */
+final class ReaderThread {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReaderThread.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long STARTUP_POLL_MILLIS = 20;
+
+  private final StreamSchema stream;
+  private final SourcePart part;
+  private final @Nullable KafkaClusterConfig cluster;
+  private final NodeReaderHost host;
+  private final LongSupplier bufferBytes;
+  private volatile TopicReaderStatus status;
+  private volatile boolean isStopped;
+
+  ReaderThread(StreamSchema stream, SourcePart part, @Nullable KafkaClusterConfig cluster, NodeReaderHost host, LongSupplier bufferBytes) {
+    this.stream = stream;
+    this.part = part;
+    this.cluster = cluster;
+    this.host = host;
+    this.bufferBytes = bufferBytes;
+    status = new TopicReaderStatus(stream.name(), stream.getTopic().name(), part.index(), part.count(), 0, 0, 0, 0, null);
+    FatalErrors.startThread("topic-" + stream.id() + "-" + part.index(), FatalErrors::haltProcess, this::runReaders);
+  }
+
+  TopicReaderStatus getStatus() {
+    return status;
+  }
+
+  void stopReading() {
+    isStopped = true;
+  }
+
+  private void runReaders() {
+    if (cluster == null || cluster.properties().isEmpty()) {
+      publishStatus(status.withProblem("node.yaml has no kafka_clusters." + stream.getTopic().cluster() + ".properties"));
+      return;
+    }
+    Map<String, Object> properties = KafkaCursor.createProperties(cluster, "freshpipe-" + stream.name() + "-" + part.index());
+    String topic = stream.getTopic().name();
+    while (!isStopped) {
+      try (KafkaBrokers brokers = new KafkaBrokers(new ConsumerConfig(properties), topic);
+          KafkaCursor cursor = new KafkaCursor(properties, topic);
+          KafkaCursor gapCursor = new KafkaCursor(properties, topic)) {
+        host.awaitCatalog();
+        runReader(brokers, cursor, gapCursor);
+      } catch (RuntimeException e) {
+        // Whatever Kafka's client throws, the node must go on serving.
+        LOGGER.debug("The reader of topic {} failed", topic, e);
+        publishStatus(status.withProblem(describeFailure(e)));
+        LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      }
+    }
+  }
+
+  private void runReader(KafkaBrokers brokers, TopicCursor cursor, TopicCursor gapCursor) {
+    ReaderContext context = new ReaderContext(
+        TopicKey.of(stream), stream.getTopic().start(), part, host, brokers, cursor, gapCursor, brokers, bufferBytes);
+    EndOffsetProber prober = new EndOffsetProber(brokers, part);
+    CompletableFuture<TopicState> state = ReaderStartup.loadState(context, prober, System.nanoTime());
+    while (!state.isDone()) {
+      brokers.pollNetwork(STARTUP_POLL_MILLIS);
+    }
+    TopicReader reader = new TopicReader(context, prober, state.join(), System.nanoTime());
+    long statusNanos = System.nanoTime();
+    while (!isStopped && !reader.hasEnded()) {
+      long nowNanos = System.nanoTime();
+      long delayNanos = reader.runStep(nowNanos);
+      if (nowNanos - statusNanos > STATUS_INTERVAL_NANOS) {
+        statusNanos = nowNanos;
+        publishStatus(reader.describeStatus(stream.name(), stream.getTopic().name(), nowNanos));
+      }
+      brokers.pollNetwork(Math.max(0, Math.ceilDiv(delayNanos, TimeUnit.MILLISECONDS.toNanos(1))));
+    }
+  }
+
+  private void publishStatus(TopicReaderStatus newStatus) {
+    if (newStatus.problem() != null && status.problem() == null) {
+      LOGGER.warn("Topic {} of stream {}: {}", newStatus.topic(), newStatus.stream(), newStatus.problem());
+    }
+    status = newStatus;
+  }
+
+  private static String describeFailure(Throwable failure) {
+    String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    if (failure.getCause() == null) {
+      return message;
+    }
+    return (failure instanceof CompletionException ? "" : message + ": ") + describeFailure(failure.getCause());
+  }
+}

@@ -1,0 +1,32 @@
+package io.freshpipe.server.topic;
+
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.topic.TopicPosition;
+import java.util.List;
+
+/** Reads a topic's committed records. Any call may throw Kafka's exceptions. */
+interface TopicCursor {
+  /** A record, or the offsets of markers and aborted or compacted records. It ends before {@code nextOffset}. */
+  @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
+  record Entry(int partition, long nextOffset, int leaderEpoch, byte @Nullable [] value) {}
+
+  /** Kafka no longer has the requested positions of some partitions. */
+  final class MissingPositionException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    /** By partition, where to continue. */
+    final transient Map<Integer, Long> newOffsets;
+
+    MissingPositionException(Map<Integer, Long> newOffsets) {
+      this.newOffsets = newOffsets;
+    }
+  }
+
+  /** Returns the entries that have arrived from {@code positions} on, in each partition's order. It does not wait. */
+  List<Entry> pollEntries(Map<Integer, TopicPosition> positions) throws MissingPositionException;
+
+  /** Returns the readable offsets of every partition, blocking. */
+  Map<Integer, TopicState.LoadRange> fetchRanges(int partitionCount);
+}

@@ -1,0 +1,227 @@
+package io.freshpipe.server.topic;
+
+import io.freshpipe.server.format.SchemaPendingException;
+import io.freshpipe.core.topic.TopicReaderStatus;
+import java.util.concurrent.CompletableFuture;
+import io.freshpipe.protocol.message.PartitionedWatermark;
+import java.util.Map;
+import io.freshpipe.core.topic.TopicState;
+import java.util.Set;
+import io.freshpipe.core.topic.TopicCommand;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.core.topic.TopicPosition;
+import java.util.function.Function;
+import java.util.concurrent.TimeUnit;
+import java.util.HashMap;
+import java.util.function.ToLongBiFunction;
+
+/**
+ * Reads one part of a topic into its stream, reports the part's barriers, and stores its positions. It has no I/O,
+ * clock or thread of its own. Several readers of one part may run at once; see {@link PartitionQueue}.
+ */
+final class TopicReader {
+  private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long BUSY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** Records wait this long for the rest of their barrier's input, so that one write carries all. */
+  private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+  private final ReaderContext context;
+  private final ReaderHost host;
+  private final TopicState startState;
+  private final BarrierTracker barriers;
+  private final TopicWriter writer;
+  private final Map<Integer, TopicPosition> positions = new TreeMap<>();
+  private Map<Integer, TopicPosition> storedPositions = Map.of();
+  private Map<Integer, Long> endOffsets = Map.of();
+  private @Nullable String loss;
+  private @Nullable SchemaPendingException pendingSchema;
+  private CompletableFuture<?> positionUpdate = CompletableFuture.completedFuture(null);
+  private @Nullable CompletableFuture<?> termination;
+  private ReceivedBarrier reportedMinimum = ReceivedBarrier.NONE;
+  private long reportNanos;
+  private long storeNanos;
+  private boolean hasSpace = true;
+
+  TopicReader(ReaderContext context, EndOffsetProber prober, TopicState startState, long nowNanos) {
+    this.context = context;
+    this.startState = startState;
+    host = context.host();
+    loss = startState.loss();
+    barriers = new BarrierTracker(host, prober, context.thread(), nowNanos);
+    writer = new TopicWriter(host, () -> context.thread().execute(() -> {}));
+    reportNanos = nowNanos;
+    storeNanos = nowNanos;
+  }
+
+  /** Returns whether a new reader must continue from the stored state. */
+  boolean hasEnded() {
+    return termination != null && termination.isDone();
+  }
+
+  /** Does the work that is due, and returns the delay until the next step. */
+  long runStep(long nowNanos) {
+    if (termination == null) {
+      pollEndOffsets(nowNanos);
+    }
+    if (termination != null) {
+      return BUSY_DELAY_NANOS;
+    }
+    writer.finishWrites(nowNanos);
+    boolean hasRead = readRecords(nowNanos);
+    barriers.recordPositions(positions);
+    if (!barriers.isAboutToAdvance(LINGER_NANOS, nowNanos)) {
+      writer.startWrites(nowNanos);
+    }
+    reportProgress(nowNanos);
+    storePositions(nowNanos);
+    if (barriers.hasUnreadInput() || !writer.listRecoveringQueues(nowNanos).isEmpty()) {
+      return hasRead ? 0 : BUSY_DELAY_NANOS;
+    }
+    return hasRead && barriers.isProbeLate(nowNanos) ? 0 : barriers.computeProbeDelayNanos(nowNanos);
+  }
+
+  TopicReaderStatus describeStatus(String stream, String topic, long nowNanos) {
+    return new TopicReaderStatus(
+        stream, topic, context.part().index(), context.part().count(),
+        sumPartitions((partition, position) -> Math.max(0, endOffsets.getOrDefault(partition, 0L) - position.offset())),
+        sumPartitions((partition, position) -> startState.getLoadRange(partition).countOffsetsBelow(position.offset())),
+        sumPartitions((partition, _) -> startState.getLoadRange(partition).countOffsetsBelow(Long.MAX_VALUE)),
+        sumPartitions((_, position) -> position.expiredCount()),
+        findProblem(stream, nowNanos));
+  }
+
+  private void pollEndOffsets(long nowNanos) {
+    EndOffsetProber.EndOffsets ends = barriers.pollProbe(positions, nowNanos);
+    if (ends == null || ends.topicId().isEmpty()) {
+      return;
+    }
+    if (!ends.topicId().equals(startState.topicId())) {
+      termination = CompletableFuture.completedFuture(null);
+    }
+    endOffsets = ends.offsets();
+    endOffsets.keySet().forEach(partition -> positions.computeIfAbsent(partition, startState::getPosition));
+  }
+
+  /** Returns whether any record has arrived. */
+  private boolean readRecords(long nowNanos) {
+    hasSpace = writer.tryFreeSpace(context.bufferBytes().getAsLong(), positions, nowNanos);
+    if (!hasSpace || (pendingSchema != null && !pendingSchema.getRetrySignal().isDone()) || (isLoading() && !host.tryTakePermit())) {
+      return false;
+    }
+    // Probes set the pace, so that a fetch has many records. Without them, the working brokers are still read.
+    boolean hasRead = (barriers.hasUnreadInput() || barriers.isProbeLate(nowNanos))
+        && pollCursor(context.cursor(), positions, record -> queue -> !queue.getGaps().containsKey(record.kafkaPartition()), nowNanos);
+    return fillGaps(writer.listRecoveringQueues(nowNanos), nowNanos) || hasRead;
+  }
+
+  /** Reads on from the lowest gaps, and closes those that have reached the reader's positions. */
+  private boolean fillGaps(List<PartitionQueue> queues, long nowNanos) {
+    Map<Integer, TopicPosition> gapPositions = new HashMap<>();
+    for (PartitionQueue queue : queues) {
+      queue.getGaps().forEach((partition, gap) -> gapPositions.merge(partition, gap, TopicPosition::min));
+    }
+    Set<PartitionQueue> selectedQueues = Set.copyOf(queues);
+    boolean hasRead = pollCursor(context.gapCursor(), gapPositions,
+        record -> queue -> selectedQueues.contains(queue) && queue.isInGap(record), nowNanos);
+    queues.forEach(queue -> queue.raiseGaps(gapPositions, positions));
+    return hasRead;
+  }
+
+  /** Queues the records at {@code cursorPositions} and advances those. Returns whether there were any. */
+  private boolean pollCursor(
+      TopicCursor cursor, Map<Integer, TopicPosition> cursorPositions,
+      Function<QueuedRecord, Predicate<PartitionQueue>> selectQueues, long nowNanos) {
+    try {
+      List<TopicCursor.Entry> entries = cursor.pollEntries(cursorPositions);
+      for (TopicCursor.Entry entry : entries) {
+        TopicPosition position = Objects.requireNonNull(cursorPositions.get(entry.partition()));
+        long expiredCount = position.expiredCount();
+        if (entry.value() != null) {
+          EncodedEvent event = host.decodeValue(entry.value());
+          pendingSchema = null;
+          if (event.isExpired()) {
+            expiredCount++;
+          } else {
+            QueuedRecord record = new QueuedRecord(entry.partition(), entry.nextOffset() - 1, position, barriers.getReadBarrier(), entry.value(), event);
+            writer.addRecord(record, selectQueues.apply(record), nowNanos);
+          }
+        }
+        cursorPositions.put(entry.partition(), new TopicPosition(entry.nextOffset(), entry.leaderEpoch(), position.resetCount(), expiredCount));
+      }
+      return !entries.isEmpty();
+    } catch (SchemaPendingException e) {
+      pendingSchema = e;
+    } catch (TopicCursor.MissingPositionException e) {
+      Map<Integer, TopicPosition> failedPositions = new HashMap<>(cursorPositions);
+      failedPositions.keySet().retainAll(e.newOffsets.keySet());
+      termination = context.submitCommand(new TopicCommand.Reset(context.key(), startState.topicId(), failedPositions, e.newOffsets));
+    }
+    return false;
+  }
+
+  /** Reports when all partitions have advanced, which needs no list of them, or else at an interval. */
+  private void reportProgress(long nowNanos) {
+    if (loss != null) {
+      return;
+    }
+    PartitionedWatermark<ReceivedBarrier> acknowledged = writer.computeBarriers(barriers.getReadBarrier());
+    boolean isDue = nowNanos - reportNanos > 2 * BarrierTracker.PROBE_INTERVAL_NANOS;
+    if ((isDue ? acknowledged.commonValue() : acknowledged.getMinimum()).compareTo(reportedMinimum) <= 0) {
+      return;
+    }
+    reportedMinimum = acknowledged.getMinimum();
+    reportNanos = nowNanos;
+    Map<Integer, Barrier> olderBarriers = new HashMap<>();
+    acknowledged.lowerValues().forEach((partition, older) -> olderBarriers.put(partition, older.barrier()));
+    host.reportProgress(new SourceProgress(context.part(), SourceProgress.NO_EVENT_TIMES, acknowledged.commonValue().barrier(), olderBarriers));
+  }
+
+  /** Also learns whether a loss was recorded or accepted. */
+  private void storePositions(long nowNanos) {
+    if (!positionUpdate.isDone() || nowNanos - storeNanos < STORE_INTERVAL_NANOS) {
+      return;
+    }
+    storeNanos = nowNanos;
+    Map<Integer, TopicPosition> newPositions = writer.computeStoredPositions(positions);
+    if (loss != null || !newPositions.equals(storedPositions)) {
+      positionUpdate = context.submitCommand(new TopicCommand.Advance(context.key(), startState.topicId(), newPositions))
+          .thenAccept(state -> state.ifPresent(stored -> {
+            storedPositions = newPositions;
+            loss = stored.loss();
+          }));
+    }
+  }
+
+  private boolean isLoading() {
+    return positions.entrySet().stream().anyMatch(entry -> entry.getValue().offset() < startState.getLoadRange(entry.getKey()).end());
+  }
+
+  private @Nullable String findProblem(String stream, long nowNanos) {
+    if (loss != null) {
+      return loss + "; backfill the missing events, then run 'freshpipe accept-loss " + stream + "'";
+    }
+    if (pendingSchema != null) {
+      return pendingSchema.getMessage();
+    }
+    String probeProblem = barriers.findProbeProblem(nowNanos);
+    if (probeProblem != null) {
+      return probeProblem;
+    }
+    Integer partition = barriers.findDelayedPartition(positions, nowNanos);
+    TopicPosition position = partition == null ? null : positions.get(partition);
+    return position != null && hasSpace && !isLoading() && position.equals(storedPositions.get(partition))
+        ? "Kafka partition %d has acknowledged records, but returns none from offset %d on; a transaction is open there, or the fetch is slow"
+            .formatted(partition, position.offset())
+        : writer.findProblem();
+  }
+
+  private long sumPartitions(ToLongBiFunction<Integer, TopicPosition> getCount) {
+    return positions.entrySet().stream().mapToLong(entry -> getCount.applyAsLong(entry.getKey(), entry.getValue())).sum();
+  }
+}

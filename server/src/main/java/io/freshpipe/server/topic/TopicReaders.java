@@ -1,0 +1,85 @@
+package io.freshpipe.server.topic;
+
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.topic.TopicKey;
+import java.util.Map;
+import io.freshpipe.server.http.NodeGateway;
+import io.freshpipe.server.config.KafkaClusterConfig;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import io.freshpipe.server.format.ValueDecoder;
+import java.util.concurrent.Executor;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import io.freshpipe.client.FreshpipeClient;
+import java.util.concurrent.TimeUnit;
+import io.freshpipe.core.node.Node;
+
+/** Starts and stops a node's readers as its {@link ReaderAssignment}s change. The node's event loop owns it. */
+public final class TopicReaders {
+  private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A reader outlasts its assignment by this long, so that its successor starts without a gap. */
+  private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Services services;
+  private final Map<String, KafkaClusterConfig> clusters;
+  private final Map<ReaderId, RunningReader> readers = new ConcurrentHashMap<>();
+  private List<ReaderAssignment> assignments = List.of();
+  private long metadataVersion;
+  private long updateNanos = System.nanoTime();
+
+  /**
+   * What the readers share.
+   *
+   * @param metadata the node's newest, for any thread
+   * @param heapBytes the heap for the buffers of all readers
+   */
+  public record Services(
+      Node node, Executor nodeLoop, NodeGateway gateway, FreshpipeClient client,
+      Supplier<@Nullable ClusterMetadata> metadata, ValueDecoder decoder, long heapBytes) {}
+
+  private record ReaderId(TopicKey key, SourcePart part) {}
+
+  private record RunningReader(ReaderThread thread, long assignedNanos) {}
+
+  public TopicReaders(Services services, Map<String, KafkaClusterConfig> clusters) {
+    this.services = services;
+    this.clusters = clusters;
+  }
+
+  /** Called in every cycle of the event loop. */
+  public void updateReaders(ClusterMetadata metadata) {
+    if (metadata.version() != metadataVersion) {
+      metadataVersion = metadata.version();
+      assignments = ReaderAssignment.listAssignments(metadata);
+    } else if (assignments.isEmpty() || System.nanoTime() - updateNanos < UPDATE_INTERVAL_NANOS) {
+      return;
+    }
+    updateNanos = System.nanoTime();
+    for (ReaderAssignment assignment : assignments) {
+      if (services.node().isPartitionLeader(assignment.anchorPartition())) {
+        readers.compute(
+            new ReaderId(TopicKey.of(assignment.stream()), assignment.part()),
+            (_, running) -> new RunningReader(running == null ? startReader(assignment) : running.thread(), updateNanos));
+      }
+    }
+    readers.forEach((id, reader) -> {
+      StreamSchema stream = metadata.catalog().findStream(id.key().streamId());
+      if (stream == null || !stream.getTopic().hasReader() || !TopicKey.of(stream).equals(id.key())
+          || updateNanos - reader.assignedNanos() > HANDOVER_NANOS) {
+        reader.thread().stopReading();
+        readers.remove(id);
+      }
+    });
+    services.node().setTopicReaders(readers.values().stream().map(reader -> reader.thread().getStatus()).toList());
+  }
+
+  private ReaderThread startReader(ReaderAssignment assignment) {
+    StreamSchema stream = assignment.stream();
+    return new ReaderThread(
+        stream, assignment.part(), clusters.get(stream.getTopic().cluster()), new NodeReaderHost(stream, services),
+        () -> services.heapBytes() / Math.max(1, readers.size()));
+  }
+}
