@@ -73,6 +73,52 @@
   </dependencies>
 
   <profiles>
+    <!-- A real broker and schema registry for tests. The build of ./freshpipe does not download them. -->
+    <profile>
+      <id>kafka-servers</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <properties>
+        <registry.version>2.3.1.Final</registry.version>
+      </properties>
+      <dependencies>
+        <dependency>
+          <groupId>org.apache.kafka</groupId>
+          <artifactId>kafka_2.13</artifactId>
+          <version>4.4.0</version>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>io.apicurio</groupId>
+          <artifactId>apicurio-registry-app</artifactId>
+          <version>${registry.version}</version>
+          <type>tar.gz</type>
+          <classifier>all</classifier>
+          <scope>test</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <registry.archive>${settings.localRepository}/io/apicurio/apicurio-registry-app/${registry.version}/apicurio-registry-app-${registry.version}-all.tar.gz</registry.archive>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <id>launcher</id>
       <activation>

@@ -1,5 +1,6 @@
 package io.freshpipe.cli;
 
+import io.freshpipe.cli.admin.AcceptLossCommand;
 import io.freshpipe.cli.admin.ApplyCommand;
 import io.freshpipe.cli.admin.DrainCommand;
 import io.freshpipe.cli.admin.DropCommand;
@@ -59,7 +60,7 @@ public final class Main {
           BackfillCommand.class,
           GetCommand.class,
           StatusCommand.class,
-          RejectedRecordsCommand.class,
+          RejectedRecordsCommand.class, AcceptLossCommand.class,
           DrainCommand.class,
           RecoverCommand.class,
           FinalizeUpgradeCommand.class,

@@ -19,12 +19,13 @@ final class AdminRoutes {
   private static final String VERSION_PATH = "/v1/views/{view}/versions/{version}";
 
   private final NodeGateway node;
+private final TopicRoutes topics;
 
   AdminRoutes(NodeGateway node) {
-    this.node = node;
+    this.node = node; topics = new TopicRoutes(node);
   }
 
-  void addRoutes(Router router) {
+  void addRoutes(Router router) { topics.addRoutes(router);
     router.addRoute(
         HttpMethod.POST, "/v1/pipeline", this::applyPipeline, "max_rate", "rebuild", "dry_run");
     router.addRoute(
@@ -72,9 +73,7 @@ final class AdminRoutes {
               .newDecoder()
               .decode(ByteBuffer.wrap(body, start, body.length - start))
               .toString();
-      return submitCommand(
-          new AdminCommand.Apply(
-              yaml, maxRate, getFlag(request, "rebuild"), getFlag(request, "dry_run")));
+      return topics.applyPipeline(new AdminCommand.Apply(yaml, maxRate, getFlag(request, "rebuild"), getFlag(request, "dry_run"))).thenApply(AdminRoutes::createResponse);
     } catch (CharacterCodingException e) {
       throw ApiException.badRequest(
           "the pipeline file is not valid UTF-8; save it in that encoding");
@@ -102,10 +101,9 @@ final class AdminRoutes {
   }
 
   private CompletableFuture<ApiResponse> submitCommand(AdminCommand command) {
-    return node.submitCommand(command)
-        .thenApply(
-            result ->
-                switch (result.status()) {
+    return node.submitCommand(command).thenApply(AdminRoutes::createResponse); }
+
+private static ApiResponse createResponse(AdminResult result) { return switch (result.status()) {
                   case OK -> encodeResult(result);
                   case BAD_REQUEST ->
                       ApiResponse.createError(HttpResponseStatus.BAD_REQUEST, result.message());
@@ -113,8 +111,7 @@ final class AdminRoutes {
                       ApiResponse.createError(HttpResponseStatus.CONFLICT, result.message());
                   case UNAVAILABLE ->
                       ApiResponse.createError(
-                          HttpResponseStatus.SERVICE_UNAVAILABLE, result.message());
-                });
+                          HttpResponseStatus.SERVICE_UNAVAILABLE, result.message()); };
   }
 
   private static ApiResponse encodeResult(AdminResult result) {

@@ -45,7 +45,7 @@ public final class ClusterRouting {
             client,
             table ->
                 findProblem(table.catalog(), name, source) == null
-                    && !node.isStreamDropped(
+                    && !node.getCatalog().isStreamDropped(
                         Objects.requireNonNull(table.catalog().findStream(name)).id()))
         .thenApply(
             table -> {

@@ -1,5 +1,11 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.server.config.KafkaClusterConfig;
+import java.util.Map;
+import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.BlockedProducer;
@@ -34,14 +40,14 @@ public final class EventLoopGateway implements NodeGateway {
   /** Longer than the control plane's own timeouts, whose answers say more. */
   private static final long CLUSTER_TIMEOUT_SECONDS = 25;
 
-  private final int nodeId;
+  private final NodeConfig config;
   private final Node node;
   private final Executor eventLoop;
   private final Supplier<Optional<String>> diskDamage;
 
   public EventLoopGateway(
-      int nodeId, Node node, Executor eventLoop, Supplier<Optional<String>> diskDamage) {
-    this.nodeId = nodeId;
+      NodeConfig config, Node node, Executor eventLoop, Supplier<Optional<String>> diskDamage) {
+    this.config = config;
     this.node = node;
     this.eventLoop = eventLoop;
     this.diskDamage = diskDamage;
@@ -77,7 +83,7 @@ public final class EventLoopGateway implements NodeGateway {
   /** A load balancer must leave a node before its removal, when its peers start to refuse it. */
   private @Nullable String findUnreadyReason() {
     ClusterMetadata metadata = node.getMetadata();
-    NodeEntry entry = metadata == null ? null : metadata.findNode(nodeId);
+    NodeEntry entry = metadata == null ? null : metadata.findNode(config.getNodeId());
     return entry != null
             && (entry.state() == NodeState.DRAINING || entry.state() == NodeState.REMOVED)
         ? "the node is " + entry.state() + ", and takes no new clients"
@@ -147,8 +153,12 @@ public final class EventLoopGateway implements NodeGateway {
   }
 
   @Override
-  public boolean isStreamDropped(int streamId) {
+  public Catalog getCatalog() {
     ClusterMetadata metadata = node.getMetadata();
-    return metadata != null && metadata.catalog().isStreamDropped(streamId);
-  }
+    return metadata == null ? Catalog.EMPTY : metadata.catalog(); }
+
+@Override public Map<String, KafkaClusterConfig> getKafkaClusters() { return config.kafkaClusters(); }
+
+@Override public CompletableFuture<TopicStoreService.Result> submitTopicCommand(TopicCommand command) {
+ return callNode(CLUSTER_TIMEOUT_SECONDS, reply -> node.getTopicStore().submitCommand(command, reply)); }
 }

@@ -1,5 +1,10 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.server.config.KafkaClusterConfig;
+import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.protocol.catalog.Catalog;
+import java.util.Map;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.BlockedProducer;
@@ -29,7 +34,9 @@ public interface NodeGateway {
 
   CompletableFuture<RejectedResult> submitRejectedCommand(RejectedCommand command);
 
-  CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology);
+  CompletableFuture<TopicStoreService.Result> submitTopicCommand(TopicCommand command);
+
+CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology);
 
   /** Returns why the node cannot serve fresh reads, or empty if it can. */
   CompletableFuture<Optional<String>> getUnreadyReason();
@@ -51,8 +58,10 @@ public interface NodeGateway {
   /** Shows a producer in the status and the metrics for a few seconds. */
   void recordBlockedProducer(BlockedProducer producer);
 
-  /** Asks the node's catalog, which can be newer than its client's. */
-  boolean isStreamDropped(int streamId);
+  /** Returns the node's catalog, which can be newer than its client's, and has the streams' options. */
+  Catalog getCatalog();
+
+  Map<String, KafkaClusterConfig> getKafkaClusters();
 
   /** Returns whether the node is certain to have every command that has succeeded. */
   CompletableFuture<Boolean> hasCurrentCatalog();

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.NodeReport;
@@ -53,7 +54,7 @@ final class NodeMetricsEncoder {
     encoder.addWatermarks();
     encoder.addReplays(catalog);
     encoder.addStreams(catalog);
-    encoder.addSources();
+    encoder.addSources(); encoder.addTopics();
     encoder.addBlockedProducers();
     encoder.addRejectedRecords(catalog);
     encoder.addHottestKey();
@@ -244,6 +245,22 @@ final class NodeMetricsEncoder {
         "stream_last_event_age_seconds",
         "Time since this node last appended a live record; +Inf if it has not.",
         idleTimes);
+  }
+
+  private void addTopics() {
+    addTopicGauges("topic_lag_records", "Kafka offsets that this node's readers have not yet read.", TopicReaderStatus::lagRecordCount);
+    addTopicGauges("topic_initial_records", "Kafka offsets in the initial load of this node's readers.", TopicReaderStatus::loadRecordCount);
+    addTopicGauges("topic_loaded_records", "Those offsets of the initial load that are read.", TopicReaderStatus::loadedRecordCount);
+    addTopicGauges("topic_expired_records", "Records of these readers' Kafka partitions that were past the stream's retention.", TopicReaderStatus::expiredRecordCount);
+    addTopicGauges("topic_reader_problems", "This node's readers that have a problem in the status.", reader -> reader.problem() == null ? 0 : 1);
+  }
+
+  private void addTopicGauges(String name, String help, ToLongFunction<TopicReaderStatus> getCount) {
+    Map<Labels, Double> counts = new HashMap<>();
+    for (TopicSummary topic : TopicSummary.listSummaries(sample.report().health().topicReaders())) {
+      counts.put(Labels.of("stream", topic.stream()), (double) topic.sumCounts(getCount));
+    }
+    addGauges(name, help, counts);
   }
 
   private void addSources() {

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
@@ -49,7 +50,7 @@ final class StatusProblems {
     collector.addNodes(status.nodes());
     collector.addPartitions(status.partitions());
     status.views().forEach(collector::addView);
-    sources.forEach(collector::addSource);
+    collector.addTopics(status); sources.forEach(collector::addSource);
     collector.problems.sort(Comparator.comparing(Problem::severity));
     return collector.problems;
   }
@@ -164,6 +165,27 @@ final class StatusProblems {
                   view.state(),
                   view.active() ? ", so the view's reads are refused" : "",
                   view.failure() == null ? "" : ": " + view.failure()));
+    }
+  }
+
+  private void addTopics(ClusterStatus status) {
+    Map<String, List<Integer>> nodeIdsByMessage = new TreeMap<>();
+    for (ClusterStatus.Node node : status.nodes()) {
+      Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY).topicReaders().stream()
+          .filter(reader -> reader.problem() != null)
+          .map(reader -> "Topic %s of stream %s: %s".formatted(reader.topic(), reader.stream(), reader.problem()))
+          .distinct()
+          .forEach(message -> nodeIdsByMessage.computeIfAbsent(message, _ -> new ArrayList<>()).add(node.id()));
+    }
+    nodeIdsByMessage.forEach((message, ids) -> addProblem(Severity.CRITICAL, message + " (" + formatIds("node", ids) + ")"));
+    for (TopicSummary topic : TopicSummary.listSummaries(status)) {
+      long loadedCount = topic.sumCounts(TopicReaderStatus::loadedRecordCount);
+      long initialCount = topic.sumCounts(TopicReaderStatus::loadRecordCount);
+      if (loadedCount < initialCount) {
+        addProblem(Severity.WARNING,
+            "Topic %s of stream %s has loaded %d of its %d initial records; the stream's views are stale until it has all"
+                .formatted(topic.topic(), topic.stream(), loadedCount, initialCount));
+      }
     }
   }
 

@@ -81,7 +81,7 @@ private static final int MAX_STORED_VALUE_BYTES = 1 << 20;
     parserBytes = 0; unpaidNanos += value.length * DECODING_NANOS_PER_BYTE;
     try {
       return services.decoder().decodeValue(
-          Objects.requireNonNullElse(current, stream), ByteBuffer.wrap(value), this::countParserBytes,
+          current != null && current.sources().contains(stream.getTopic().getSourceName()) ? current : stream, ByteBuffer.wrap(value), this::countParserBytes,
           properties -> client.encode(stream.name(), properties));
     } catch (InvalidInputException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));

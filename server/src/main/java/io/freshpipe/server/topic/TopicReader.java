@@ -26,7 +26,8 @@ import java.util.function.ToLongBiFunction;
  */
 final class TopicReader {
   private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long BUSY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+private static final long BUSY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Records wait this long for the rest of their barrier's input, so that one write carries all. */
   private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -44,7 +45,8 @@ final class TopicReader {
   private CompletableFuture<?> positionUpdate = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<?> termination;
   private ReceivedBarrier reportedMinimum = ReceivedBarrier.NONE;
-  private long reportNanos;
+  private long pollNanos;
+private long reportNanos;
   private long storeNanos;
   private boolean hasSpace = true;
 
@@ -55,7 +57,7 @@ final class TopicReader {
     loss = startState.loss();
     barriers = new BarrierTracker(host, prober, context.thread(), nowNanos);
     writer = new TopicWriter(host, () -> context.thread().execute(() -> {}));
-    reportNanos = nowNanos;
+    pollNanos = nowNanos; reportNanos = nowNanos;
     storeNanos = nowNanos;
   }
 
@@ -114,9 +116,12 @@ final class TopicReader {
     if (!hasSpace || (pendingSchema != null && !pendingSchema.getRetrySignal().isDone()) || (isLoading() && !host.tryTakePermit())) {
       return false;
     }
+    boolean hasRead = false;
     // Probes set the pace, so that a fetch has many records. Without them, the working brokers are still read.
-    boolean hasRead = (barriers.hasUnreadInput() || barriers.isProbeLate(nowNanos))
-        && pollCursor(context.cursor(), positions, record -> queue -> !queue.getGaps().containsKey(record.kafkaPartition()), nowNanos);
+    if (barriers.hasUnreadInput() || barriers.isProbeLate(nowNanos) || nowNanos - pollNanos > IDLE_POLL_INTERVAL_NANOS) {
+      pollNanos = nowNanos;
+      hasRead = pollCursor(context.cursor(), positions, record -> queue -> !queue.getGaps().containsKey(record.kafkaPartition()), nowNanos);
+    }
     return fillGaps(writer.listRecoveringQueues(nowNanos), nowNanos) || hasRead;
   }
 

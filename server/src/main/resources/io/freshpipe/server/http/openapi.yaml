@@ -98,6 +98,15 @@ paths:
                   event_time: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/streams/{stream}/topic/loss:
+    delete:
+      operationId: acceptTopicLoss
+      summary: Accepts that Kafka deleted records of the stream's topic unread, so that its views become fresh without them.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Message"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/streams/{stream}/rejected:
     get:
       operationId: listRejectedRecords
@@ -589,6 +598,19 @@ components:
         feature_level: {type: integer, description: Which formats the nodes use. 0 if this node has no metadata.}
         restored_at: {type: [string, "null"], format: date-time, description: The last restore from a backup.}
         metadata_leader: {type: [integer, "null"]}
+        topics:
+          type: array
+          description: The sums of the running readers of each Kafka topic. Counts of offsets include transaction markers and compacted records.
+          items:
+            type: object
+            required: [stream, topic, lag_record_count, loaded_record_count, initial_record_count, expired_record_count]
+            properties:
+              stream: {type: string}
+              topic: {type: string}
+              lag_record_count: {type: integer, format: int64, description: The offsets that are not yet read.}
+              loaded_record_count: {type: integer, format: int64, description: The offsets of the initial load that are read.}
+              initial_record_count: {type: integer, format: int64, description: The offsets of the initial load.}
+              expired_record_count: {type: integer, format: int64, description: The records that were skipped as past the stream's retention.}
         warning: {$ref: "#/components/schemas/StatusWarning"}
         problems:
           type: array

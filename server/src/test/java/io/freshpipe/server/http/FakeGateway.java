@@ -1,5 +1,9 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.server.config.KafkaClusterConfig;
+import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.BlockedProducer;
@@ -122,7 +126,10 @@ final class FakeGateway implements NodeGateway {
   }
 
   @Override
-  public boolean isStreamDropped(int streamId) {
-    return false;
-  }
+  public Catalog getCatalog() { return Catalog.EMPTY; }
+
+@Override public Map<String, KafkaClusterConfig> getKafkaClusters() { return Map.of(); }
+
+@Override public CompletableFuture<TopicStoreService.Result> submitTopicCommand(TopicCommand command) {
+ return CompletableFuture.completedFuture(new TopicStoreService.Result(false, null)); }
 }

@@ -4,7 +4,7 @@ import { createElement, getElement, updateChildren } from "./dom.js";
 import { BUDGET_MS, formatCount, formatDuration, selectTone } from "./format.js";
 import { renderViewChoices } from "./lookup.js";
 import { getAge, renderHeatMap, renderStages, sortOldestFirst } from "./partitions.js";
-import { getSourceAge, isSourceStale, renderNodes, renderSources, renderViews } from "./tables.js";
+import { getSourceAge, isSourceStale, renderNodes, renderSources, renderTopics, renderViews } from "./tables.js";
 
 const POLL_INTERVAL_MS = 1000;
 const OUTDATED_AFTER_MS = 3000;
@@ -82,6 +82,7 @@ async function refreshPage() {
     renderViewChoices(status.views);
     renderNodes(status.nodes);
     renderSources(sources);
+    renderTopics(status.topics ?? []);
     // The stages wait for other nodes, whose silence does not outdate this node's status.
     pendingStages ??= renderStages().finally(() => (pendingStages = null));
   } catch (error) {

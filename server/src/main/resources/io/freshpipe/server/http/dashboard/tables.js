@@ -62,3 +62,16 @@ export function renderSources(sources) {
   ]);
   updateChildren(getElement("sources"), createTable(["Stream", "Source", "Watermark age", "Stale partitions"], rows));
 }
+
+export function renderTopics(topics) {
+  getElement("topic-section").hidden = topics.length === 0;
+  const rows = topics.map((topic) => [
+    topic.stream,
+    topic.topic,
+    topic.loaded_record_count < topic.initial_record_count ? createBar([["worst", topic.loaded_record_count / topic.initial_record_count]]) : "done",
+    `${formatCount(topic.loaded_record_count)} of ${formatCount(topic.initial_record_count)}`,
+    formatCount(topic.lag_record_count),
+    formatCount(topic.expired_record_count),
+  ]);
+  updateChildren(getElement("topics"), createTable(["Stream", "Topic", "Initial load", "Records loaded", "Lag", "Past retention"], rows));
+}
