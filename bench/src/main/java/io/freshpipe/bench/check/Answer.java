@@ -32,7 +32,7 @@ public record Answer(
   public static final long BUDGET_MILLIS = 2000;
 
   /** Returns the time before which every acknowledged event must be in the answer. */
-  long computeCoveredNanos() {
+  public long computeCoveredNanos() {
     return latest ? sentNanos : sentNanos - TimeUnit.MILLISECONDS.toNanos(boundMillis);
   }
 

@@ -37,6 +37,7 @@ public final class HistoryChecker {
   private final EventCounts eventCounts;
   private final ValueChecker valueChecker;
   private @Nullable EventTimeChecker eventTimeChecker;
+private @Nullable CountChecker countChecker;
   // Without offsets, only the read-back is known to include a given set of events.
   private boolean hasAllOffsets = true;
   private long answerCount;
@@ -58,8 +59,9 @@ public final class HistoryChecker {
     valueChecker = new ValueChecker(workload, violations);
   }
 
-  private List<OffsetHistory> createHistories(double rate) {
-    int capacity = (int) Math.max(MIN_RING_CAPACITY, rate * RING_SECONDS / shard.count());
+  private int computeRingCapacity(double rate) { return (int) Math.max(MIN_RING_CAPACITY, rate * RING_SECONDS / shard.count()); }
+
+private List<OffsetHistory> createHistories(double rate) { int capacity = computeRingCapacity(rate);
     return workload.getKeySpaces().stream()
         .map(keys -> new OffsetHistory(shard.countKeys(keys), capacity))
         .toList();
@@ -71,6 +73,11 @@ public final class HistoryChecker {
    */
   public void enableEventTimeChecks(long originMillis) {
     eventTimeChecker = new EventTimeChecker(workload, originMillis, violations);
+  }
+
+  /** Also checks bounds against acknowledgments that have no offsets. It must precede the first write. */
+  public void enableCountChecks() {
+    countChecker = new CountChecker(workload, shard, computeRingCapacity(workload.getEventRate()));
   }
 
   /** Makes the read-back expect the seeded events too. */
@@ -151,7 +158,7 @@ public final class HistoryChecker {
       KeyWrite write, long offset, boolean accepted, long receivedNanos) {
     acknowledgmentCount++;
     if (!write.isAcknowledged()) {
-      eventCounts.countAcknowledged(write);
+      eventCounts.countAcknowledged(write); if (countChecker != null) { countChecker.countAcknowledgment(write, receivedNanos); }
     }
     write.firstAcknowledgedNanos = Math.min(write.firstAcknowledgedNanos, receivedNanos);
     // An exact offset is the first copy's, so no acknowledgment may be below it.
@@ -190,7 +197,8 @@ public final class HistoryChecker {
           "offset %d was acknowledged before %.3f s"
               .formatted(requiredOffset, answer.computeCoveredNanos() / 1e9));
     }
-    OffsetHistory readOffsets =
+    if (countChecker != null) { countChecker.checkAnswer(answer, violations); }
+OffsetHistory readOffsets =
         Objects.requireNonNull(readOffsetsByClient.get(answer.clientIndex())).get(keySpace.getId());
     long seenOffset = readOffsets.findOffsetAbove(localIndex, answer.offset(), answer.sentNanos());
     if (seenOffset != OffsetHistory.NONE) {

@@ -1,5 +1,7 @@
 package io.freshpipe.bench.run;
 
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.stream.Collectors;
 import io.freshpipe.bench.check.HistoryChecker;
 import io.freshpipe.bench.check.Shard;
 import io.freshpipe.bench.cluster.AdminClient;
@@ -84,10 +86,11 @@ public final class BenchRun {
     if (workload.getFile().sources() != null && options.loadInterface() != LoadInterface.JAVA) {
       throw new IllegalArgumentException("a workload with sources needs --interface java");
     }
-    if (options.loadInterface() == LoadInterface.KAFKA && options.url().startsWith("https:")) {
+    if (options.loadInterface() == LoadInterface.KAFKA && options.topics() == null && options.url().startsWith("https:")) {
       throw new IllegalArgumentException("--interface kafka needs a cluster without TLS");
     }
-    RunClock clock = new RunClock();
+    if (options.topics() != null && workload.getFile().load().expiryWindow() != null) { throw new IllegalArgumentException("--topics needs a workload without expiry_window"); }
+RunClock clock = new RunClock();
     Recorder recorder = new Recorder(workload, options.decisionClientCount() + 1, listener);
     try (TaskGroup tasks = new TaskGroup()) {
       BenchRun run =
@@ -105,7 +108,9 @@ public final class BenchRun {
       ClusterSetup.preparePipeline(context);
       FreshpipeClient observer = connectClient();
       addSettings();
-      if (generator.isWriter()) {
+if (options.topics() != null) { context.recorder().visitCheckers(HistoryChecker::enableCountChecks).get();
+if (generator.index() == 0) { TopicSetup.attachTopics(context, options.topics()); } }
+if (generator.isWriter()) {
         loadHistory(observer);
       } else {
         context.recorder().visitCheckers(HistoryChecker::skipValueChecks).get();
@@ -166,8 +171,7 @@ public final class BenchRun {
               producerIndex,
               index ->
                   new KafkaEventSender(
-                      client.getRoutingTable().nodes(),
-                      "producer-" + generator.index() + "-" + index));
+                      options.topics() == null ? client.getRoutingTable().nodes().stream().map(NodeAddress::kafkaAddress).collect(Collectors.joining(",")) : options.topics().bootstrapServers(), "producer-" + generator.index() + "-" + index, options.topics() != null));
       case JAVA -> {
         EventEncoder encoder = new EventEncoder(workload, client::newEventBuilder);
         yield writes ->
@@ -199,7 +203,7 @@ public final class BenchRun {
 
   private void addSettings() {
     Map<String, Object> facts = result.facts();
-    facts.put("interface", options.loadInterface().name().toLowerCase(Locale.ROOT));
+    facts.put("interface", options.topics() != null ? "topic" : options.loadInterface().name().toLowerCase(Locale.ROOT));
     facts.put("node_count", workload.getScale().nodeCount());
     facts.put("partition_count", context.admin().getPartitionCount());
     facts.put("duration_s", options.duration().toMillis() / 1000.0);

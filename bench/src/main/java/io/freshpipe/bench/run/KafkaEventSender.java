@@ -1,5 +1,7 @@
 package io.freshpipe.bench.run;
 
+import io.freshpipe.bench.workload.GeneratedEvent;
+import java.nio.charset.StandardCharsets;
 import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.bench.check.WriteOutcome;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -21,13 +23,13 @@ final class KafkaEventSender implements EventSender, AutoCloseable {
   // A node answers REQUEST_TIMED_OUT after 5 s.
   private static final int REQUEST_TIMEOUT_MILLIS = 6000;
 
-  private final KafkaProducer<byte[], byte[]> producer;
+  private final KafkaProducer<byte[], byte[]> producer; private final boolean hasKeys;
 
-  KafkaEventSender(List<NodeAddress> nodes, String clientId) {
+  KafkaEventSender(String bootstrapServers, String clientId, boolean hasKeys) { this.hasKeys = hasKeys;
     Map<String, Object> config =
         Map.of(
             "bootstrap.servers",
-            nodes.stream().map(NodeAddress::kafkaAddress).toList(),
+            bootstrapServers,
             "client.id",
             clientId,
             "request.timeout.ms",
@@ -54,10 +56,11 @@ final class KafkaEventSender implements EventSender, AutoCloseable {
     try (JsonGenerator json = JsonMapper.shared().createGenerator(value)) {
       HttpEventSender.writeEvent(json, write.getEvent());
     }
-    CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
+    GeneratedEvent event = write.getEvent(); byte[] key = hasKeys ? event.stream().keySpaces().getFirst().formatKey(event.keyIndexes()[0]).getBytes(StandardCharsets.UTF_8) : null;
+CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
     Future<?> _ =
         producer.send(
-            new ProducerRecord<>(write.getEvent().stream().name(), value.toByteArray()),
+            new ProducerRecord<>(event.stream().name(), key, value.toByteArray()),
             (_, failure) ->
                 outcome.complete(
                     new WriteOutcome(

@@ -37,7 +37,8 @@ final class KeyVerifier {
   private final int version;
   private final BiConsumer<HistoryChecker, Answer> check;
   private final Semaphore permits = new Semaphore(MAX_PENDING_BATCH_COUNT);
-  private volatile boolean failed;
+  private final long startNanos;
+private volatile boolean failed;
 
   KeyVerifier(
       RunContext context,
@@ -49,7 +50,7 @@ final class KeyVerifier {
     this.client = client;
     this.view = view;
     this.version = version;
-    this.check = check;
+    this.check = check; startNanos = context.clock().getNanos();
   }
 
   /**
@@ -71,7 +72,7 @@ final class KeyVerifier {
     long sentNanos = context.clock().getNanos();
     List<ReadRequest> requests =
         keyIndexes.stream()
-            .map(key -> new ReadRequest(context.getObserverIndex(), view, key, sentNanos, true))
+            .map(key -> new ReadRequest(context.getObserverIndex(), view, key, sentNanos, context.options().isLatestComplete()))
             .toList();
     context
         .tasks()
@@ -89,8 +90,7 @@ final class KeyVerifier {
     String error = "";
     for (int index = 0; index < results.size(); index++) {
       ReadResult result = results.get(index);
-      context.recorder().checkResult(requests.get(index), result, receivedNanos, check);
-      if (result.status() == ReadStatus.REFUSED) {
+      if (requests.get(index).coversInstant(result, startNanos)) { context.recorder().checkResult(requests.get(index), result, receivedNanos, check); } else {
         refusedKeys.add(requests.get(index).keyIndex());
         error =
             view.name() + " version " + version + ", key " + result.key() + ": " + result.error();

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a run, beyond its {@link Workload}.
  *
+ * @param topics where Kafka producers send, or null for the nodes' Kafka ports
  * @param runId the name that the generators of one run share
  * @param generator this process among them
  * @param historyEventCount the events of history that all generators load together
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record RunOptions(
     String url,
     Credentials credentials,
-    LoadInterface loadInterface,
+    LoadInterface loadInterface, @Nullable TopicOptions topics,
     String runId,
     Generator generator,
     Duration warmUp,
@@ -37,4 +38,7 @@ public record RunOptions(
     int decisionClientCount,
     Burst burst,
     List<Fault> faults,
-    @Nullable Path timelineFile) {}
+    @Nullable Path timelineFile) {
+  /** Returns whether a {@code latest} read has every acknowledged event. With topics, only its bound says which it has. */
+  boolean isLatestComplete() { return topics == null; }
+}

@@ -146,6 +146,9 @@ public final class BenchCommand implements Callable<Integer> {
       description = "What carries the live events and the decisions. Default: java.")
   LoadInterface loadInterface = LoadInterface.JAVA;
 
+@Option(names = "--topics", paramLabel = "CLUSTER=SERVERS", description = "Sends the live events through topics of one of the nodes' kafka_clusters. Needs --url.")
+@Nullable String topics;
+
   @Option(
       names = "--producers",
       paramLabel = "N",
@@ -299,7 +302,8 @@ public final class BenchCommand implements Callable<Integer> {
     requireOption(
         historyEventCount == null || historyEventCount >= 0,
         "--history-events must not be negative");
-    requireOption(sampleKeyCount >= 1, "--sample-keys must be at least 1");
+    requireOption(topics == null || (url != null && loadInterface != LoadInterface.HTTP), "--topics needs --url, and excludes --interface http");
+requireOption(sampleKeyCount >= 1, "--sample-keys must be at least 1");
     for (Integer count : Arrays.asList(producerCount, clientCount)) {
       requireOption(
           count == null || (count >= 1 && count <= 1000),
@@ -366,9 +370,7 @@ public final class BenchCommand implements Callable<Integer> {
       RunOptions options =
           new RunOptions(
               clusterUrl,
-              credentials,
-              loadInterface,
-              id,
+              credentials, topics == null ? loadInterface : LoadInterface.KAFKA, topics == null ? null : TopicOptions.parse(topics), id,
               generator,
               warmUp,
               duration,

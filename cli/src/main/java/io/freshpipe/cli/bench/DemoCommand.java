@@ -66,7 +66,7 @@ public final class DemoCommand implements Callable<Integer> {
           new RunOptions(
               url,
               Credentials.NONE,
-              LoadInterface.JAVA,
+              LoadInterface.JAVA, null,
               "",
               Generator.SINGLE,
               WARM_UP,

@@ -18,7 +18,7 @@ import io.freshpipe.core.topic.TopicCommand;
  * @param bufferBytes the heap for records that are not yet acknowledged
  */
 record ReaderContext(
-    TopicKey key, StreamTopic.Start start, SourcePart part, ReaderHost host, Brokers brokers,
+    TopicKey key, StreamTopic.Start start, SourcePart part, ReaderHost host,
     TopicCursor cursor, TopicCursor gapCursor, Executor thread, LongSupplier bufferBytes) {
   /** Returns the command's result, or fails if it has timed out. */
   CompletableFuture<Optional<TopicState>> submitCommand(TopicCommand command) {

@@ -75,7 +75,7 @@ final class ReaderThread {
 
   private void runReader(KafkaBrokers brokers, TopicCursor cursor, TopicCursor gapCursor) {
     ReaderContext context = new ReaderContext(
-        TopicKey.of(stream), stream.getTopic().start(), part, host, brokers, cursor, gapCursor, brokers, bufferBytes);
+        TopicKey.of(stream), stream.getTopic().start(), part, host, cursor, gapCursor, brokers, bufferBytes);
     EndOffsetProber prober = new EndOffsetProber(brokers, part);
     CompletableFuture<TopicState> state = ReaderStartup.loadState(context, prober, System.nanoTime());
     while (!state.isDone()) {

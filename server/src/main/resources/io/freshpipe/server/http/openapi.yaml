@@ -105,7 +105,7 @@ paths:
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
       responses:
-        "200": {$ref: "#/components/responses/Message"}
+        "200": {$ref: "#/components/responses/CommandResult"}
         default: {$ref: "#/components/responses/Error"}
   /v1/streams/{stream}/rejected:
     get:

@@ -1,0 +1,203 @@
+package io.freshpipe.server.topic;
+
+import java.util.function.Supplier;
+import io.freshpipe.core.topic.TopicPosition;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.ArrayList;
+import io.freshpipe.core.topic.TopicState;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.KafkaException;
+
+/** One topic on three brokers, each of which learns of changes with its own delay. One broker at a time is faulty. */
+final class SimulatedKafka implements Brokers {
+  private static final int BROKER_COUNT = 3;
+  private static final int NO_BROKER = -1;
+
+  /** A record. A marker or an aborted record never gets a commit time. */
+  static final class LoggedRecord {
+    final int id;
+    final int partition;
+    long commitMillis = Long.MAX_VALUE;
+    boolean isDeleted;
+
+    LoggedRecord(int id, int partition) { this.id = id; this.partition = partition; }
+  }
+
+  private static final class Partition {
+    final List<LoggedRecord> log = new ArrayList<>();
+    final List<LoggedRecord> transaction = new ArrayList<>();
+    Leader leader;
+    int startOffset;
+
+    int getStableOffset() { return transaction.isEmpty() ? log.size() : log.lastIndexOf(transaction.getFirst()); }
+  }
+
+  final List<LoggedRecord> records = new ArrayList<>();
+  private final VirtualTime time;
+  private final SplittableRandom random;
+  private final List<Partition> partitions = new ArrayList<>();
+  private final View[] views = new View[BROKER_COUNT];
+  // By partition, where the faulty broker's log ended when it was deposed.
+  private final Map<Integer, Integer> deposedEnds = new HashMap<>();
+  private int faultyId = NO_BROKER;
+  private boolean isFaultySilent;
+
+  SimulatedKafka(VirtualTime time, SplittableRandom random) {
+    this.time = time;
+    this.random = random;
+    addPartition();
+    addPartition();
+    Arrays.setAll(views, _ -> createCurrentView());
+    time.repeatTask(() -> random.nextInt(200), () -> updateView(selectHealthyBroker()));
+  }
+
+  void addPartition() {
+    partitions.add(new Partition());
+    electLeader(partitions.getLast(), 0);
+  }
+
+  void produceRecord() {
+    int index = random.nextInt(partitions.size());
+    LoggedRecord record = appendRecord(index);
+    if (!partitions.get(index).transaction.isEmpty() && random.nextBoolean()) {
+      partitions.get(index).transaction.add(record);
+    } else {
+      record.commitMillis = time.getMillis();
+    }
+  }
+
+  void runTransaction(long durationMillis) {
+    int index = random.nextInt(partitions.size());
+    List<LoggedRecord> transaction = partitions.get(index).transaction;
+    transaction.add(appendRecord(index));
+    time.scheduleTask(durationMillis, () -> {
+      if (random.nextBoolean()) {
+        transaction.forEach(record -> record.commitMillis = time.getMillis());
+      }
+      transaction.clear();
+      appendRecord(index);
+    });
+  }
+
+  void deleteOldRecords() {
+    Partition partition = partitions.get(random.nextInt(partitions.size()));
+    partition.startOffset = random.nextInt(partition.startOffset, partition.getStableOffset() + 1);
+    partition.log.subList(0, partition.startOffset).forEach(record -> record.isDeleted = true);
+  }
+
+  /** Moves a broker's leaderships without its knowledge. It either stops answering, or still claims them. */
+  void deposeBroker(long durationMillis) {
+    if (faultyId != NO_BROKER) {
+      return;
+    }
+    faultyId = random.nextInt(BROKER_COUNT);
+    isFaultySilent = random.nextBoolean();
+    for (Partition partition : partitions) {
+      if (partition.leader.brokerId() == faultyId) {
+        deposedEnds.put(partitions.indexOf(partition), partition.log.size());
+        electLeader(partition, partition.leader.epoch() + 1);
+      }
+    }
+    time.scheduleTask(durationMillis, () -> {
+      faultyId = NO_BROKER;
+      deposedEnds.clear();
+      Arrays.setAll(views, _ -> createCurrentView());
+    });
+  }
+
+  @Override
+  public CompletableFuture<View> fetchBootstrapView() {
+    return fetchView(createNode(random.nextInt(BROKER_COUNT)));
+  }
+
+  @Override
+  public CompletableFuture<View> fetchView(Node broker) {
+    return answerRequest(broker, () -> views[broker.id()]);
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Long>> fetchEndOffsets(Node broker, Map<Integer, Integer> epochsByPartition) {
+    return answerRequest(broker, () -> {
+      Map<Integer, Long> offsets = new HashMap<>();
+      epochsByPartition.forEach((index, epoch) -> {
+        if (!new Leader(broker.id(), epoch).equals(views[broker.id()].leaders().get(index))) {
+          throw new KafkaException("not the leader");
+        }
+        offsets.put(index, (long) (broker.id() == faultyId ? deposedEnds.get(index) : partitions.get(index).log.size()));
+      });
+      return offsets;
+    });
+  }
+
+  /** Returns a cursor that may stay with a deposed leader. */
+  TopicCursor openCursor() {
+    boolean followsDeposedLeader = random.nextBoolean();
+    return new TopicCursor() {
+      @Override
+      public List<Entry> pollEntries(Map<Integer, TopicPosition> positions) throws MissingPositionException {
+        List<Entry> entries = new ArrayList<>();
+        for (int index : positions.keySet()) {
+          Partition partition = partitions.get(index);
+          int start = (int) positions.get(index).offset();
+          if (start < partition.startOffset) {
+            throw new MissingPositionException(Map.of(index, (long) partition.startOffset));
+          }
+          int end = Math.min(partition.getStableOffset(), start + random.nextInt(20));
+          end = followsDeposedLeader ? Math.min(end, deposedEnds.getOrDefault(index, end)) : end;
+          for (int offset = start; offset < end; offset++) {
+            LoggedRecord record = partition.log.get(offset);
+            byte[] value = record.commitMillis == Long.MAX_VALUE ? null : ByteBuffer.allocate(4).putInt(record.id).array();
+            entries.add(new Entry(index, offset + 1L, 0, value));
+          }
+        }
+        return entries;
+      }
+
+      @Override
+      public Map<Integer, TopicState.LoadRange> fetchRanges(int partitionCount) {
+        return IntStream.range(0, partitionCount).boxed().collect(Collectors.toMap(index -> index,
+            index -> new TopicState.LoadRange(partitions.get(index).startOffset, partitions.get(index).getStableOffset())));
+      }
+    };
+  }
+
+  private <T> CompletableFuture<T> answerRequest(Node broker, Supplier<T> answer) {
+    if (broker.id() == faultyId && isFaultySilent) {
+      return time.supplyAfter(300, () -> { throw new KafkaException("no answer"); });
+    }
+    return time.supplyAfter(random.nextInt(10), answer).thenCompose(value -> time.supplyAfter(random.nextInt(10), () -> value));
+  }
+
+  private LoggedRecord appendRecord(int index) {
+    records.add(new LoggedRecord(records.size(), index));
+    partitions.get(index).log.add(records.getLast());
+    return records.getLast();
+  }
+
+  private void electLeader(Partition partition, int epoch) {
+    partition.leader = new Leader(selectHealthyBroker(), epoch);
+    updateView(partition.leader.brokerId());
+  }
+
+  private int selectHealthyBroker() {
+    return faultyId == NO_BROKER ? random.nextInt(BROKER_COUNT) : (faultyId + random.nextInt(1, BROKER_COUNT)) % BROKER_COUNT;
+  }
+
+  private void updateView(int brokerId) { views[brokerId] = createCurrentView(); }
+
+  private View createCurrentView() {
+    return new View("topic-id",
+        partitions.stream().collect(Collectors.toMap(partitions::indexOf, partition -> partition.leader)),
+        IntStream.range(0, BROKER_COUNT).filter(id -> id != faultyId).mapToObj(SimulatedKafka::createNode).toList());
+  }
+
+  private static Node createNode(int id) { return new Node(id, "broker", id); }
+}

@@ -1,0 +1,169 @@
+package io.freshpipe.server.topic;
+
+import io.freshpipe.protocol.catalog.StreamTopic;
+import java.util.concurrent.TimeUnit;
+import io.freshpipe.core.topic.TopicPosition;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.ArrayList;
+import io.freshpipe.core.topic.TopicState;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.ArrayDeque;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs the production readers in virtual time. {@code -Dtopic.seeds=N} runs more seeds. */
+class TopicSimulationTest {
+  private static final List<SourcePart> PARTS = List.of(new SourcePart(0, 2), new SourcePart(1, 2));
+  private static final long BUFFER_BYTES = 16 << 10;
+
+  private final VirtualTime time = new VirtualTime();
+  private final List<ReaderProcess> processes = new ArrayList<>();
+  private SplittableRandom random;
+  private SimulatedKafka kafka;
+  private SimulatedHost host;
+  private boolean isProducing = true;
+
+  /** Stands in for {@link ReaderThread}. */
+  private final class ReaderProcess {
+    final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    final ReaderContext context;
+    EndOffsetProber prober;
+    CompletableFuture<TopicState> state;
+    TopicReader reader;
+    long resumeMillis;
+    boolean isKilled;
+
+    ReaderProcess(SourcePart part) {
+      context = new ReaderContext(SimulatedHost.KEY, StreamTopic.Start.EARLIEST, part, host, kafka.openCursor(), kafka.openCursor(), tasks::add, () -> BUFFER_BYTES);
+      runLoop();
+    }
+
+    void runLoop() {
+      if (!isKilled) {
+        time.scheduleTask(time.getMillis() < resumeMillis ? resumeMillis - time.getMillis() : runStep(), this::runLoop);
+      }
+    }
+
+    long runStep() {
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      if (state == null || state.isCompletedExceptionally() || (reader != null && reader.hasEnded())) {
+        reader = null;
+        prober = new EndOffsetProber(kafka, context.part());
+        state = ReaderStartup.loadState(context, prober, time.getNanos());
+      } else if (reader == null && state.isDone()) {
+        reader = new TopicReader(context, prober, state.join(), time.getNanos());
+      }
+      return reader == null ? 5 : Math.clamp(TimeUnit.NANOSECONDS.toMillis(reader.runStep(time.getNanos())), 1, 5);
+    }
+  }
+
+  static IntStream listSeeds() { return IntStream.range(0, Integer.getInteger("topic.seeds", 40)); }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void storesEveryRecordInOrderAndReportsNoFalseBarrier(int seed) {
+    startSimulation(seed, true);
+    time.runFor(500);
+    for (int i = 0; i < 30; i++) {
+      injectFault(random.nextInt(4000));
+      time.runFor(random.nextInt(1200));
+    }
+    for (int i = 0; i < 10; i++) {
+      host.acceptLoss();
+      time.runFor(1000);
+    }
+    assertRecovery();
+  }
+
+  @Test
+  void continuesPastAPartitionThatStallsForLongerThanTheBufferLasts() {
+    startSimulation(1, true);
+    time.runFor(1000);
+    host.stallEndMillis[0] = time.getMillis() + 20_000;
+    for (int i = 0; i < 100; i++) {
+      time.runFor(250);
+      for (int partition = 1; partition < SimulatedHost.PARTITION_COUNT; partition++) {
+        assertThat(computeAgeMillis(partition)).isLessThan(1000);
+      }
+      if (i == 70) {
+        assertThat(computeAgeMillis(0)).isGreaterThan(10_000);
+      }
+    }
+    assertRecovery();
+    assertThat(host.store.listStates().getFirst().positions().values().stream().mapToLong(TopicPosition::expiredCount).sum())
+        .isEqualTo(host.countExpiredRecords());
+  }
+
+  @Test
+  void needsSlackOnlyForTheInitialLoad() {
+    startSimulation(1, false);
+    time.runFor(2000);
+    assertThat(host.countStoredCopies()).isZero();
+    host.hasSlack = true;
+    time.runFor(2000);
+    host.hasSlack = false;
+    time.runFor(2000);
+    assertRecovery();
+  }
+
+  @Test
+  void provesNothingFromAPartitionThatEndsBelowThePosition() {
+    isProducing = false;
+    startSimulation(1, true);
+    BarrierTracker tracker = new BarrierTracker(host, new EndOffsetProber(kafka, PARTS.getFirst()), Runnable::run, 0);
+    Map<Integer, TopicPosition> positions = Map.of(0, new TopicPosition(1000, 0, 0, 0));
+    time.repeatTask(() -> 5, () -> { tracker.pollProbe(positions, time.getNanos()); tracker.recordPositions(positions); });
+    time.runFor(2000);
+    assertThat(tracker.getReadBarrier()).isEqualTo(ReceivedBarrier.NONE);
+    assertThat(tracker.findProbeProblem(time.getNanos())).contains("ends below");
+  }
+
+  private void startSimulation(int seed, boolean hasSlack) {
+    random = new SplittableRandom(seed);
+    kafka = new SimulatedKafka(time, random);
+    host = new SimulatedHost(time, random, kafka);
+    host.hasSlack = hasSlack;
+    IntStream.range(0, 100).forEach(_ -> kafka.produceRecord());
+    time.repeatTask(() -> random.nextInt(20), () -> { if (isProducing) { kafka.produceRecord(); } });
+    PARTS.forEach(part -> processes.add(new ReaderProcess(part)));
+  }
+
+  private void injectFault(int durationMillis) {
+    int index = random.nextInt(PARTS.size());
+    switch (random.nextInt(12)) {
+      case 0 -> kafka.addPartition();
+      case 1 -> kafka.runTransaction(durationMillis / 4);
+      case 2 -> kafka.deleteOldRecords();
+      case 3, 4 -> kafka.deposeBroker(durationMillis);
+      case 5 -> processes.set(index, new ReaderProcess(PARTS.get(index))).isKilled = true;
+      case 6 -> {
+        ReaderProcess former = processes.set(index, new ReaderProcess(PARTS.get(index)));
+        former.resumeMillis = time.getMillis() + durationMillis;
+        time.scheduleTask(durationMillis + 2000L, () -> former.isKilled = true);
+      }
+      case 7 -> host.acceptLoss();
+      default -> host.stallEndMillis[random.nextInt(host.stallEndMillis.length)] = time.getMillis() + durationMillis;
+    }
+  }
+
+  private void assertRecovery() {
+    isProducing = false;
+    time.runFor(4000);
+    host.checkInvalidRecordsAreStored();
+    assertThat(host.violations.stream().limit(3)).isEmpty();
+    for (int partition = 0; partition < SimulatedHost.PARTITION_COUNT; partition++) {
+      assertThat(computeAgeMillis(partition)).isLessThan(250);
+    }
+  }
+
+  private long computeAgeMillis(int partition) {
+    return PARTS.stream().mapToLong(part -> host.computeAgeMillis(part, partition)).max().orElseThrow();
+  }
+}
