@@ -23,6 +23,7 @@ class Drill:
     history_event_count: int
     # The HTTP URL of a running cluster's node, or None for a local cluster.
     url: str | None = None
+    load_factor: float | None = None
     figures: Json = field(default_factory=dict)
     failures: list[str] = field(default_factory=list)
 

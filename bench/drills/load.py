@@ -21,7 +21,10 @@ LOAD_FIGURES = (
 class Load:
     """`freshpipe bench` with a workload and its checker, beside the drill."""
 
-    def __init__(self, cluster: Cluster, duration_seconds: int, options: tuple[object, ...], workload: str) -> None:
+    def __init__(
+        self, cluster: Cluster, duration_seconds: int, options: tuple[object, ...], workload: str, warm_up_seconds: int,
+    ) -> None:
+        self.warm_up_seconds = warm_up_seconds
         self.drill = cluster.drill
         self.output_file = self.drill.directory / "bench.log"
         self.timeline_file = self.drill.directory / "timeline.csv"
@@ -30,8 +33,10 @@ class Load:
         command = [
             LAUNCHER, "bench", "--workload", REPOSITORY_ROOT / "bench/workloads" / workload, "--json",
             "--url", cluster.get_url(1), "--history-events", self.drill.history_event_count,
-            "--warm-up", f"{WARM_UP_SECONDS}s", "--duration", f"{duration_seconds}s",
+            "--warm-up", f"{warm_up_seconds}s", "--duration", f"{duration_seconds}s",
             "--timeline", self.timeline_file, *options]
+        if self.drill.load_factor and "--load-factor" not in options:
+            command += ["--load-factor", self.drill.load_factor]
         with self.output_file.open("w") as output:
             self.process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
 
@@ -41,7 +46,7 @@ class Load:
             "the history to load", 3600)
         if self.process.poll() is not None:
             raise RuntimeError(f"the load exited early: {self.output_file.read_text()}")
-        time.sleep(WARM_UP_SECONDS + 0.5)
+        time.sleep(self.warm_up_seconds + 0.5)
         self.start = time.monotonic()
 
     def begin_phase(self, name: str) -> None:
@@ -77,9 +82,12 @@ class Load:
 
 
 @contextmanager
-def run_load(cluster: Cluster, duration_seconds: int, *options: object, workload: str = "kestrel.yaml") -> Iterator[Load]:
+def run_load(
+    cluster: Cluster, duration_seconds: int, *options: object, workload: str = "kestrel.yaml",
+    warm_up_seconds: int = WARM_UP_SECONDS,
+) -> Iterator[Load]:
     """Starts the load with options of `bench`, and yields after its warm-up."""
-    load = Load(cluster, duration_seconds, options, workload)
+    load = Load(cluster, duration_seconds, options, workload, warm_up_seconds)
     try:
         load.wait_for_warm_up()
         yield load

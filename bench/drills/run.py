@@ -14,12 +14,13 @@ import recovery
 import resources
 import scale
 import sources
+import topics
 import upgrade
 from harness import Drill
 
 DRILLS = {
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
-    **upgrade.DRILLS, **backup.DRILLS,
+    **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS,
 }
 
 
@@ -33,13 +34,15 @@ def main() -> int:
     parser.add_argument("--base-port", type=int, default=7001)
     parser.add_argument("--server-cpus", help="pins the nodes, such as 0-5")
     parser.add_argument("--history-events", type=int, default=300_000)
+    parser.add_argument("--load-factor", type=float, help="scales the load of a drill that does not set its own")
     arguments = parser.parse_args()
 
     if arguments.output_directory:
         arguments.output_directory.mkdir(parents=True)
     directory = Path(arguments.output_directory or tempfile.mkdtemp(prefix="freshpipe-drill-")).resolve()
     print(f"logs: {directory}", flush=True)
-    drill = Drill(directory, arguments.base_port, arguments.server_cpus, arguments.history_events, arguments.url)
+    drill = Drill(
+        directory, arguments.base_port, arguments.server_cpus, arguments.history_events, arguments.url, arguments.load_factor)
     DRILLS[arguments.drill](drill)
     (directory / "result.json").write_text(json.dumps({**drill.figures, "failures": drill.failures}, indent=2))
     print(f"{len(drill.failures)} expectations failed")

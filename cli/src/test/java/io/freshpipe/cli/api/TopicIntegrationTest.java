@@ -1,0 +1,293 @@
+package io.freshpipe.cli.api;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import java.util.UUID;
+import java.io.ByteArrayOutputStream;
+import io.freshpipe.core.node.Node;
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
+import tools.jackson.databind.JsonNode;
+import org.apache.avro.io.BinaryEncoder;
+import org.apache.avro.io.EncoderFactory;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.StringValue;
+
+/** Node processes that read a real broker's topics. Each test has a stream, a topic and a view of one name. */
+class TopicIntegrationTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final String AVRO_SCHEMA =
+      """
+      {"type": "record", "name": "Payment", "fields": [
+        {"name": "eventId", "type": "string"},
+        {"name": "eventTime", "type": {"type": "long", "logicalType": "timestamp-micros"}},
+        {"name": "card", "type": {"type": "record", "name": "Card", "fields": [{"name": "id", "type": "string"}]}},
+        AMOUNT_FIELD]}
+      """;
+
+  @TempDir static Path directory;
+  private static KafkaFixture kafka;
+  private static ClusterFixture fixture;
+  private static KafkaProducer<byte[], byte[]> producer;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    kafka = new KafkaFixture(directory.resolve("kafka"));
+    fixture = new ClusterFixture(directory, kafka.createNodeConfig());
+    fixture.startNodes();
+    producer = createProducer(Map.of("bootstrap.servers", kafka.getAddress()));
+  }
+
+  @AfterAll
+  static void stopServers() {
+    Utils.closeQuietly(producer, "producer");
+    Utils.closeQuietly(fixture, "nodes");
+    Utils.closeQuietly(kafka, "Kafka");
+  }
+
+  @Test
+  void loadsATopicAndCountsEachRecordOnceAcrossKilledNodes() throws Exception {
+    kafka.createTopic("loaded", 4);
+    for (int i = 0; i < 5000; i++) {
+      var _ = producer.send(new ProducerRecord<>("loaded", i % 4, null, createJson(1, Duration.ofSeconds(i))));
+    }
+    sendValue("loaded", 0, createJson(1, Duration.ofDays(3)));
+    sendValue("loaded", 0, null);
+    sendValue("loaded", 1, "not JSON".getBytes(UTF_8));
+    applyTopic("loaded", "");
+    waitForTotal("loaded", 5000);
+    await().atMost(TIMEOUT).untilAsserted(() ->
+        assertThat(fixture.runSuccessfully("status").output()).containsPattern("loaded +loaded +5,?003 +5,?003 +0 +1\\b"));
+    assertThat(fixture.runSuccessfully("rejected", "loaded").output()).contains("loaded-1@1250", "not JSON");
+    assertThat(fixture.getText(1, "/metrics") + fixture.getText(2, "/metrics") + fixture.getText(3, "/metrics"))
+        .contains("freshpipe_topic_expired_records{stream=\"loaded\"} 1.0");
+
+    fixture.getCluster().killNode(1);
+    kafka.admin.createPartitions(Map.of("loaded", NewPartitions.increaseTo(6))).all().get();
+    for (int partition = 0; partition < 6; partition++) {
+      sendValue("loaded", partition, createJson(1, Duration.ZERO));
+    }
+    waitForTotal("loaded", 5006);
+
+    // Without stored positions, the readers would miss these records.
+    fixture.getCluster().killAllNodes();
+    deleteRecords("loaded", 1000);
+    fixture.startNodes();
+    sendValue("loaded", 0, createJson(1, Duration.ZERO));
+    waitForTotal("loaded", 5007);
+  }
+
+  @Test
+  void startsAtTheApplyAndIsStaleBehindAnOpenTransaction() throws Exception {
+    kafka.createTopic("transacted", 1);
+    sendValue("transacted", 0, createJson(1000, Duration.ZERO));
+    applyTopic("transacted", ", start: latest");
+    sendValue("transacted", 0, createJson(1, Duration.ZERO));
+    try (var transactional = createProducer(Map.of("bootstrap.servers", kafka.getAddress(), "transactional.id", "t"))) {
+      transactional.initTransactions();
+      transactional.beginTransaction();
+      transactional.send(new ProducerRecord<>("transacted", createJson(100, Duration.ZERO))).get();
+      sendValue("transacted", 0, createJson(2, Duration.ZERO));
+      waitForProblem("transacted", "a transaction is open");
+      transactional.abortTransaction();
+      transactional.beginTransaction();
+      transactional.send(new ProducerRecord<>("transacted", createJson(4, Duration.ZERO))).get();
+      transactional.commitTransaction();
+    }
+    waitForTotal("transacted", 7);
+
+    kafka.sendSignal(kafka.broker, "STOP");
+    try {
+      waitForProblem("transacted", "does not answer");
+    } finally {
+      kafka.sendSignal(kafka.broker, "CONT");
+    }
+    waitForTotal("transacted", 7);
+  }
+
+  @Test
+  void staysStaleAfterALossUntilItIsAccepted() throws Exception {
+    applyTopic("lossy", "");
+    waitForProblem("lossy", "the topic does not exist");
+    kafka.createTopic("lossy", 1);
+    waitForTotal("lossy", 0);
+    fixture.getCluster().killAllNodes();
+    sendValue("lossy", 0, createJson(100, Duration.ZERO));
+    sendValue("lossy", 0, createJson(1, Duration.ZERO));
+    deleteRecords("lossy", 1);
+    fixture.startNodes();
+    waitForProblem("lossy", "offsets 0 to 0 of Kafka partition 0 expired unread");
+    fixture.runSuccessfully("accept-loss", "lossy");
+    waitForTotal("lossy", 1);
+
+    kafka.admin.deleteTopics(List.of("lossy")).all().get();
+    kafka.createTopic("lossy", 1);
+    try (var newProducer = createProducer(Map.of("bootstrap.servers", kafka.getAddress()))) {
+      newProducer.send(new ProducerRecord<>("lossy", createJson(2, Duration.ZERO))).get();
+    }
+    waitForProblem("lossy", "was deleted");
+    assertThat(fixture.callRoute(1, "DELETE", "/v1/streams/lossy/topic/loss", "").status()).isEqualTo(200);
+    waitForTotal("lossy", 3);
+  }
+
+  @Test
+  void decodesAvroFromATopicAndTheKafkaPortAndWaitsForTheRegistry() throws Exception {
+    String first = AVRO_SCHEMA.replace("AMOUNT_FIELD", "{\"name\": \"amount\", \"type\": \"int\"}");
+    String second = AVRO_SCHEMA.replace("AMOUNT_FIELD", "{\"name\": \"minor\", \"aliases\": [\"amount\"], \"type\": \"long\"}");
+    int firstId = kafka.registerSchema("avro-value", "AVRO", first);
+    int secondId = kafka.registerSchema("avro-value", "AVRO", second);
+    kafka.createTopic("avro", 1);
+    applyTopic("avro", ", format: avro");
+    sendValue("avro", 0, createAvro(firstId, 1));
+    sendValue("avro", 0, createAvro(9999, 100));
+    sendToKafkaPort("avro", createAvro(firstId, 2));
+    waitForTotal("avro", 3);
+
+    kafka.sendSignal(kafka.registry, "STOP");
+    try {
+      sendValue("avro", 0, createAvro(secondId, 4));
+      waitForProblem("avro", "the schema registry did not answer");
+    } finally {
+      kafka.sendSignal(kafka.registry, "CONT");
+    }
+    waitForTotal("avro", 7);
+    assertThat(fixture.callRoute(1, "GET", "/v1/streams/avro/rejected", "").json().findValuesAsString("reason"))
+        .singleElement().asString().contains("has no", "9999");
+  }
+
+  @Test
+  void decodesProtobufWithAReference() throws Exception {
+    kafka.registerSchema("card.proto", "PROTOBUF", "syntax = \"proto3\"; package pay; message Card { string id = 1; }");
+    int id = kafka.registerSchema("proto-value", "PROTOBUF",
+        """
+        syntax = "proto3";
+        package pay;
+        import "card.proto";
+        message Payment { int64 event_id = 1; int64 event_time = 2; Card card = 3; int64 amount = 4; }
+        """, "card.proto");
+    kafka.createTopic("proto", 1);
+    applyTopic("proto", ", format: protobuf");
+    sendValue("proto", 0, createProtobuf(id, 1));
+    sendToKafkaPort("proto", createProtobuf(id, 2));
+    waitForTotal("proto", 3);
+  }
+
+  @Test
+  void namesAnUnknownClusterAndAWrongPassword() throws Exception {
+    String pipeline = createPipeline("refused", "");
+    assertThat(fixture.runCommand("apply", fixture.writeFile("typo.yaml", pipeline.replace("main", "mian"))).errors())
+        .contains("kafka_clusters.mian", "[main, wrong_password]");
+    fixture.runSuccessfully("apply", fixture.writeFile("refused.yaml", pipeline.replace("main", "wrong_password")), "--wait");
+    waitForProblem("refused", "Authentication failed");
+    fixture.runSuccessfully("apply", fixture.writeFile("none.yaml", "streams: {refused: {topic: none}}"));
+    waitForTotal("refused", 0);
+  }
+
+  private static String createPipeline(String name, String topicOptions) {
+    return """
+        streams:
+          NAME:
+            retention: 2d
+            fields: {card.id: string, amount: long}
+            keys: {card: card.id}
+            topic: {cluster: main, name: NAME%s}
+        views:
+          NAME: {version: 1, entity: card, features: {total: {stream: NAME, function: sum, value: amount, window: 1d}}}
+        """.formatted(topicOptions).replace("NAME", name);
+  }
+
+  private static void applyTopic(String name, String topicOptions) throws IOException {
+    fixture.runSuccessfully("apply", fixture.writeFile(name + ".yaml", createPipeline(name, topicOptions)), "--wait");
+  }
+
+  /** Asserts the total of the first answer whose bound covers the start of this call. */
+  private static void waitForTotal(String view, long expectedTotal) {
+    long startNanos = System.nanoTime();
+    JsonNode answer = await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(() -> {
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      return readView(view, Math.clamp(elapsedMillis, 1, 2000));
+    }, json -> json.path("status").asString().equals("FRESH"));
+    assertThat(answer.at("/results/0/features/total").asLong(0)).isEqualTo(expectedTotal);
+  }
+
+  private static void waitForProblem(String name, String cause) {
+    await().atMost(TIMEOUT).untilAsserted(() -> {
+      assertThat(fixture.callRoute(2, "GET", "/v1/status", "").json().path("problems").findValuesAsString("message"))
+          .anyMatch(message -> message.startsWith("Topic " + name) && message.contains(cause));
+      assertThat(readView(name, 2000).toString()).contains("REFUSED", "kafka:" + name);
+    });
+  }
+
+  private static JsonNode readView(String view, long maxStalenessMillis) throws Exception {
+    return fixture.callRoute(2, "POST", "/v1/context",
+        "{\"reads\": [{\"view\": \"%s\", \"key\": \"c\"}], \"max_staleness_ms\": %d}".formatted(view, maxStalenessMillis)).json();
+  }
+
+  private static void deleteRecords(String topic, long endOffset) throws Exception {
+    kafka.admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(endOffset))).all().get();
+  }
+
+  private static void sendValue(String topic, int partition, byte[] value) throws Exception {
+    producer.send(new ProducerRecord<>(topic, partition, null, value)).get();
+  }
+
+  private static void sendToKafkaPort(String stream, byte[] value) throws Exception {
+    try (var direct = createProducer(Map.of("bootstrap.servers", fixture.getCluster().getNode(2).kafkaAddress(), "retries", 0))) {
+      direct.send(new ProducerRecord<>(stream, value)).get();
+    }
+  }
+
+  private static KafkaProducer<byte[], byte[]> createProducer(Map<String, Object> properties) {
+    return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  private static byte[] createJson(long amount, Duration age) {
+    return "{\"event_id\": \"%s\", \"event_time\": %d, \"card\": {\"id\": \"c\"}, \"amount\": %d}"
+        .formatted(UUID.randomUUID(), System.currentTimeMillis() - age.toMillis(), amount).getBytes(UTF_8);
+  }
+
+  private static byte[] createAvro(int schemaId, long amount) throws IOException {
+    ByteArrayOutputStream output = startValue(schemaId);
+    BinaryEncoder encoder = EncoderFactory.get().directBinaryEncoder(output, null);
+    encoder.writeString("e-" + amount);
+    encoder.writeLong(System.currentTimeMillis() * 1000);
+    encoder.writeString("c");
+    encoder.writeLong(amount);
+    return output.toByteArray();
+  }
+
+  private static byte[] createProtobuf(int schemaId, long amount) throws IOException {
+    ByteArrayOutputStream output = startValue(schemaId);
+    CodedOutputStream encoder = CodedOutputStream.newInstance(output);
+    encoder.writeSInt32NoTag(0);
+    encoder.writeInt64(1, amount);
+    encoder.writeInt64(2, System.currentTimeMillis());
+    encoder.writeMessage(3, StringValue.of("c"));
+    encoder.writeInt64(4, amount);
+    encoder.flush();
+    return output.toByteArray();
+  }
+
+  private static ByteArrayOutputStream startValue(int schemaId) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.writeBytes(ByteBuffer.allocate(5).putInt(1, schemaId).array());
+    return output;
+  }
+}
