@@ -62,7 +62,7 @@ def inject_node_faults(cluster: LocalCluster, load: Load) -> None:
     wait_for_recovery(cluster)
 
     load.begin_phase("node 3 cut off")
-    cluster.fetch_json(3, "/v1/faults", {"type": "isolate", "duration_ms": NODE_FAULT_SECONDS * 1000})
+    cluster.fetch_json(3, "/v1/faults", {"stage": "network", "peers": [1, 2], "duration_ms": NODE_FAULT_SECONDS * 1000})
     check_readers_move(cluster, "cut-off")
     wait_for_recovery(cluster)
 

@@ -8,6 +8,9 @@
   <logger name="io.netty" level="WARN"/>
   <!-- It warns on a machine with only a loopback interface. The address only seeds channel ids. -->
   <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
+  <logger name="org.apache.kafka" level="WARN"/>
+  <!-- It logs every failed attempt. A topic's reader logs the cause once. -->
+  <logger name="org.apache.kafka.clients.NetworkClient" level="OFF"/>
   <root level="${freshpipe.log.level:-WARN}">
     <appender-ref ref="stderr"/>
   </root>

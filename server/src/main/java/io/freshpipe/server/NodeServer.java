@@ -1,5 +1,7 @@
 package io.freshpipe.server;
 
+import io.freshpipe.server.format.ValueDecoder;
+import io.freshpipe.server.topic.TopicReaders;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
@@ -87,6 +89,7 @@ public final class NodeServer {
   private final Node node;
   private final GracefulShutdown shutdown;
   private volatile @Nullable ClusterMetadata publishedMetadata;
+private volatile @Nullable TopicReaders topicReaders;
 
   /** Recovers the node from its data directory, and starts to serve. */
   public NodeServer(NodeConfig config) throws IOException {
@@ -182,7 +185,7 @@ public final class NodeServer {
     WalDamageMarker damageMarker = new WalDamageMarker(directory.getWalDirectory());
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
     NodeGateway gateway =
-        new EventLoopGateway(config.getNodeId(), node, loop, damageMarker::describeDamage);
+        new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
     HttpServer httpServer =
         new HttpServer(
             getListenAddress(endpoint.getHttpPort()),
@@ -190,7 +193,9 @@ public final class NodeServer {
             config.faultInjection(),
             gateway,
             client);
-    startKafkaServer(gateway, client, httpServer);
+    ValueDecoder decoder = new ValueDecoder(config.kafkaClusters());
+startKafkaServer(gateway, client, httpServer, decoder);
+topicReaders = new TopicReaders(new TopicReaders.Services(node, loop, gateway, client, () -> publishedMetadata, decoder, node.getHeapBudget().getQueueBytes()), config.kafkaClusters());
     LOGGER.info(
         "Node {} of cluster {} is running at {}",
         config.getNodeId(),
@@ -208,11 +213,11 @@ public final class NodeServer {
     // The loop runs a cycle on every tick, so it is never idle for long.
     loopMonitor.beginStep();
     long nextCycle = node.runDutyCycle();
-    publishedMetadata = node.getMetadata();
+    publishedMetadata = node.getMetadata(); if (topicReaders != null && publishedMetadata != null) { topicReaders.updateReaders(publishedMetadata); }
     return nextCycle;
   }
 
-  private void startKafkaServer(NodeGateway gateway, FreshpipeClient client, HttpServer httpServer)
+  private void startKafkaServer(NodeGateway gateway, FreshpipeClient client, HttpServer httpServer, ValueDecoder decoder)
       throws IOException {
     var _ =
         new KafkaServer(
@@ -223,7 +228,7 @@ public final class NodeServer {
                 client,
                 gateway,
                 new KafkaMetrics(httpServer.getMetrics().getRegistry()),
-                httpServer.getRequestMemory()),
+                httpServer.getRequestMemory(), decoder),
             token -> security.authenticator().findRefusal(token, Role.WRITE),
             security.transport()::acceptPublicConnection,
             KafkaLimits.DEFAULT.withMaxBufferedBytes((int) node.getHeapBudget().getQueueBytes()));

@@ -1,5 +1,6 @@
 package io.freshpipe.bench.check;
 
+import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.StreamModel;
 import java.util.List;
 import io.freshpipe.bench.workload.TotalFeature;

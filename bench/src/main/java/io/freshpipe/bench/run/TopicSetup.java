@@ -1,5 +1,6 @@
 package io.freshpipe.bench.run;
 
+import java.util.concurrent.ExecutionException;
 import io.freshpipe.bench.workload.StreamModel;
 import java.util.List;
 import java.io.IOException;

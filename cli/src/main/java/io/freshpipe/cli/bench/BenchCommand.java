@@ -1,5 +1,6 @@
 package io.freshpipe.cli.bench;
 
+import io.freshpipe.bench.run.TopicOptions;
 import io.freshpipe.bench.cluster.AdminClient;
 import io.freshpipe.bench.cluster.Fault;
 import io.freshpipe.bench.cluster.NodeControl;

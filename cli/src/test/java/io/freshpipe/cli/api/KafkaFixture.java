@@ -1,5 +1,8 @@
 package io.freshpipe.cli.api;
 
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import java.time.Duration;
 import java.nio.file.Path;
 import java.util.Map;
@@ -47,6 +50,7 @@ final class KafkaFixture implements AutoCloseable {
         controller.quorum.voters=0@127.0.0.1:%<d
         controller.listener.names=CONTROLLER
         log.dirs=data
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
         ssl.keystore.type=PEM
         ssl.keystore.location=broker.pem
         sasl.enabled.mechanisms=PLAIN
@@ -88,6 +92,8 @@ final class KafkaFixture implements AutoCloseable {
 
   void createTopic(String name, int partitionCount) throws Exception {
     admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1))).all().get();
+// Waits for the leaders. An idempotent producer never recovers if only its first batch is refused.
+await().ignoreExceptions().until(() -> admin.listOffsets(IntStream.range(0, partitionCount).boxed().collect(Collectors.toMap(index -> new TopicPartition(name, index), _ -> OffsetSpec.latest()))).all().get(), Objects::nonNull);
   }
 
   /** Returns the schema's id. Each reference is a subject's first version, under the subject's name. */
@@ -114,7 +120,9 @@ final class KafkaFixture implements AutoCloseable {
     registry.destroyForcibly().onExit().join();
   }
 
-  private Process startJava(String... arguments) throws IOException {
+  private String getRegistryUrl() { return "http://127.0.0.1:" + (basePort + 3) + "/apis/ccompat/v6"; }
+
+private Process startJava(String... arguments) throws IOException {
     return startProcess(Stream.concat(Stream.of(JAVA, "-Xmx512m", "-XX:TieredStopAtLevel=1"), Stream.of(arguments)).toList());
   }
 

@@ -65,9 +65,7 @@ class TopicIntegrationTest {
   @Test
   void loadsATopicAndCountsEachRecordOnceAcrossKilledNodes() throws Exception {
     kafka.createTopic("loaded", 4);
-    for (int i = 0; i < 5000; i++) {
-      var _ = producer.send(new ProducerRecord<>("loaded", i % 4, null, createJson(1, Duration.ofSeconds(i))));
-    }
+    for (var result : IntStream.range(0, 5000).mapToObj(i -> producer.send(new ProducerRecord<>("loaded", i % 4, null, createJson(1, Duration.ofSeconds(i))))).toList()) { result.get(); }
     sendValue("loaded", 0, createJson(1, Duration.ofDays(3)));
     sendValue("loaded", 0, null);
     sendValue("loaded", 1, "not JSON".getBytes(UTF_8));

@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.ReplicaInspection;
@@ -43,7 +44,7 @@ public record ClientBackend(
     FreshpipeClient client,
     NodeGateway node,
     KafkaMetrics metrics,
-    RequestMemory memory,
+    RequestMemory memory, ValueDecoder decoder,
     WriteAdmission admission)
     implements KafkaBackend {
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
@@ -57,15 +58,14 @@ public record ClientBackend(
       FreshpipeClient client,
       NodeGateway node,
       KafkaMetrics metrics,
-      RequestMemory memory) {
+      RequestMemory memory, ValueDecoder decoder) {
     this(
         nodeId,
         metadata,
         client,
         node,
         metrics,
-        memory,
-        new WriteAdmission(WRITE_OPTIONS.timeout()));
+        memory, decoder, new WriteAdmission(WRITE_OPTIONS.timeout()));
   }
 
   @Override
@@ -87,6 +87,8 @@ public record ClientBackend(
   public RequestMemory getRequestMemory() {
     return memory;
   }
+
+@Override public ValueDecoder getDecoder() { return decoder; }
 
   @Override
   public @Nullable StreamSchema findStream(String name) {

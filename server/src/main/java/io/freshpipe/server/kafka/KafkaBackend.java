@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.SequenceQuorum;
@@ -27,6 +28,8 @@ public interface KafkaBackend {
   KafkaMetrics getMetrics();
 
   RequestMemory getRequestMemory();
+
+ValueDecoder getDecoder();
 
   /** Returns a stream whose events can be encoded, or null. */
   @Nullable StreamSchema findStream(String name);

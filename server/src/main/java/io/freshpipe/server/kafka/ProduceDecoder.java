@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.server.format.SchemaPendingException;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.core.rejected.RejectedRecord;
@@ -46,6 +47,7 @@ final class ProduceDecoder {
   private long decodedBytes;
   private long heapBytes;
   private long invalidBytesOfRequest;
+private @Nullable SchemaPendingException pendingSchema;
 
   /** See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. */
   ProduceDecoder(
@@ -83,7 +85,10 @@ final class ProduceDecoder {
     countBytes(-heapBytes);
   }
 
-  /** Returns a response for each decoded request. It changes as the request's batches fail. */
+  /** Returns why a batch could not yet be decoded, or null. */
+@Nullable SchemaPendingException getPendingSchema() { return pendingSchema; }
+
+/** Returns a response for each decoded request. It changes as the request's batches fail. */
   List<ProduceResponseData> getResponses() {
     return responses;
   }
@@ -128,7 +133,7 @@ final class ProduceDecoder {
           decodeBatch(batch, partition, reader);
         } catch (ApiException e) {
           batch.fail(Errors.forException(e), String.valueOf(e.getMessage()));
-        } catch (RequestMemory.LimitException e) {
+        } catch (SchemaPendingException e) { pendingSchema = e; batch.fail(Errors.REQUEST_TIMED_OUT, String.valueOf(e.getMessage())); } catch (RequestMemory.LimitException e) {
           batch.fail(Errors.RECORD_LIST_TOO_LARGE, String.valueOf(e.getMessage()));
           batch.discardRecords();
           countBytes(previousHeapBytes - heapBytes);
@@ -196,15 +201,7 @@ final class ProduceDecoder {
   private void decodeRecord(ProduceBatch batch, KafkaRecord record) {
     ByteBuffer value = Objects.requireNonNull(record.value());
     EncodedEvent event =
-        EventParser.convertValue(
-            value,
-            this::countBytes,
-            parsed ->
-                switch (parsed) {
-                  case ParsedEvent.Valid valid ->
-                      backend.encodeEvent(batch.getSchema(), valid.properties());
-                  case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
-                });
+        backend.getDecoder().decodeValue(batch.getSchema(), value, this::countBytes, properties -> backend.encodeEvent(batch.getSchema(), properties));
     countBytes(EventHeap.estimateBytes(event));
     String reason = event.getError();
     if (reason == null) {

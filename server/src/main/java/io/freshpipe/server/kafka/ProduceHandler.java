@@ -1,5 +1,7 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.server.network.PauseGuard;
+import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Limits;
 import io.freshpipe.client.WriteResult;
@@ -34,7 +36,8 @@ import org.slf4j.LoggerFactory;
 final class ProduceHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProduceHandler.class);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_DISPLAYED_ID_LENGTH = 100;
+  private static final long SCHEMA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+private static final int MAX_DISPLAYED_ID_LENGTH = 100;
 
   private final KafkaBackend backend;
   private final KafkaLimits limits;
@@ -122,6 +125,8 @@ final class ProduceHandler {
 
     CompletableFuture<Outcome> start() {
       runningAttempt = this;
+SchemaPendingException pendingSchema = decoder.getPendingSchema();
+if (pendingSchema != null) { return awaitSchema(pendingSchema); }
       return isFirst && batches.stream().anyMatch(ProduceBatch::dependsOnCatalog)
           ? confirmCatalog(version -> version > catalogVersion ? decodeAgain() : loadPositions())
           : loadPositions();
@@ -145,7 +150,18 @@ final class ProduceHandler {
               eventLoop);
     }
 
-    private CompletableFuture<Outcome> decodeAgain() {
+    private CompletableFuture<Outcome> awaitSchema(SchemaPendingException pendingSchema) {
+ long remainingNanos = writeStartNanos + SCHEMA_TIMEOUT_NANOS - System.nanoTime();
+ if (remainingNanos <= 0) {
+   String reason = String.valueOf(pendingSchema.getMessage());
+   recordBlockedProducer(batches, reason);
+   return failWithTimeout(reason);
+ }
+ return pendingSchema.getRetrySignal().thenApply(_ -> true).completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS)
+   .thenComposeAsync(_ -> { decoder.discardRecords(); return new Attempt(clientId, requests, isFirst, heapCounter).start(); }, eventLoop);
+}
+
+private CompletableFuture<Outcome> decodeAgain() {
       decoder.discardRecords();
       return new Attempt(clientId, requests, false, heapCounter).start();
     }

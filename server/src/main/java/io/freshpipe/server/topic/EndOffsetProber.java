@@ -1,5 +1,6 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.protocol.message.SourcePart;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.Map;

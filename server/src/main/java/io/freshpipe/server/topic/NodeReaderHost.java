@@ -1,5 +1,7 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.protocol.message.SourceProgress;
+import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.util.concurrent.CompletableFuture;
 import io.freshpipe.protocol.message.Response;

@@ -1,5 +1,6 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.client.routing.ReceivedBarrier;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.core.topic.TopicPosition;
 

@@ -1,5 +1,6 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.core.control.ClusterMetadata;
 import java.util.List;
 import java.util.ArrayList;

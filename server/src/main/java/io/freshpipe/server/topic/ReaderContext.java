@@ -1,5 +1,6 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.protocol.message.SourcePart;
 import java.util.function.LongSupplier;
 import java.util.Optional;
 import io.freshpipe.protocol.catalog.StreamTopic;

@@ -1,5 +1,7 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.protocol.message.SourceProgress;
+import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.server.format.SchemaPendingException;
 import java.util.concurrent.CompletableFuture;
 import io.freshpipe.client.WriteResult;

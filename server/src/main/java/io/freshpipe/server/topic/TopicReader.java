@@ -1,5 +1,8 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.protocol.message.SourceProgress;
+import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.client.routing.ReceivedBarrier;
 import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.core.topic.TopicReaderStatus;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.server.format.ValueDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
@@ -39,7 +40,7 @@ final class ClientBackendTest {
               null,
               encoder.getMetrics(),
               encoder.getRequestMemory(),
-              admission);
+              new ValueDecoder(Map.of()), admission);
 
       var _ = backend.writeEvents(Collections.nCopies(10_000, event), false);
       assertThat(getBufferedBytes(client)).isZero();

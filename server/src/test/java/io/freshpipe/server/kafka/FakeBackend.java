@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.server.format.ValueDecoder;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshpipe.client.EncodedEvent;
@@ -175,7 +176,9 @@ final class FakeBackend implements KafkaBackend {
   }
 
   @Override
-  public RequestMemory getRequestMemory() {
+  public ValueDecoder getDecoder() { return new ValueDecoder(Map.of()); }
+
+@Override public RequestMemory getRequestMemory() {
     return memory;
   }
 

@@ -1,5 +1,8 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.protocol.message.SourceProgress;
+import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.protocol.message.SourcePart;
 import java.util.HashSet;
 import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.protocol.message.RoutingTable;

@@ -48,7 +48,8 @@ final class SimulatedKafka implements Brokers {
   // By partition, where the faulty broker's log ended when it was deposed.
   private final Map<Integer, Integer> deposedEnds = new HashMap<>();
   private int faultyId = NO_BROKER;
-  private boolean isFaultySilent;
+  // The faulty broker, or one that only the readers cannot reach.
+private int silentId = NO_BROKER;
 
   SimulatedKafka(VirtualTime time, SplittableRandom random) {
     this.time = time;
@@ -93,13 +94,13 @@ final class SimulatedKafka implements Brokers {
     partition.log.subList(0, partition.startOffset).forEach(record -> record.isDeleted = true);
   }
 
-  /** Moves a broker's leaderships without its knowledge. It either stops answering, or still claims them. */
+  /** Moves a broker's leaderships without its knowledge. It still claims them, if it answers. */
   void deposeBroker(long durationMillis) {
     if (faultyId != NO_BROKER) {
       return;
     }
     faultyId = random.nextInt(BROKER_COUNT);
-    isFaultySilent = random.nextBoolean();
+    silentId = random.nextBoolean() ? NO_BROKER : random.nextInt(BROKER_COUNT);
     for (Partition partition : partitions) {
       if (partition.leader.brokerId() == faultyId) {
         deposedEnds.put(partitions.indexOf(partition), partition.log.size());
@@ -107,7 +108,7 @@ final class SimulatedKafka implements Brokers {
       }
     }
     time.scheduleTask(durationMillis, () -> {
-      faultyId = NO_BROKER;
+      silentId = NO_BROKER; faultyId = NO_BROKER;
       deposedEnds.clear();
       Arrays.setAll(views, _ -> createCurrentView());
     });
@@ -170,8 +171,8 @@ final class SimulatedKafka implements Brokers {
   }
 
   private <T> CompletableFuture<T> answerRequest(Node broker, Supplier<T> answer) {
-    if (broker.id() == faultyId && isFaultySilent) {
-      return time.supplyAfter(300, () -> { throw new KafkaException("no answer"); });
+    if (broker.id() == silentId) {
+      return time.supplyAfter(random.nextInt(100), () -> { throw new KafkaException("no answer"); });
     }
     return time.supplyAfter(random.nextInt(10), answer).thenCompose(value -> time.supplyAfter(random.nextInt(10), () -> value));
   }

@@ -1,5 +1,7 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.client.routing.ReceivedBarrier;
+import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import java.util.concurrent.TimeUnit;
 import io.freshpipe.core.topic.TopicPosition;

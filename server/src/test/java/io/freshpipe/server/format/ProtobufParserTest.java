@@ -1,0 +1,105 @@
+package io.freshpipe.server.format;
+
+import java.time.Instant;
+import java.util.List;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.io.ByteArrayOutputStream;
+import java.util.Base64;
+import java.math.BigDecimal;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.StringValue;
+import com.google.protobuf.Timestamp;
+import com.google.type.Money;
+
+class ProtobufParserTest {
+  private static final String SCHEMA =
+      """
+      syntax = "proto3";
+      package pay.v1;
+      import "confluent/meta.proto";
+      import "confluent/type/decimal.proto";
+      import "google/protobuf/timestamp.proto";
+      import "google/protobuf/wrappers.proto";
+      import "google/type/money.proto";
+      enum Status { OK = 0; DECLINED = 1; }
+      message Other {}
+      message Envelope {
+        message Payment {
+          uint64 id = 1 [(confluent.field_meta).tags = "PII"];
+          google.protobuf.Timestamp time = 2;
+          .google.protobuf.StringValue device = 3;
+          google.type.Money price = 4;
+          confluent.type.Decimal rate = 5;
+          map<string, string> labels = 6;
+          oneof method { string card = 7; string wallet = 8; }
+          Status status = 9;
+          Status future_status = 10;
+          int32 implicit = 11;
+          optional int32 absent = 12;
+          optional int32 zero = 13;
+          repeated int32 items = 14;
+        }
+      }
+      """;
+
+  @Test
+  void convertsWellKnownTypesAndFollowsPresence() throws IOException {
+    Map<String, Object> event = createParser(SCHEMA).parsePayload(ByteBuffer.wrap(encodePayment()), _ -> {});
+    assertThat(event)
+        .containsAllEntriesOf(Map.of("id", new BigInteger("18446744073709551615"), "time", Instant.ofEpochSecond(5, 6), "device", "d-1",
+            "price", Map.of("currency_code", "", "units", 12L, "nanos", 0), "rate", new BigDecimal("1.25"), "labels", Map.of("k", "")))
+        .containsAllEntriesOf(Map.of("wallet", "w-1", "status", "OK", "future_status", 7, "implicit", 0, "zero", 0, "items", List.of()))
+        .containsEntry("card", null).containsEntry("absent", null);
+  }
+
+  @Test
+  void readsADescriptorInBase64AndProto2Defaults() {
+    String descriptor = Base64.getEncoder().encodeToString(Money.getDescriptor().getFile().toProto().toByteArray());
+    ByteBuffer payload = ByteBuffer.wrap(new byte[] {0, 0x10, 3});
+    assertThat(createParser(descriptor).parsePayload(payload, _ -> {})).containsEntry("units", 3L);
+    assertThat(createParser("message M { optional string country = 1 [default = \"US\"]; required int64 units = 2; }").parsePayload(payload, _ -> {}))
+        .isEqualTo(Map.of("country", "US", "units", 3L));
+  }
+
+  @Test
+  void refusesASchemaWithAnUnknownType() {
+    assertThatThrownBy(() -> createParser("import \"card.proto\"; message M { optional Card card = 1; }")).hasMessageContaining("Card");
+  }
+
+  @Test
+  void throwsOnlyInputErrorsForDamagedRecords() throws IOException {
+    PayloadFuzzer.assertOnlyInputErrors(createParser(SCHEMA), encodePayment());
+  }
+
+  private static ProtobufParser createParser(String text) {
+    return new ProtobufParser(ProtobufSchemas.buildFile(List.of(new RegisteredSchema("schema-1", "PROTOBUF", text))));
+  }
+
+  private static byte[] encodePayment() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    CodedOutputStream encoder = CodedOutputStream.newInstance(output);
+    // Two message indexes: the second message, and its first nested one.
+    for (int value : List.of(2, 1, 0)) {
+      encoder.writeSInt32NoTag(value);
+    }
+    encoder.writeUInt64(1, -1);
+    encoder.writeMessage(2, Timestamp.newBuilder().setSeconds(5).setNanos(6).build());
+    encoder.writeMessage(3, StringValue.of("d-1"));
+    encoder.writeMessage(4, Money.newBuilder().setUnits(12).build());
+    encoder.writeByteArray(5, new byte[] {0x0a, 1, 125, 0x18, 2});
+    encoder.writeMessage(6, StringValue.of("k"));
+    encoder.writeString(7, "c-1");
+    encoder.writeString(8, "w-1");
+    encoder.writeEnum(10, 7);
+    encoder.writeInt32(13, 0);
+    encoder.writeByteArray(14, new byte[] {1, 2});
+    encoder.flush();
+    return output.toByteArray();
+  }
+}
