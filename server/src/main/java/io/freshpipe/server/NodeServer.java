@@ -1,7 +1,5 @@
 package io.freshpipe.server;
 
-import io.freshpipe.server.format.ValueDecoder;
-import io.freshpipe.server.topic.TopicReaders;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
@@ -19,6 +17,7 @@ import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.disk.DiskWal;
 import io.freshpipe.server.disk.WalDamageMarker;
+import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.http.EventLoopGateway;
 import io.freshpipe.server.http.HttpServer;
 import io.freshpipe.server.http.NodeGateway;
@@ -46,6 +45,7 @@ import io.freshpipe.server.security.NodeSecurity;
 import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.Role;
 import io.freshpipe.server.security.TokenStore;
+import io.freshpipe.server.topic.TopicReaders;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -89,7 +89,7 @@ public final class NodeServer {
   private final Node node;
   private final GracefulShutdown shutdown;
   private volatile @Nullable ClusterMetadata publishedMetadata;
-private volatile @Nullable TopicReaders topicReaders;
+  private volatile @Nullable TopicReaders topicReaders;
 
   /** Recovers the node from its data directory, and starts to serve. */
   public NodeServer(NodeConfig config) throws IOException {
@@ -184,8 +184,7 @@ private volatile @Nullable TopicReaders topicReaders;
         });
     WalDamageMarker damageMarker = new WalDamageMarker(directory.getWalDirectory());
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
-    NodeGateway gateway =
-        new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
+    NodeGateway gateway = new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
     HttpServer httpServer =
         new HttpServer(
             getListenAddress(endpoint.getHttpPort()),
@@ -194,8 +193,18 @@ private volatile @Nullable TopicReaders topicReaders;
             gateway,
             client);
     ValueDecoder decoder = new ValueDecoder(config.kafkaClusters());
-startKafkaServer(gateway, client, httpServer, decoder);
-topicReaders = new TopicReaders(new TopicReaders.Services(node, loop, gateway, client, () -> publishedMetadata, decoder, node.getHeapBudget().getQueueBytes()), config.kafkaClusters());
+    startKafkaServer(gateway, client, httpServer, decoder);
+    topicReaders =
+        new TopicReaders(
+            new TopicReaders.Services(
+                node,
+                loop,
+                gateway,
+                client,
+                () -> publishedMetadata,
+                decoder,
+                node.getHeapBudget().getQueueBytes()),
+            config.kafkaClusters());
     LOGGER.info(
         "Node {} of cluster {} is running at {}",
         config.getNodeId(),
@@ -213,11 +222,15 @@ topicReaders = new TopicReaders(new TopicReaders.Services(node, loop, gateway, c
     // The loop runs a cycle on every tick, so it is never idle for long.
     loopMonitor.beginStep();
     long nextCycle = node.runDutyCycle();
-    publishedMetadata = node.getMetadata(); if (topicReaders != null && publishedMetadata != null) { topicReaders.updateReaders(publishedMetadata); }
+    publishedMetadata = node.getMetadata();
+    if (topicReaders != null && publishedMetadata != null) {
+      topicReaders.updateReaders(publishedMetadata);
+    }
     return nextCycle;
   }
 
-  private void startKafkaServer(NodeGateway gateway, FreshpipeClient client, HttpServer httpServer, ValueDecoder decoder)
+  private void startKafkaServer(
+      NodeGateway gateway, FreshpipeClient client, HttpServer httpServer, ValueDecoder decoder)
       throws IOException {
     var _ =
         new KafkaServer(
@@ -228,7 +241,8 @@ topicReaders = new TopicReaders(new TopicReaders.Services(node, loop, gateway, c
                 client,
                 gateway,
                 new KafkaMetrics(httpServer.getMetrics().getRegistry()),
-                httpServer.getRequestMemory(), decoder),
+                httpServer.getRequestMemory(),
+                decoder),
             token -> security.authenticator().findRefusal(token, Role.WRITE),
             security.transport()::acceptPublicConnection,
             KafkaLimits.DEFAULT.withMaxBufferedBytes((int) node.getHeapBudget().getQueueBytes()));

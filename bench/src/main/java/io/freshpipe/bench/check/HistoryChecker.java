@@ -37,7 +37,7 @@ public final class HistoryChecker {
   private final EventCounts eventCounts;
   private final ValueChecker valueChecker;
   private @Nullable EventTimeChecker eventTimeChecker;
-private @Nullable CountChecker countChecker;
+  private @Nullable CountChecker countChecker;
   // Without offsets, only the read-back is known to include a given set of events.
   private boolean hasAllOffsets = true;
   private long answerCount;
@@ -59,9 +59,12 @@ private @Nullable CountChecker countChecker;
     valueChecker = new ValueChecker(workload, violations);
   }
 
-  private int computeRingCapacity(double rate) { return (int) Math.max(MIN_RING_CAPACITY, rate * RING_SECONDS / shard.count()); }
+  private int computeRingCapacity(double rate) {
+    return (int) Math.max(MIN_RING_CAPACITY, rate * RING_SECONDS / shard.count());
+  }
 
-private List<OffsetHistory> createHistories(double rate) { int capacity = computeRingCapacity(rate);
+  private List<OffsetHistory> createHistories(double rate) {
+    int capacity = computeRingCapacity(rate);
     return workload.getKeySpaces().stream()
         .map(keys -> new OffsetHistory(shard.countKeys(keys), capacity))
         .toList();
@@ -75,7 +78,10 @@ private List<OffsetHistory> createHistories(double rate) { int capacity = comput
     eventTimeChecker = new EventTimeChecker(workload, originMillis, violations);
   }
 
-  /** Also checks bounds against acknowledgments that have no offsets. It must precede the first write. */
+  /**
+   * Also checks bounds against acknowledgments that have no offsets. It must precede the first
+   * write.
+   */
   public void enableCountChecks() {
     countChecker = new CountChecker(workload, shard, computeRingCapacity(workload.getEventRate()));
   }
@@ -158,7 +164,10 @@ private List<OffsetHistory> createHistories(double rate) { int capacity = comput
       KeyWrite write, long offset, boolean accepted, long receivedNanos) {
     acknowledgmentCount++;
     if (!write.isAcknowledged()) {
-      eventCounts.countAcknowledged(write); if (countChecker != null) { countChecker.countAcknowledgment(write, receivedNanos); }
+      eventCounts.countAcknowledged(write);
+      if (countChecker != null) {
+        countChecker.countAcknowledgment(write, receivedNanos);
+      }
     }
     write.firstAcknowledgedNanos = Math.min(write.firstAcknowledgedNanos, receivedNanos);
     // An exact offset is the first copy's, so no acknowledgment may be below it.
@@ -197,8 +206,10 @@ private List<OffsetHistory> createHistories(double rate) { int capacity = comput
           "offset %d was acknowledged before %.3f s"
               .formatted(requiredOffset, answer.computeCoveredNanos() / 1e9));
     }
-    if (countChecker != null) { countChecker.checkAnswer(answer, violations); }
-OffsetHistory readOffsets =
+    if (countChecker != null) {
+      countChecker.checkAnswer(answer, violations);
+    }
+    OffsetHistory readOffsets =
         Objects.requireNonNull(readOffsetsByClient.get(answer.clientIndex())).get(keySpace.getId());
     long seenOffset = readOffsets.findOffsetAbove(localIndex, answer.offset(), answer.sentNanos());
     if (seenOffset != OffsetHistory.NONE) {

@@ -1,7 +1,5 @@
 package io.freshpipe.bench.run;
 
-import io.freshpipe.protocol.message.NodeAddress;
-import java.util.stream.Collectors;
 import io.freshpipe.bench.check.HistoryChecker;
 import io.freshpipe.bench.check.Shard;
 import io.freshpipe.bench.cluster.AdminClient;
@@ -23,6 +21,7 @@ import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.client.ClientMetrics;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -36,6 +35,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,11 +86,15 @@ public final class BenchRun {
     if (workload.getFile().sources() != null && options.loadInterface() != LoadInterface.JAVA) {
       throw new IllegalArgumentException("a workload with sources needs --interface java");
     }
-    if (options.loadInterface() == LoadInterface.KAFKA && options.topics() == null && options.url().startsWith("https:")) {
+    if (options.loadInterface() == LoadInterface.KAFKA
+        && options.topics() == null
+        && options.url().startsWith("https:")) {
       throw new IllegalArgumentException("--interface kafka needs a cluster without TLS");
     }
-    if (options.topics() != null && workload.getFile().load().expiryWindow() != null) { throw new IllegalArgumentException("--topics needs a workload without expiry_window"); }
-RunClock clock = new RunClock();
+    if (options.topics() != null && workload.getFile().load().expiryWindow() != null) {
+      throw new IllegalArgumentException("--topics needs a workload without expiry_window");
+    }
+    RunClock clock = new RunClock();
     Recorder recorder = new Recorder(workload, options.decisionClientCount() + 1, listener);
     try (TaskGroup tasks = new TaskGroup()) {
       BenchRun run =
@@ -108,9 +112,13 @@ RunClock clock = new RunClock();
       ClusterSetup.preparePipeline(context);
       FreshpipeClient observer = connectClient();
       addSettings();
-if (options.topics() != null) { context.recorder().visitCheckers(HistoryChecker::enableCountChecks).get();
-if (generator.index() == 0) { TopicSetup.attachTopics(context, options.topics()); } }
-if (generator.isWriter()) {
+      if (options.topics() != null) {
+        context.recorder().visitCheckers(HistoryChecker::enableCountChecks).get();
+        if (generator.index() == 0) {
+          TopicSetup.attachTopics(context, options.topics());
+        }
+      }
+      if (generator.isWriter()) {
         loadHistory(observer);
       } else {
         context.recorder().visitCheckers(HistoryChecker::skipValueChecks).get();
@@ -171,7 +179,13 @@ if (generator.isWriter()) {
               producerIndex,
               index ->
                   new KafkaEventSender(
-                      options.topics() == null ? client.getRoutingTable().nodes().stream().map(NodeAddress::kafkaAddress).collect(Collectors.joining(",")) : options.topics().bootstrapServers(), "producer-" + generator.index() + "-" + index, options.topics() != null));
+                      options.topics() == null
+                          ? client.getRoutingTable().nodes().stream()
+                              .map(NodeAddress::kafkaAddress)
+                              .collect(Collectors.joining(","))
+                          : options.topics().bootstrapServers(),
+                      "producer-" + generator.index() + "-" + index,
+                      options.topics() != null));
       case JAVA -> {
         EventEncoder encoder = new EventEncoder(workload, client::newEventBuilder);
         yield writes ->
@@ -203,7 +217,11 @@ if (generator.isWriter()) {
 
   private void addSettings() {
     Map<String, Object> facts = result.facts();
-    facts.put("interface", options.topics() != null ? "topic" : options.loadInterface().name().toLowerCase(Locale.ROOT));
+    facts.put(
+        "interface",
+        options.topics() != null
+            ? "topic"
+            : options.loadInterface().name().toLowerCase(Locale.ROOT));
     facts.put("node_count", workload.getScale().nodeCount());
     facts.put("partition_count", context.admin().getPartitionCount());
     facts.put("duration_s", options.duration().toMillis() / 1000.0);

@@ -1,11 +1,10 @@
 package io.freshpipe.bench.run;
 
-import io.freshpipe.bench.workload.GeneratedEvent;
-import java.nio.charset.StandardCharsets;
 import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.bench.check.WriteOutcome;
-import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.bench.workload.GeneratedEvent;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +22,11 @@ final class KafkaEventSender implements EventSender, AutoCloseable {
   // A node answers REQUEST_TIMED_OUT after 5 s.
   private static final int REQUEST_TIMEOUT_MILLIS = 6000;
 
-  private final KafkaProducer<byte[], byte[]> producer; private final boolean hasKeys;
+  private final KafkaProducer<byte[], byte[]> producer;
+  private final boolean hasKeys;
 
-  KafkaEventSender(String bootstrapServers, String clientId, boolean hasKeys) { this.hasKeys = hasKeys;
+  KafkaEventSender(String bootstrapServers, String clientId, boolean hasKeys) {
+    this.hasKeys = hasKeys;
     Map<String, Object> config =
         Map.of(
             "bootstrap.servers",
@@ -56,8 +57,16 @@ final class KafkaEventSender implements EventSender, AutoCloseable {
     try (JsonGenerator json = JsonMapper.shared().createGenerator(value)) {
       HttpEventSender.writeEvent(json, write.getEvent());
     }
-    GeneratedEvent event = write.getEvent(); byte[] key = hasKeys ? event.stream().keySpaces().getFirst().formatKey(event.keyIndexes()[0]).getBytes(StandardCharsets.UTF_8) : null;
-CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
+    GeneratedEvent event = write.getEvent();
+    byte[] key =
+        hasKeys
+            ? event.stream()
+                .keySpaces()
+                .getFirst()
+                .formatKey(event.keyIndexes()[0])
+                .getBytes(StandardCharsets.UTF_8)
+            : null;
+    CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
     Future<?> _ =
         producer.send(
             new ProducerRecord<>(event.stream().name(), key, value.toByteArray()),

@@ -8,7 +8,6 @@ import io.freshpipe.client.Consistency;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
-import io.freshpipe.client.ReadStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -38,7 +37,7 @@ final class KeyVerifier {
   private final BiConsumer<HistoryChecker, Answer> check;
   private final Semaphore permits = new Semaphore(MAX_PENDING_BATCH_COUNT);
   private final long startNanos;
-private volatile boolean failed;
+  private volatile boolean failed;
 
   KeyVerifier(
       RunContext context,
@@ -50,7 +49,8 @@ private volatile boolean failed;
     this.client = client;
     this.view = view;
     this.version = version;
-    this.check = check; startNanos = context.clock().getNanos();
+    this.check = check;
+    startNanos = context.clock().getNanos();
   }
 
   /**
@@ -72,7 +72,14 @@ private volatile boolean failed;
     long sentNanos = context.clock().getNanos();
     List<ReadRequest> requests =
         keyIndexes.stream()
-            .map(key -> new ReadRequest(context.getObserverIndex(), view, key, sentNanos, context.options().isLatestComplete()))
+            .map(
+                key ->
+                    new ReadRequest(
+                        context.getObserverIndex(),
+                        view,
+                        key,
+                        sentNanos,
+                        context.options().isLatestComplete()))
             .toList();
     context
         .tasks()
@@ -90,7 +97,9 @@ private volatile boolean failed;
     String error = "";
     for (int index = 0; index < results.size(); index++) {
       ReadResult result = results.get(index);
-      if (requests.get(index).coversInstant(result, startNanos)) { context.recorder().checkResult(requests.get(index), result, receivedNanos, check); } else {
+      if (requests.get(index).coversInstant(result, startNanos)) {
+        context.recorder().checkResult(requests.get(index), result, receivedNanos, check);
+      } else {
         refusedKeys.add(requests.get(index).keyIndex());
         error =
             view.name() + " version " + version + ", key " + result.key() + ": " + result.error();

@@ -18,7 +18,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Measures send-to-visible time. After a probe's acknowledgment, a client that has not seen it
  * polls the event's first key until an answer includes it. The time ends at that answer's delivery.
- * Without an offset, the first {@code latest} answer includes it, which adds a quorum round trip. A run through topics has no probes.
+ * Without an offset, the first {@code latest} answer includes it, which adds a quorum round trip. A
+ * run through topics has no probes.
  */
 final class ProbeReader {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);

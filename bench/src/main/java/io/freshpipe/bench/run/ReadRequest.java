@@ -8,11 +8,16 @@ import io.freshpipe.client.ReadStatus;
 
 /** One key's read, as the checker needs it. */
 record ReadRequest(int clientIndex, ViewModel view, int keyIndex, long sentNanos, boolean latest) {
-  /** Returns whether {@code result} must have every event that was acknowledged before {@code nanos}. */
-boolean coversInstant(ReadResult result, long nanos) {
- return result.status() != ReadStatus.REFUSED && toAnswer(result, sentNanos).computeCoveredNanos() >= nanos; }
+  /**
+   * Returns whether {@code result} must have every event that was acknowledged before {@code
+   * nanos}.
+   */
+  boolean coversInstant(ReadResult result, long nanos) {
+    return result.status() != ReadStatus.REFUSED
+        && toAnswer(result, sentNanos).computeCoveredNanos() >= nanos;
+  }
 
-KeyRead toKeyRead(int version) {
+  KeyRead toKeyRead(int version) {
     return new KeyRead(view.name(), version, view.keySpace().formatKey(keyIndex));
   }
 

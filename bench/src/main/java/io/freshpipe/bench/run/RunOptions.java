@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 public record RunOptions(
     String url,
     Credentials credentials,
-    LoadInterface loadInterface, @Nullable TopicOptions topics,
+    LoadInterface loadInterface,
+    @Nullable TopicOptions topics,
     String runId,
     Generator generator,
     Duration warmUp,
@@ -39,6 +40,11 @@ public record RunOptions(
     Burst burst,
     List<Fault> faults,
     @Nullable Path timelineFile) {
-  /** Returns whether a {@code latest} read has every acknowledged event. With topics, only its bound says which it has. */
-  boolean isLatestComplete() { return topics == null; }
+  /**
+   * Returns whether a {@code latest} read has every acknowledged event. With topics, only its bound
+   * says which it has.
+   */
+  boolean isLatestComplete() {
+    return topics == null;
+  }
 }

@@ -22,7 +22,9 @@ public final class AcceptLossCommand implements Runnable {
   @Override
   public void run() {
     try (ApiClient api = options.createApiClient()) {
-      options.printMessage(api.callRoute("DELETE", "/v1/streams/" + ApiClient.encodePathSegment(stream) + "/topic/loss"));
+      options.printMessage(
+          api.callRoute(
+              "DELETE", "/v1/streams/" + ApiClient.encodePathSegment(stream) + "/topic/loss"));
     }
   }
 }

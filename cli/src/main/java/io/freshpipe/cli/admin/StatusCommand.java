@@ -47,7 +47,8 @@ public final class StatusCommand implements Runnable {
                   formatProblems(status.path("problems")),
                   formatNodes(status.path("nodes")),
                   formatPartitions(status.path("partitions"))
-                      + formatSources(api.getJson("/v1/sources").path("sources")) + formatTopics(status.path("topics")),
+                      + formatSources(api.getJson("/v1/sources").path("sources"))
+                      + formatTopics(status.path("topics")),
                   ViewProgress.formatTable(status.path("views"))));
     }
   }
@@ -177,8 +178,16 @@ public final class StatusCommand implements Runnable {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("STREAM", "TOPIC", "LOADED", "INITIAL RECORDS", "LAG", "PAST RETENTION"));
     for (JsonNode topic : topics) {
-      rows.add(Stream.of("stream", "topic", "loaded_record_count", "initial_record_count", "lag_record_count", "expired_record_count")
-          .map(name -> formatValue(topic.path(name))).toList());
+      rows.add(
+          Stream.of(
+                  "stream",
+                  "topic",
+                  "loaded_record_count",
+                  "initial_record_count",
+                  "lag_record_count",
+                  "expired_record_count")
+              .map(name -> formatValue(topic.path(name)))
+              .toList());
     }
     return "\n" + TextFormats.formatTable(rows);
   }

@@ -1,6 +1,5 @@
 package io.freshpipe.cli.bench;
 
-import io.freshpipe.bench.run.TopicOptions;
 import io.freshpipe.bench.cluster.AdminClient;
 import io.freshpipe.bench.cluster.Fault;
 import io.freshpipe.bench.cluster.NodeControl;
@@ -12,6 +11,7 @@ import io.freshpipe.bench.run.Generator;
 import io.freshpipe.bench.run.LoadInterface;
 import io.freshpipe.bench.run.RunListener;
 import io.freshpipe.bench.run.RunOptions;
+import io.freshpipe.bench.run.TopicOptions;
 import io.freshpipe.bench.workload.Scale;
 import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
@@ -147,8 +147,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "What carries the live events and the decisions. Default: java.")
   LoadInterface loadInterface = LoadInterface.JAVA;
 
-@Option(names = "--topics", paramLabel = "CLUSTER=SERVERS", description = "Sends the live events through topics of one of the nodes' kafka_clusters. Needs --url.")
-@Nullable String topics;
+  @Option(
+      names = "--topics",
+      paramLabel = "CLUSTER=SERVERS",
+      description =
+          "Sends the live events through topics of one of the nodes' kafka_clusters. Needs --url.")
+  @Nullable String topics;
 
   @Option(
       names = "--producers",
@@ -303,8 +307,10 @@ public final class BenchCommand implements Callable<Integer> {
     requireOption(
         historyEventCount == null || historyEventCount >= 0,
         "--history-events must not be negative");
-    requireOption(topics == null || (url != null && loadInterface != LoadInterface.HTTP), "--topics needs --url, and excludes --interface http");
-requireOption(sampleKeyCount >= 1, "--sample-keys must be at least 1");
+    requireOption(
+        topics == null || (url != null && loadInterface != LoadInterface.HTTP),
+        "--topics needs --url, and excludes --interface http");
+    requireOption(sampleKeyCount >= 1, "--sample-keys must be at least 1");
     for (Integer count : Arrays.asList(producerCount, clientCount)) {
       requireOption(
           count == null || (count >= 1 && count <= 1000),
@@ -371,7 +377,10 @@ requireOption(sampleKeyCount >= 1, "--sample-keys must be at least 1");
       RunOptions options =
           new RunOptions(
               clusterUrl,
-              credentials, topics == null ? loadInterface : LoadInterface.KAFKA, topics == null ? null : TopicOptions.parse(topics), id,
+              credentials,
+              topics == null ? loadInterface : LoadInterface.KAFKA,
+              topics == null ? null : TopicOptions.parse(topics),
+              id,
               generator,
               warmUp,
               duration,

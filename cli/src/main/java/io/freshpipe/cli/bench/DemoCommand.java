@@ -66,7 +66,8 @@ public final class DemoCommand implements Callable<Integer> {
           new RunOptions(
               url,
               Credentials.NONE,
-              LoadInterface.JAVA, null,
+              LoadInterface.JAVA,
+              null,
               "",
               Generator.SINGLE,
               WARM_UP,

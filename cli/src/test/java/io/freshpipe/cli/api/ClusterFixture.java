@@ -60,15 +60,18 @@ final class ClusterFixture implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private OpenApiChecker checker;
 
-  ClusterFixture(Path directory) throws IOException { this(directory, ""); }
+  ClusterFixture(Path directory) throws IOException {
+    this(directory, "");
+  }
 
-ClusterFixture(Path directory, String nodeConfig) throws IOException {
+  ClusterFixture(Path directory, String nodeConfig) throws IOException {
     this.directory = directory;
     this.cluster =
         LocalCluster.createCluster(
             directory.resolve("cluster"),
             ClusterOptions.createDefault(3, PARTITION_COUNT, LocalCluster.findFreeBasePort(3))
-                .withFaultInjection(true).withNodeConfig(nodeConfig));
+                .withFaultInjection(true)
+                .withNodeConfig(nodeConfig));
   }
 
   void startNodes() throws Exception {

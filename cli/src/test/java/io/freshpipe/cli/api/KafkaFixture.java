@@ -1,48 +1,58 @@
 package io.freshpipe.cli.api;
 
-import java.util.stream.IntStream;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.util.Map;
-import io.freshpipe.cli.deploy.ClusterSecrets;
-import java.util.Objects;
-import io.freshpipe.cli.cluster.LocalCluster;
-import java.io.IOException;
-import java.util.List;
-import java.net.URI;
-import java.util.stream.Stream;
-import java.nio.file.Files;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
+
+import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.deploy.ClusterSecrets;
+import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A real broker and schema registry on loopback. Nodes reach the broker with TLS and SASL, and tests without. */
+/**
+ * A real broker and schema registry on loopback. Nodes reach the broker with TLS and SASL, and
+ * tests without.
+ */
 final class KafkaFixture implements AutoCloseable {
-  private static final String LOGIN_MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required";
-  private static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  private static final String LOGIN_MODULE =
+      "org.apache.kafka.common.security.plain.PlainLoginModule required";
+  private static final String JAVA =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
   final Process broker;
   final Process registry;
   final Admin admin;
   private final Path directory;
   private final int basePort = LocalCluster.findFreeBasePort(3);
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   KafkaFixture(Path directory) throws Exception {
     this.directory = Files.createDirectories(directory);
     new ClusterSecrets(directory).generateSecrets("kafka");
     new ClusterSecrets(directory).issueNodeFiles("kafka", 1, "127.0.0.1");
-    Files.writeString(directory.resolve("broker.pem"),
-        Files.readString(directory.resolve("node-1/node.key")) + Files.readString(directory.resolve("node-1/node.pem")));
-    Files.writeString(directory.resolve("broker.properties"),
+    Files.writeString(
+        directory.resolve("broker.pem"),
+        Files.readString(directory.resolve("node-1/node.key"))
+            + Files.readString(directory.resolve("node-1/node.pem")));
+    Files.writeString(
+        directory.resolve("broker.properties"),
         """
         process.roles=broker,controller
         node.id=0
@@ -59,22 +69,49 @@ final class KafkaFixture implements AutoCloseable {
         transaction.state.log.replication.factor=1
         transaction.state.log.min.isr=1
         transaction.state.log.num.partitions=1
-        """.formatted(basePort, basePort + 1, basePort + 2, LOGIN_MODULE));
+        """
+            .formatted(basePort, basePort + 1, basePort + 2, LOGIN_MODULE));
     String classPath = System.getProperty("java.class.path");
-    assertThat(startJava("-cp", classPath, "kafka.tools.StorageTool", "format", "--cluster-id=ZnJlc2hwaXBlLXRlc3RzIQ", "-c", "broker.properties").waitFor()).isZero();
-    assertThat(startProcess(List.of("tar", "xzf", System.getProperty("registry.archive"))).waitFor()).isZero();
+    assertThat(
+            startJava(
+                    "-cp",
+                    classPath,
+                    "kafka.tools.StorageTool",
+                    "format",
+                    "--cluster-id=ZnJlc2hwaXBlLXRlc3RzIQ",
+                    "-c",
+                    "broker.properties")
+                .waitFor())
+        .isZero();
+    assertThat(
+            startProcess(List.of("tar", "xzf", System.getProperty("registry.archive"))).waitFor())
+        .isZero();
     broker = startJava("-cp", classPath, "kafka.Kafka", "broker.properties");
-    registry = startJava("-Dquarkus.http.host=127.0.0.1", "-Dquarkus.http.port=" + (basePort + 3), "-jar",
-        Path.of(System.getProperty("registry.archive")).getFileName().toString().replace("all.tar.gz", "runner.jar"));
+    registry =
+        startJava(
+            "-Dquarkus.http.host=127.0.0.1",
+            "-Dquarkus.http.port=" + (basePort + 3),
+            "-jar",
+            Path.of(System.getProperty("registry.archive"))
+                .getFileName()
+                .toString()
+                .replace("all.tar.gz", "runner.jar"));
     admin = Admin.create(Map.<String, Object>of("bootstrap.servers", getAddress()));
   }
 
-  String getAddress() { return "127.0.0.1:" + basePort; }
+  String getAddress() {
+    return "127.0.0.1:" + basePort;
+  }
 
   /** Returns the cluster {@code main}, and {@code wrong_password}. */
   String createNodeConfig() {
-    String cluster =
-        """
+    return "kafka_clusters:\n"
+        + formatCluster("main", "secret")
+        + formatCluster("wrong_password", "guess");
+  }
+
+  private String formatCluster(String name, String password) {
+    return """
           %s:
             schema_registry_url: %s
             properties:
@@ -84,32 +121,71 @@ final class KafkaFixture implements AutoCloseable {
               ssl.truststore.location: %s
               sasl.mechanism: PLAIN
               sasl.jaas.config: %s username="freshpipe" password="%s";
-        """;
-    return Map.of("main", "secret", "wrong_password", "guess").entrySet().stream()
-        .map(entry -> cluster.formatted(entry.getKey(), getRegistryUrl(), basePort + 1, directory.resolve("ca.pem"), LOGIN_MODULE, entry.getValue()))
-        .collect(Collectors.joining("", "kafka_clusters:\n", ""));
+        """
+        .formatted(
+            name,
+            getRegistryUrl(),
+            basePort + 1,
+            directory.resolve("ca.pem"),
+            LOGIN_MODULE,
+            password);
   }
 
   void createTopic(String name, int partitionCount) throws Exception {
     admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1))).all().get();
-// Waits for the leaders. An idempotent producer never recovers if only its first batch is refused.
-await().ignoreExceptions().until(() -> admin.listOffsets(IntStream.range(0, partitionCount).boxed().collect(Collectors.toMap(index -> new TopicPartition(name, index), _ -> OffsetSpec.latest()))).all().get(), Objects::nonNull);
+    // Waits for the leaders. An idempotent producer never recovers if only its first batch is
+    // refused.
+    await()
+        .ignoreExceptions()
+        .until(
+            () ->
+                admin
+                    .listOffsets(
+                        IntStream.range(0, partitionCount)
+                            .boxed()
+                            .collect(
+                                Collectors.toMap(
+                                    index -> new TopicPartition(name, index),
+                                    _ -> OffsetSpec.latest())))
+                    .all()
+                    .get(),
+            Objects::nonNull);
   }
 
-  /** Returns the schema's id. Each reference is a subject's first version, under the subject's name. */
+  /**
+   * Returns the schema's id. Each reference is a subject's first version, under the subject's name.
+   */
   int registerSchema(String subject, String type, String text, String... references) {
-    String body = JsonMapper.shared().writeValueAsString(Map.of("schemaType", type, "schema", text, "references",
-        Stream.of(references).map(name -> Map.of("name", name, "subject", name, "version", 1)).toList()));
-    HttpRequest request = HttpRequest.newBuilder(URI.create(getRegistryUrl() + "/subjects/" + subject + "/versions"))
-        .header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofString(body)).build();
-    HttpResponse<String> response = await().atMost(Duration.ofMinutes(2)).ignoreExceptions()
-        .until(() -> http.send(request, HttpResponse.BodyHandlers.ofString()), Objects::nonNull);
+    String body =
+        JsonMapper.shared()
+            .writeValueAsString(
+                Map.of(
+                    "schemaType",
+                    type,
+                    "schema",
+                    text,
+                    "references",
+                    Stream.of(references)
+                        .map(name -> Map.of("name", name, "subject", name, "version", 1))
+                        .toList()));
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(getRegistryUrl() + "/subjects/" + subject + "/versions"))
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    HttpResponse<String> response =
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .ignoreExceptions()
+            .until(
+                () -> http.send(request, HttpResponse.BodyHandlers.ofString()), Objects::nonNull);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return JsonMapper.shared().readTree(response.body()).path("id").asInt();
   }
 
   void sendSignal(Process process, String signal) throws Exception {
-    assertThat(startProcess(List.of("sh", "-c", "kill -" + signal + " " + process.pid())).waitFor()).isZero();
+    assertThat(startProcess(List.of("sh", "-c", "kill -" + signal + " " + process.pid())).waitFor())
+        .isZero();
   }
 
   @Override
@@ -120,15 +196,23 @@ await().ignoreExceptions().until(() -> admin.listOffsets(IntStream.range(0, part
     registry.destroyForcibly().onExit().join();
   }
 
-  private String getRegistryUrl() { return "http://127.0.0.1:" + (basePort + 3) + "/apis/ccompat/v6"; }
+  private String getRegistryUrl() {
+    return "http://127.0.0.1:" + (basePort + 3) + "/apis/ccompat/v6";
+  }
 
-private Process startJava(String... arguments) throws IOException {
-    return startProcess(Stream.concat(Stream.of(JAVA, "-Xmx512m", "-XX:TieredStopAtLevel=1"), Stream.of(arguments)).toList());
+  private Process startJava(String... arguments) throws IOException {
+    return startProcess(
+        Stream.concat(Stream.of(JAVA, "-Xmx512m", "-XX:TieredStopAtLevel=1"), Stream.of(arguments))
+            .toList());
   }
 
   private Process startProcess(List<String> command) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("servers.log").toFile()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve("servers.log").toFile()));
     builder.environment().put("ENABLE_SENTRY", "false");
     return builder.start();
   }

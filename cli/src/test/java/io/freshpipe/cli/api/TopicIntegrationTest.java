@@ -1,22 +1,23 @@
 package io.freshpipe.cli.api;
 
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
-import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import java.util.UUID;
-import java.io.ByteArrayOutputStream;
-import io.freshpipe.core.node.Node;
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import org.junit.jupiter.api.BeforeAll;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.StringValue;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.avro.io.BinaryEncoder;
+import org.apache.avro.io.EncoderFactory;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -24,13 +25,16 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
-import org.apache.avro.io.BinaryEncoder;
-import org.apache.avro.io.EncoderFactory;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.StringValue;
 
-/** Node processes that read a real broker's topics. Each test has a stream, a topic and a view of one name. */
+/**
+ * Node processes that read a real broker's topics. Each test has a stream, a topic and a view of
+ * one name.
+ */
 class TopicIntegrationTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String AVRO_SCHEMA =
@@ -65,16 +69,33 @@ class TopicIntegrationTest {
   @Test
   void loadsATopicAndCountsEachRecordOnceAcrossKilledNodes() throws Exception {
     kafka.createTopic("loaded", 4);
-    for (var result : IntStream.range(0, 5000).mapToObj(i -> producer.send(new ProducerRecord<>("loaded", i % 4, null, createJson(1, Duration.ofSeconds(i))))).toList()) { result.get(); }
+    for (var result :
+        IntStream.range(0, 5000)
+            .mapToObj(
+                i ->
+                    producer.send(
+                        new ProducerRecord<>(
+                            "loaded", i % 4, null, createJson(1, Duration.ofSeconds(i)))))
+            .toList()) {
+      result.get();
+    }
     sendValue("loaded", 0, createJson(1, Duration.ofDays(3)));
     sendValue("loaded", 0, null);
     sendValue("loaded", 1, "not JSON".getBytes(UTF_8));
     applyTopic("loaded", "");
     waitForTotal("loaded", 5000);
-    await().atMost(TIMEOUT).untilAsserted(() ->
-        assertThat(fixture.runSuccessfully("status").output()).containsPattern("loaded +loaded +5,?003 +5,?003 +0 +1\\b"));
-    assertThat(fixture.runSuccessfully("rejected", "loaded").output()).contains("loaded-1@1250", "not JSON");
-    assertThat(fixture.getText(1, "/metrics") + fixture.getText(2, "/metrics") + fixture.getText(3, "/metrics"))
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(fixture.runSuccessfully("status").output())
+                    .containsPattern("loaded +loaded +5,?003 +5,?003 +0 +1\\b"));
+    assertThat(fixture.runSuccessfully("rejected", "loaded").output())
+        .contains("loaded-1@1250", "not JSON");
+    assertThat(
+            fixture.getText(1, "/metrics")
+                + fixture.getText(2, "/metrics")
+                + fixture.getText(3, "/metrics"))
         .contains("freshpipe_topic_expired_records{stream=\"loaded\"} 1.0");
 
     fixture.getCluster().killNode(1);
@@ -98,7 +119,8 @@ class TopicIntegrationTest {
     sendValue("transacted", 0, createJson(1000, Duration.ZERO));
     applyTopic("transacted", ", start: latest");
     sendValue("transacted", 0, createJson(1, Duration.ZERO));
-    try (var transactional = createProducer(Map.of("bootstrap.servers", kafka.getAddress(), "transactional.id", "t"))) {
+    try (var transactional =
+        createProducer(Map.of("bootstrap.servers", kafka.getAddress(), "transactional.id", "t"))) {
       transactional.initTransactions();
       transactional.beginTransaction();
       transactional.send(new ProducerRecord<>("transacted", createJson(100, Duration.ZERO))).get();
@@ -141,14 +163,17 @@ class TopicIntegrationTest {
       newProducer.send(new ProducerRecord<>("lossy", createJson(2, Duration.ZERO))).get();
     }
     waitForProblem("lossy", "was deleted");
-    assertThat(fixture.callRoute(1, "DELETE", "/v1/streams/lossy/topic/loss", "").status()).isEqualTo(200);
+    assertThat(fixture.callRoute(1, "DELETE", "/v1/streams/lossy/topic/loss", "").status())
+        .isEqualTo(200);
     waitForTotal("lossy", 3);
   }
 
   @Test
   void decodesAvroFromATopicAndTheKafkaPortAndWaitsForTheRegistry() throws Exception {
     String first = AVRO_SCHEMA.replace("AMOUNT_FIELD", "{\"name\": \"amount\", \"type\": \"int\"}");
-    String second = AVRO_SCHEMA.replace("AMOUNT_FIELD", "{\"name\": \"minor\", \"aliases\": [\"amount\"], \"type\": \"long\"}");
+    String second =
+        AVRO_SCHEMA.replace(
+            "AMOUNT_FIELD", "{\"name\": \"minor\", \"aliases\": [\"amount\"], \"type\": \"long\"}");
     int firstId = kafka.registerSchema("avro-value", "AVRO", first);
     int secondId = kafka.registerSchema("avro-value", "AVRO", second);
     kafka.createTopic("avro", 1);
@@ -166,20 +191,33 @@ class TopicIntegrationTest {
       kafka.sendSignal(kafka.registry, "CONT");
     }
     waitForTotal("avro", 7);
-    assertThat(fixture.callRoute(1, "GET", "/v1/streams/avro/rejected", "").json().findValuesAsString("reason"))
-        .singleElement().asString().contains("has no", "9999");
+    assertThat(
+            fixture
+                .callRoute(1, "GET", "/v1/streams/avro/rejected", "")
+                .json()
+                .findValuesAsString("reason"))
+        .singleElement()
+        .asString()
+        .contains("has no", "9999");
   }
 
   @Test
   void decodesProtobufWithAReference() throws Exception {
-    kafka.registerSchema("card.proto", "PROTOBUF", "syntax = \"proto3\"; package pay; message Card { string id = 1; }");
-    int id = kafka.registerSchema("proto-value", "PROTOBUF",
-        """
+    kafka.registerSchema(
+        "card.proto",
+        "PROTOBUF",
+        "syntax = \"proto3\"; package pay; message Card { string id = 1; }");
+    int id =
+        kafka.registerSchema(
+            "proto-value",
+            "PROTOBUF",
+            """
         syntax = "proto3";
         package pay;
         import "card.proto";
         message Payment { int64 event_id = 1; int64 event_time = 2; Card card = 3; int64 amount = 4; }
-        """, "card.proto");
+        """,
+            "card.proto");
     kafka.createTopic("proto", 1);
     applyTopic("proto", ", format: protobuf");
     sendValue("proto", 0, createProtobuf(id, 1));
@@ -190,11 +228,19 @@ class TopicIntegrationTest {
   @Test
   void namesAnUnknownClusterAndAWrongPassword() throws Exception {
     String pipeline = createPipeline("refused", "");
-    assertThat(fixture.runCommand("apply", fixture.writeFile("typo.yaml", pipeline.replace("main", "mian"))).errors())
+    assertThat(
+            fixture
+                .runCommand(
+                    "apply", fixture.writeFile("typo.yaml", pipeline.replace("main", "mian")))
+                .errors())
         .contains("kafka_clusters.mian", "[main, wrong_password]");
-    fixture.runSuccessfully("apply", fixture.writeFile("refused.yaml", pipeline.replace("main", "wrong_password")), "--wait");
+    fixture.runSuccessfully(
+        "apply",
+        fixture.writeFile("refused.yaml", pipeline.replace("main", "wrong_password")),
+        "--wait");
     waitForProblem("refused", "Authentication failed");
-    fixture.runSuccessfully("apply", fixture.writeFile("none.yaml", "streams: {refused: {topic: none}}"));
+    fixture.runSuccessfully(
+        "apply", fixture.writeFile("none.yaml", "streams: {refused: {topic: none}}"));
     waitForTotal("refused", 0);
   }
 
@@ -208,38 +254,68 @@ class TopicIntegrationTest {
             topic: {cluster: main, name: NAME%s}
         views:
           NAME: {version: 1, entity: card, features: {total: {stream: NAME, function: sum, value: amount, window: 1d}}}
-        """.formatted(topicOptions).replace("NAME", name);
+        """
+        .formatted(topicOptions)
+        .replace("NAME", name);
   }
 
   private static void applyTopic(String name, String topicOptions) throws IOException {
-    fixture.runSuccessfully("apply", fixture.writeFile(name + ".yaml", createPipeline(name, topicOptions)), "--wait");
+    fixture.runSuccessfully(
+        "apply", fixture.writeFile(name + ".yaml", createPipeline(name, topicOptions)), "--wait");
   }
 
   /** Asserts the total of the first answer whose bound covers the start of this call. */
   private static void waitForTotal(String view, long expectedTotal) {
     long startNanos = System.nanoTime();
-    JsonNode answer = await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(() -> {
-      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-      return readView(view, Math.clamp(elapsedMillis, 1, 2000));
-    }, json -> json.path("status").asString().equals("FRESH"));
+    JsonNode answer =
+        await()
+            .atMost(TIMEOUT)
+            .pollInterval(Duration.ofMillis(10))
+            .until(
+                () -> {
+                  long elapsedMillis =
+                      TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+                  return readView(view, Math.clamp(elapsedMillis, 1, 2000));
+                },
+                json -> json.path("status").asString().equals("FRESH"));
     assertThat(answer.at("/results/0/features/total").asLong(0)).isEqualTo(expectedTotal);
   }
 
   private static void waitForProblem(String name, String cause) {
-    await().atMost(TIMEOUT).untilAsserted(() -> {
-      assertThat(fixture.callRoute(2, "GET", "/v1/status", "").json().path("problems").findValuesAsString("message"))
-          .anyMatch(message -> message.startsWith("Topic " + name) && message.contains(cause));
-      assertThat(readView(name, 2000).toString()).contains("REFUSED", "kafka:" + name);
-    });
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              assertThat(
+                      fixture
+                          .callRoute(2, "GET", "/v1/status", "")
+                          .json()
+                          .path("problems")
+                          .findValuesAsString("message"))
+                  .anyMatch(
+                      message -> message.startsWith("Topic " + name) && message.contains(cause));
+              assertThat(readView(name, 2000).toString()).contains("REFUSED", "kafka:" + name);
+            });
   }
 
   private static JsonNode readView(String view, long maxStalenessMillis) throws Exception {
-    return fixture.callRoute(2, "POST", "/v1/context",
-        "{\"reads\": [{\"view\": \"%s\", \"key\": \"c\"}], \"max_staleness_ms\": %d}".formatted(view, maxStalenessMillis)).json();
+    return fixture
+        .callRoute(
+            2,
+            "POST",
+            "/v1/context",
+            "{\"reads\": [{\"view\": \"%s\", \"key\": \"c\"}], \"max_staleness_ms\": %d}"
+                .formatted(view, maxStalenessMillis))
+        .json();
   }
 
   private static void deleteRecords(String topic, long endOffset) throws Exception {
-    kafka.admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(endOffset))).all().get();
+    kafka
+        .admin
+        .deleteRecords(
+            Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(endOffset)))
+        .all()
+        .get();
   }
 
   private static void sendValue(String topic, int partition, byte[] value) throws Exception {
@@ -247,7 +323,13 @@ class TopicIntegrationTest {
   }
 
   private static void sendToKafkaPort(String stream, byte[] value) throws Exception {
-    try (var direct = createProducer(Map.of("bootstrap.servers", fixture.getCluster().getNode(2).kafkaAddress(), "retries", 0))) {
+    try (var direct =
+        createProducer(
+            Map.of(
+                "bootstrap.servers",
+                fixture.getCluster().getNode(2).kafkaAddress(),
+                "retries",
+                0))) {
       direct.send(new ProducerRecord<>(stream, value)).get();
     }
   }
@@ -258,7 +340,8 @@ class TopicIntegrationTest {
 
   private static byte[] createJson(long amount, Duration age) {
     return "{\"event_id\": \"%s\", \"event_time\": %d, \"card\": {\"id\": \"c\"}, \"amount\": %d}"
-        .formatted(UUID.randomUUID(), System.currentTimeMillis() - age.toMillis(), amount).getBytes(UTF_8);
+        .formatted(UUID.randomUUID(), System.currentTimeMillis() - age.toMillis(), amount)
+        .getBytes(UTF_8);
   }
 
   private static byte[] createAvro(int schemaId, long amount) throws IOException {

@@ -1,13 +1,13 @@
 package io.freshpipe.core.pipeline;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.freshpipe.core.expression.Suggestions;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.catalog.StreamTopic.Format;
 import io.freshpipe.protocol.catalog.StreamTopic.Start;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** Merges a stream's {@code topic} with the one in the catalog. */
@@ -19,7 +19,10 @@ public final class TopicCompiler {
   /** Returns the topics of a pipeline file by stream name, or throws {@link PipelineException}. */
   public static Map<String, StreamTopic> readTopics(String yaml) {
     Map<String, StreamTopic> topics = new TreeMap<>();
-    for (YamlValue stream : YamlReader.readDocument(yaml, new Diagnostics()).readSection("streams", "views").readEntries("streams", Integer.MAX_VALUE)) {
+    for (YamlValue stream :
+        YamlReader.readDocument(yaml, new Diagnostics())
+            .readSection("streams", "views")
+            .readEntries("streams", Integer.MAX_VALUE)) {
       for (YamlValue setting : stream.readEntries(Integer.MAX_VALUE)) {
         if (setting.getName().equals("topic") && !setting.isScalar()) {
           topics.put(stream.getName(), compileTopic(setting, StreamTopic.NONE));

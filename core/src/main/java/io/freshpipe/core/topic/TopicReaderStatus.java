@@ -3,8 +3,8 @@ package io.freshpipe.core.topic;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of one reader. Record counts are differences of
- * offsets, so they include transaction markers and compacted records.
+ * The progress of one reader. Record counts are differences of offsets, so they include transaction
+ * markers and compacted records.
  *
  * @param partIndex which share of the topic's partitions the reader has, out of {@code partCount}
  * @param lagRecordCount the records below the last known end offsets that are not yet read
@@ -23,6 +23,15 @@ public record TopicReaderStatus(
     long expiredRecordCount,
     @Nullable String problem) {
   public TopicReaderStatus withProblem(String newProblem) {
-    return new TopicReaderStatus(stream, topic, partIndex, partCount, lagRecordCount, loadedRecordCount, loadRecordCount, expiredRecordCount, newProblem);
+    return new TopicReaderStatus(
+        stream,
+        topic,
+        partIndex,
+        partCount,
+        lagRecordCount,
+        loadedRecordCount,
+        loadRecordCount,
+        expiredRecordCount,
+        newProblem);
   }
 }

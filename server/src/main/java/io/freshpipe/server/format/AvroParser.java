@@ -1,29 +1,29 @@
 package io.freshpipe.server.format;
 
-import java.time.LocalDate;
-import java.io.IOException;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
-import java.util.Map;
-import java.nio.ByteBuffer;
 import io.freshpipe.client.InvalidInputException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.io.EOFException;
-import java.time.temporal.ChronoUnit;
-import org.apache.avro.Schema;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
-import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Parses Avro records with their writer's schema. Avro's generic reader would allocate whatever length a
- * damaged record declares, so this class walks the schema with Avro's decoder.
+ * Parses Avro records with their writer's schema. Avro's generic reader would allocate whatever
+ * length a damaged record declares, so this class walks the schema with Avro's decoder.
  *
  * @param isKnownName whether the stream has a field at a dotted path, which selects among aliases
  */
@@ -35,9 +35,16 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
   @SuppressWarnings("unchecked") // Every map of the reader has this type.
   public Map<String, @Nullable Object> parsePayload(ByteBuffer payload, LongConsumer heapCounter) {
     BinaryDecoder decoder =
-        DecoderFactory.get().binaryDecoder(payload.array(), payload.arrayOffset() + payload.position(), payload.remaining(), null);
+        DecoderFactory.get()
+            .binaryDecoder(
+                payload.array(),
+                payload.arrayOffset() + payload.position(),
+                payload.remaining(),
+                null);
     try {
-      Object value = new ValueReader(decoder, payload.remaining(), heapCounter, isKnownName).readValue(schema, "", 0);
+      Object value =
+          new ValueReader(decoder, payload.remaining(), heapCounter, isKnownName)
+              .readValue(schema, "", 0);
       if (!decoder.isEnd()) {
         throw new InvalidInputException("invalid Avro: bytes follow the record's last field");
       }
@@ -59,7 +66,11 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
     private final Predicate<String> isKnownName;
     private int valueCount;
 
-    ValueReader(BinaryDecoder decoder, int payloadBytes, LongConsumer heapCounter, Predicate<String> isKnownName) {
+    ValueReader(
+        BinaryDecoder decoder,
+        int payloadBytes,
+        LongConsumer heapCounter,
+        Predicate<String> isKnownName) {
       this.decoder = decoder;
       this.payloadBytes = payloadBytes;
       this.heapCounter = heapCounter;
@@ -69,7 +80,8 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
     @Nullable Object readValue(Schema type, String path, int depth) throws IOException {
       if (depth > MAX_DEPTH || ++valueCount > MAX_VALUE_COUNT) {
         throw new InvalidInputException(
-            "the Avro record exceeds the limit of %d levels or %d values".formatted(MAX_DEPTH, MAX_VALUE_COUNT));
+            "the Avro record exceeds the limit of %d levels or %d values"
+                .formatted(MAX_DEPTH, MAX_VALUE_COUNT));
       }
       return switch (type.getType()) {
         case NULL -> null;
@@ -89,7 +101,8 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
       };
     }
 
-    private Map<String, @Nullable Object> readRecord(Schema type, String path, int depth) throws IOException {
+    private Map<String, @Nullable Object> readRecord(Schema type, String path, int depth)
+        throws IOException {
       heapCounter.accept((long) MEMBER_BYTES * type.getFields().size());
       Map<String, @Nullable Object> members = HashMap.newHashMap(type.getFields().size());
       for (Schema.Field field : type.getFields()) {
@@ -105,12 +118,14 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
         return field.name();
       }
       return field.aliases().stream()
-          .filter(alias -> record.getField(alias) == null && isKnownName.test(joinPath(path, alias)))
+          .filter(
+              alias -> record.getField(alias) == null && isKnownName.test(joinPath(path, alias)))
           .findFirst()
           .orElse(field.name());
     }
 
-    private Map<String, @Nullable Object> readMap(Schema valueType, String path, int depth) throws IOException {
+    private Map<String, @Nullable Object> readMap(Schema valueType, String path, int depth)
+        throws IOException {
       Map<String, @Nullable Object> members = new HashMap<>();
       for (long count = decoder.readMapStart(); count > 0; count = decoder.mapNext()) {
         for (long i = 0; i < count; i++) {
@@ -136,7 +151,8 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
       int index = decoder.readInt();
       if (index < 0 || index >= choices.size()) {
         throw new InvalidInputException(
-            "invalid Avro: a union or enum with %d members has the index %d".formatted(choices.size(), index));
+            "invalid Avro: a union or enum with %d members has the index %d"
+                .formatted(choices.size(), index));
       }
       return choices.get(index);
     }
@@ -148,7 +164,8 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
     private byte[] readBytes(long length) throws IOException {
       if (length < 0 || length > payloadBytes) {
         throw new InvalidInputException(
-            "invalid Avro: a record of %d bytes has a value of %d bytes".formatted(payloadBytes, length));
+            "invalid Avro: a record of %d bytes has a value of %d bytes"
+                .formatted(payloadBytes, length));
       }
       heapCounter.accept(2 * length);
       byte[] bytes = new byte[(int) length];
@@ -169,8 +186,10 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
       case "timestamp-millis" -> Instant.ofEpochMilli(value);
       case "timestamp-micros" -> Instant.EPOCH.plus(value, ChronoUnit.MICROS);
       case "timestamp-nanos" -> Instant.EPOCH.plusNanos(value);
-      case "local-timestamp-millis" -> LocalDate.EPOCH.atStartOfDay().plus(value, ChronoUnit.MILLIS);
-      case "local-timestamp-micros" -> LocalDate.EPOCH.atStartOfDay().plus(value, ChronoUnit.MICROS);
+      case "local-timestamp-millis" ->
+          LocalDate.EPOCH.atStartOfDay().plus(value, ChronoUnit.MILLIS);
+      case "local-timestamp-micros" ->
+          LocalDate.EPOCH.atStartOfDay().plus(value, ChronoUnit.MICROS);
       case "local-timestamp-nanos" -> LocalDate.EPOCH.atStartOfDay().plusNanos(value);
       default -> value;
     };

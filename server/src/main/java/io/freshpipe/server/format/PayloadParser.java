@@ -1,14 +1,14 @@
 package io.freshpipe.server.format;
 
-import java.nio.charset.StandardCharsets;
 import io.freshpipe.client.InvalidInputException;
-import org.jspecify.annotations.Nullable;
-import java.nio.charset.CharacterCodingException;
 import java.math.BigDecimal;
-import java.util.function.LongConsumer;
-import java.util.Map;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Parses what follows a record's schema id into the values of the input rules. Thread-safe. */
 interface PayloadParser {
@@ -29,7 +29,8 @@ interface PayloadParser {
   /**
    * Throws {@link InvalidInputException} if {@code payload} does not match the schema.
    *
-   * @param heapCounter receives the size of the values as they grow, and may throw to end the parsing
+   * @param heapCounter receives the size of the values as they grow, and may throw to end the
+   *     parsing
    */
   Map<String, @Nullable Object> parsePayload(ByteBuffer payload, LongConsumer heapCounter);
 
@@ -45,8 +46,10 @@ interface PayloadParser {
     // Printing a longer number takes quadratic time.
     int maxByteCount = 400;
     if (unscaledValue.length > maxByteCount) {
-      throw new InvalidInputException("a decimal has " + unscaledValue.length + " bytes; the limit is " + maxByteCount);
+      throw new InvalidInputException(
+          "a decimal has " + unscaledValue.length + " bytes; the limit is " + maxByteCount);
     }
-    return new BigDecimal(unscaledValue.length == 0 ? BigInteger.ZERO : new BigInteger(unscaledValue), scale);
+    return new BigDecimal(
+        unscaledValue.length == 0 ? BigInteger.ZERO : new BigInteger(unscaledValue), scale);
   }
 }

@@ -1,27 +1,29 @@
 package io.freshpipe.server.format;
 
-import java.io.IOException;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.nio.ByteBuffer;
-import io.freshpipe.client.InvalidInputException;
-import java.util.HashMap;
-import java.util.List;
-import java.util.function.LongConsumer;
-import java.math.BigInteger;
-import java.time.DateTimeException;
-import java.util.function.IntFunction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FileDescriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import io.freshpipe.client.InvalidInputException;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Parses a list of message indexes, and then the Protobuf message of {@code file} that they select. */
+/**
+ * Parses a list of message indexes, and then the Protobuf message of {@code file} that they select.
+ */
 record ProtobufParser(FileDescriptor file) implements PayloadParser {
   /** A {@link DynamicMessage} has objects for a field of two bytes. */
   private static final long HEAP_BYTES_PER_BYTE = 32;
@@ -41,7 +43,8 @@ record ProtobufParser(FileDescriptor file) implements PayloadParser {
   private Descriptor readMessageType(CodedInputStream input) throws IOException {
     // An empty list means the first message.
     int indexCount = input.readSInt32();
-    Descriptor type = selectMessage(file.getMessageTypes(), indexCount > 0 ? input.readSInt32() : indexCount);
+    Descriptor type =
+        selectMessage(file.getMessageTypes(), indexCount > 0 ? input.readSInt32() : indexCount);
     for (int i = 1; i < indexCount; i++) {
       type = selectMessage(type.getNestedTypes(), input.readSInt32());
     }
@@ -51,20 +54,24 @@ record ProtobufParser(FileDescriptor file) implements PayloadParser {
   private static Descriptor selectMessage(List<Descriptor> types, int index) {
     if (index < 0 || index >= types.size()) {
       throw new InvalidInputException(
-          "invalid Protobuf: the message index is %d, but the schema has %d messages".formatted(index, types.size()));
+          "invalid Protobuf: the message index is %d, but the schema has %d messages"
+              .formatted(index, types.size()));
     }
     return types.get(index);
   }
 
-  private static Map<String, @Nullable Object> convertMessage(Message message, LongConsumer heapCounter) {
+  private static Map<String, @Nullable Object> convertMessage(
+      Message message, LongConsumer heapCounter) {
     List<FieldDescriptor> fields = message.getDescriptorForType().getFields();
     heapCounter.accept((long) MEMBER_BYTES * fields.size());
     Map<String, @Nullable Object> members = HashMap.newHashMap(fields.size());
-    fields.forEach(field -> members.put(field.getName(), convertField(message, field, heapCounter)));
+    fields.forEach(
+        field -> members.put(field.getName(), convertField(message, field, heapCounter)));
     return members;
   }
 
-  private static @Nullable Object convertField(Message message, FieldDescriptor field, LongConsumer heapCounter) {
+  private static @Nullable Object convertField(
+      Message message, FieldDescriptor field, LongConsumer heapCounter) {
     if (field.isMapField()) {
       Map<String, @Nullable Object> members = new HashMap<>();
       for (Object entry : (List<?>) message.getField(field)) {
@@ -80,7 +87,8 @@ record ProtobufParser(FileDescriptor file) implements PayloadParser {
     Object value = message.getField(field);
     return switch (field.getType()) {
       case UINT32, FIXED32 -> Integer.toUnsignedLong((Integer) value);
-      case UINT64, FIXED64 -> (Long) value < 0 ? new BigInteger(Long.toUnsignedString((Long) value)) : value;
+      case UINT64, FIXED64 ->
+          (Long) value < 0 ? new BigInteger(Long.toUnsignedString((Long) value)) : value;
       case BYTES -> PayloadParser.decodeText(((ByteString) value).asReadOnlyByteBuffer());
       case ENUM -> convertEnum((EnumValueDescriptor) value);
       case MESSAGE, GROUP -> convertNestedMessage((Message) value, heapCounter);
@@ -89,7 +97,9 @@ record ProtobufParser(FileDescriptor file) implements PayloadParser {
   }
 
   private static Object convertEnum(EnumValueDescriptor value) {
-    return value.getType().findValueByNumber(value.getNumber()) == null ? value.getNumber() : value.getName();
+    return value.getType().findValueByNumber(value.getNumber()) == null
+        ? value.getNumber()
+        : value.getName();
   }
 
   private static @Nullable Object convertNestedMessage(Message message, LongConsumer heapCounter) {
@@ -100,11 +110,14 @@ record ProtobufParser(FileDescriptor file) implements PayloadParser {
     IntFunction<Object> getField = number -> message.getField(type.findFieldByNumber(number));
     try {
       return switch (type.getFile().getName()) {
-        case "google/protobuf/wrappers.proto" -> convertField(message, type.findFieldByNumber(1), heapCounter);
-        case "google/protobuf/timestamp.proto" -> Instant.ofEpochSecond((Long) getField.apply(1), (Integer) getField.apply(2));
+        case "google/protobuf/wrappers.proto" ->
+            convertField(message, type.findFieldByNumber(1), heapCounter);
+        case "google/protobuf/timestamp.proto" ->
+            Instant.ofEpochSecond((Long) getField.apply(1), (Integer) getField.apply(2));
         case "google/type/decimal.proto" -> getField.apply(1);
         case ProtobufSchemas.CONFLUENT_DECIMAL_FILE ->
-            PayloadParser.decodeDecimal(((ByteString) getField.apply(1)).toByteArray(), (Integer) getField.apply(3));
+            PayloadParser.decodeDecimal(
+                ((ByteString) getField.apply(1)).toByteArray(), (Integer) getField.apply(3));
         default -> convertMessage(message, heapCounter);
       };
     } catch (DateTimeException | ArithmeticException e) {

@@ -1,33 +1,33 @@
 package io.freshpipe.server.format;
 
-import java.util.function.Consumer;
-import java.util.Locale;
-import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Objects;
-import java.util.Base64;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Descriptors.FileDescriptor;
-import com.google.protobuf.Descriptors.DescriptorValidationException;
-import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.Field;
 import com.squareup.wire.schema.Location;
-import com.squareup.wire.schema.internal.parser.ProtoParser;
-import com.squareup.wire.schema.internal.parser.ProtoFileElement;
-import com.squareup.wire.schema.internal.parser.TypeElement;
-import com.squareup.wire.schema.internal.parser.MessageElement;
 import com.squareup.wire.schema.internal.parser.EnumElement;
 import com.squareup.wire.schema.internal.parser.FieldElement;
+import com.squareup.wire.schema.internal.parser.MessageElement;
+import com.squareup.wire.schema.internal.parser.ProtoFileElement;
+import com.squareup.wire.schema.internal.parser.ProtoParser;
+import com.squareup.wire.schema.internal.parser.TypeElement;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Builds descriptors from a registry's Protobuf schemas, which are text or a Base64 descriptor. */
 final class ProtobufSchemas {
@@ -35,7 +35,8 @@ final class ProtobufSchemas {
 
   private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/=]++");
   private static final Pattern MAP_TYPE = Pattern.compile("map<(.+), (.+)>");
-  private static final Pattern SCALAR_TYPE = Pattern.compile("double|float|bool|string|bytes|([su]?int|s?fixed)(32|64)");
+  private static final Pattern SCALAR_TYPE =
+      Pattern.compile("double|float|bool|string|bytes|([su]?int|s?fixed)(32|64)");
 
   /** The files that serializers import without a reference. */
   private static final Map<String, FileDescriptor> BUILT_IN_FILES =
@@ -61,7 +62,8 @@ final class ProtobufSchemas {
               com.google.type.PostalAddressProto.getDescriptor(),
               com.google.type.TimeOfDayProto.getDescriptor(),
               linkFile(
-                  parseText(CONFLUENT_DECIMAL_FILE,
+                  parseText(
+                      CONFLUENT_DECIMAL_FILE,
                       "syntax = \"proto3\"; package confluent.type; message Decimal { bytes value = 1; int32 scale = 3; }"),
                   Map.of()))
           .collect(Collectors.toUnmodifiableMap(FileDescriptor::getName, file -> file));
@@ -84,12 +86,14 @@ final class ProtobufSchemas {
   }
 
   /** Omits unknown imports, which may only define options. An unknown type is still an error. */
-  private static FileDescriptor linkFile(FileDescriptorProto.Builder file, Map<String, FileDescriptor> files) {
+  private static FileDescriptor linkFile(
+      FileDescriptorProto.Builder file, Map<String, FileDescriptor> files) {
     List<String> imports = file.getDependencyList().stream().filter(files::containsKey).toList();
     file.clearDependency().clearPublicDependency().clearWeakDependency().addAllDependency(imports);
     IntStream.range(0, imports.size()).forEach(file::addPublicDependency);
     try {
-      return FileDescriptor.buildFrom(file.build(), imports.stream().map(files::get).toArray(FileDescriptor[]::new));
+      return FileDescriptor.buildFrom(
+          file.build(), imports.stream().map(files::get).toArray(FileDescriptor[]::new));
     } catch (DescriptorValidationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -100,7 +104,9 @@ final class ProtobufSchemas {
       return parseText(schema.name(), schema.text());
     }
     try {
-      return FileDescriptorProto.newBuilder().mergeFrom(Base64.getDecoder().decode(schema.text())).setName(schema.name());
+      return FileDescriptorProto.newBuilder()
+          .mergeFrom(Base64.getDecoder().decode(schema.text()))
+          .setName(schema.name());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -120,13 +126,23 @@ final class ProtobufSchemas {
   }
 
   private static void addTypes(
-      List<TypeElement> types, Consumer<DescriptorProto> addMessage, Consumer<EnumDescriptorProto> addEnum) {
+      List<TypeElement> types,
+      Consumer<DescriptorProto> addMessage,
+      Consumer<EnumDescriptorProto> addEnum) {
     for (TypeElement type : types) {
       if (type instanceof MessageElement message) {
         addMessage.accept(convertMessage(message));
       } else if (type instanceof EnumElement enumeration) {
-        EnumDescriptorProto.Builder result = EnumDescriptorProto.newBuilder().setName(type.getName());
-        enumeration.getConstants().forEach(constant -> result.addValueBuilder().setName(constant.getName()).setNumber(constant.getTag()));
+        EnumDescriptorProto.Builder result =
+            EnumDescriptorProto.newBuilder().setName(type.getName());
+        enumeration
+            .getConstants()
+            .forEach(
+                constant ->
+                    result
+                        .addValueBuilder()
+                        .setName(constant.getName())
+                        .setNumber(constant.getTag()));
         addEnum.accept(result.build());
       }
     }
@@ -147,12 +163,14 @@ final class ProtobufSchemas {
     return message.build();
   }
 
-  private static void addOneof(DescriptorProto.Builder message, String name, List<FieldElement> fields) {
+  private static void addOneof(
+      DescriptorProto.Builder message, String name, List<FieldElement> fields) {
     fields.forEach(field -> addField(message, field).setOneofIndex(message.getOneofDeclCount()));
     message.addOneofDeclBuilder().setName(name);
   }
 
-  private static FieldDescriptorProto.Builder addField(DescriptorProto.Builder message, FieldElement element) {
+  private static FieldDescriptorProto.Builder addField(
+      DescriptorProto.Builder message, FieldElement element) {
     String type = element.getType();
     Matcher mapType = MAP_TYPE.matcher(type);
     boolean isMap = mapType.matches();
@@ -163,14 +181,18 @@ final class ProtobufSchemas {
       addField(entry, "key", 1, mapType.group(1));
       addField(entry, "value", 2, mapType.group(2));
     }
-    FieldDescriptorProto.Builder field = addField(message, element.getName(), element.getTag(), type);
+    FieldDescriptorProto.Builder field =
+        addField(message, element.getName(), element.getTag(), type);
     if (isMap || element.getLabel() == Field.Label.REPEATED) {
       field.setLabel(FieldDescriptorProto.Label.LABEL_REPEATED);
     }
-    return element.getDefaultValue() == null ? field : field.setDefaultValue(element.getDefaultValue());
+    return element.getDefaultValue() == null
+        ? field
+        : field.setDefaultValue(element.getDefaultValue());
   }
 
-  private static FieldDescriptorProto.Builder addField(DescriptorProto.Builder message, String name, int number, String type) {
+  private static FieldDescriptorProto.Builder addField(
+      DescriptorProto.Builder message, String name, int number, String type) {
     FieldDescriptorProto.Builder field = message.addFieldBuilder().setName(name).setNumber(number);
     return SCALAR_TYPE.matcher(type).matches()
         ? field.setType(FieldDescriptorProto.Type.valueOf("TYPE_" + type.toUpperCase(Locale.ROOT)))

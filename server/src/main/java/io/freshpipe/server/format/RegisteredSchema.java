@@ -1,6 +1,5 @@
 package io.freshpipe.server.format;
 
-
 /**
  * A schema as a registry returns it.
  *

@@ -1,33 +1,33 @@
 package io.freshpipe.server.format;
 
-import java.nio.charset.StandardCharsets;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import io.freshpipe.server.config.KafkaClusterConfig;
-import java.net.URI;
-import java.util.concurrent.TimeUnit;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.List;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.Base64;
 import io.freshpipe.server.config.ConfigException;
+import io.freshpipe.server.config.KafkaClusterConfig;
+import java.io.IOException;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.config.ConfigDef;
-import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 
 /** Fetches schemas over Confluent's Schema Registry API, blocking. */
 final class RegistryClient {
@@ -55,26 +55,33 @@ final class RegistryClient {
       tls.configure(new ConfigDef().withClientSslSupport().parse(properties));
       builder.sslContext(tls.sslContext());
     } catch (KafkaException e) {
-      throw new ConfigException("the schema_registry_properties of " + url + " are invalid: " + e.getMessage());
+      throw new ConfigException(
+          "the schema_registry_properties of " + url + " are invalid: " + e.getMessage());
     }
     http = builder.build();
     String credentials = properties.get(KafkaClusterConfig.BASIC_CREDENTIALS);
     String token = properties.get(KafkaClusterConfig.BEARER_TOKEN);
     if (credentials != null) {
-      authorization = "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(StandardCharsets.UTF_8));
+      authorization =
+          "Basic "
+              + Base64.getEncoder().encodeToString(credentials.getBytes(StandardCharsets.UTF_8));
     } else {
       authorization = token == null ? null : "Bearer " + token;
     }
   }
 
-  /** Returns the schemas that schema {@code id} needs, each after its references, and then that one. */
+  /**
+   * Returns the schemas that schema {@code id} needs, each after its references, and then that one.
+   */
   List<RegisteredSchema> fetchSchemas(int id) throws IOException {
     List<RegisteredSchema> schemas = new ArrayList<>();
     addSchema("schema-" + id, "schemas/ids/" + id, new HashSet<>(), schemas);
     return schemas;
   }
 
-  private void addSchema(String name, String path, Set<String> names, List<RegisteredSchema> schemas) throws IOException {
+  private void addSchema(
+      String name, String path, Set<String> names, List<RegisteredSchema> schemas)
+      throws IOException {
     if (!names.add(name)) {
       return;
     }
@@ -83,13 +90,18 @@ final class RegistryClient {
     }
     JsonNode schema = fetchSchema(url.resolve(path));
     for (JsonNode reference : schema.path("references")) {
-      String subject = URLEncoder.encode(reference.path("subject").asString(""), StandardCharsets.UTF_8).replace("+", "%20");
+      String subject =
+          URLEncoder.encode(reference.path("subject").asString(""), StandardCharsets.UTF_8)
+              .replace("+", "%20");
       addSchema(
           reference.path("name").asString(""),
           "subjects/" + subject + "/versions/" + reference.path("version").asInt(0),
-          names, schemas);
+          names,
+          schemas);
     }
-    schemas.add(new RegisteredSchema(name, schema.path("schemaType").asString(""), schema.path("schema").asString()));
+    schemas.add(
+        new RegisteredSchema(
+            name, schema.path("schemaType").asString(""), schema.path("schema").asString()));
   }
 
   private JsonNode fetchSchema(URI location) throws IOException {
@@ -101,11 +113,14 @@ final class RegistryClient {
       body = MissingNode.getInstance();
     }
     // These codes name a missing subject, version or schema. A wrong URL has the code 404, or none.
-    if (response.statusCode() == 404 && Set.of(40401, 40402, 40403).contains(body.path("error_code").asInt(0))) {
+    if (response.statusCode() == 404
+        && Set.of(40401, 40402, 40403).contains(body.path("error_code").asInt(0))) {
       throw new MissingSchemaException("the schema registry has no " + location);
     }
     if (response.statusCode() != 200 || !body.path("schema").isString()) {
-      throw new IOException("the schema registry answered %s with status %d and no schema".formatted(location, response.statusCode()));
+      throw new IOException(
+          "the schema registry answered %s with status %d and no schema"
+              .formatted(location, response.statusCode()));
     }
     return body;
   }
@@ -116,13 +131,15 @@ final class RegistryClient {
       request.header("Authorization", authorization);
     }
     CompletableFuture<HttpResponse<byte[]>> response =
-        http.sendAsync(request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
+        http.sendAsync(
+            request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
     try {
       // A request's own timeout ends with the headers.
       return response.copy().orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
     } catch (CompletionException e) {
       response.cancel(true);
-      throw new IOException("the schema registry did not answer " + location + ": " + e.getCause(), e);
+      throw new IOException(
+          "the schema registry did not answer " + location + ": " + e.getCause(), e);
     }
   }
 }

@@ -1,16 +1,16 @@
 package io.freshpipe.server.format;
 
-import java.io.IOException;
 import io.freshpipe.client.InvalidInputException;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.freshpipe.protocol.catalog.StreamTopic;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.Locale;
+import java.util.function.Function;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** The compiled schemas of one registry and format. Thread-safe; no call blocks. */
 final class SchemaCache<T> {
@@ -37,7 +37,10 @@ final class SchemaCache<T> {
     int missingCount;
   }
 
-  SchemaCache(RegistryClient registry, StreamTopic.Format format, Function<List<RegisteredSchema>, T> compiler) {
+  SchemaCache(
+      RegistryClient registry,
+      StreamTopic.Format format,
+      Function<List<RegisteredSchema>, T> compiler) {
     this.registry = registry;
     this.format = format;
     this.compiler = compiler;
@@ -62,9 +65,11 @@ final class SchemaCache<T> {
       if (entry.isInvalid && System.nanoTime() - entry.fetchedNanos < INVALID_LIFETIME_NANOS) {
         throw new InvalidInputException(entry.error);
       }
-      entry.fetch = CompletableFuture.runAsync(() -> fetchSchema(id, entry), Thread::startVirtualThread);
+      entry.fetch =
+          CompletableFuture.runAsync(() -> fetchSchema(id, entry), Thread::startVirtualThread);
     }
-    throw new SchemaPendingException("a record waits for schema " + id + ": " + entry.error, entry.fetch);
+    throw new SchemaPendingException(
+        "a record waits for schema " + id + ": " + entry.error, entry.fetch);
   }
 
   private void fetchSchema(int id, Entry<T> entry) {
@@ -77,12 +82,16 @@ final class SchemaCache<T> {
       entry.schema = compiler.apply(schemas);
       return;
     } catch (IOException e) {
-      entry.isInvalid = e instanceof RegistryClient.MissingSchemaException && ++entry.missingCount >= MISSING_ATTEMPT_COUNT;
+      entry.isInvalid =
+          e instanceof RegistryClient.MissingSchemaException
+              && ++entry.missingCount >= MISSING_ATTEMPT_COUNT;
       entry.error = String.valueOf(e.getMessage());
     } catch (RuntimeException | StackOverflowError e) {
       // The parsers are recursive, and declare no exception types.
       entry.isInvalid = true;
-      entry.error = "schema %d is unusable with the format %s: %s".formatted(id, format.name().toLowerCase(Locale.ROOT), e.getMessage());
+      entry.error =
+          "schema %d is unusable with the format %s: %s"
+              .formatted(id, format.name().toLowerCase(Locale.ROOT), e.getMessage());
     }
     entry.fetchedNanos = System.nanoTime();
     if (!entry.isInvalid) {

@@ -19,13 +19,15 @@ final class AdminRoutes {
   private static final String VERSION_PATH = "/v1/views/{view}/versions/{version}";
 
   private final NodeGateway node;
-private final TopicRoutes topics;
+  private final TopicRoutes topics;
 
   AdminRoutes(NodeGateway node) {
-    this.node = node; topics = new TopicRoutes(node);
+    this.node = node;
+    topics = new TopicRoutes(node);
   }
 
-  void addRoutes(Router router) { topics.addRoutes(router);
+  void addRoutes(Router router) {
+    topics.addRoutes(router);
     router.addRoute(
         HttpMethod.POST, "/v1/pipeline", this::applyPipeline, "max_rate", "rebuild", "dry_run");
     router.addRoute(
@@ -73,7 +75,11 @@ private final TopicRoutes topics;
               .newDecoder()
               .decode(ByteBuffer.wrap(body, start, body.length - start))
               .toString();
-      return topics.applyPipeline(new AdminCommand.Apply(yaml, maxRate, getFlag(request, "rebuild"), getFlag(request, "dry_run"))).thenApply(AdminRoutes::createResponse);
+      return topics
+          .applyPipeline(
+              new AdminCommand.Apply(
+                  yaml, maxRate, getFlag(request, "rebuild"), getFlag(request, "dry_run")))
+          .thenApply(AdminRoutes::createResponse);
     } catch (CharacterCodingException e) {
       throw ApiException.badRequest(
           "the pipeline file is not valid UTF-8; save it in that encoding");
@@ -101,17 +107,17 @@ private final TopicRoutes topics;
   }
 
   private CompletableFuture<ApiResponse> submitCommand(AdminCommand command) {
-    return node.submitCommand(command).thenApply(AdminRoutes::createResponse); }
+    return node.submitCommand(command).thenApply(AdminRoutes::createResponse);
+  }
 
-private static ApiResponse createResponse(AdminResult result) { return switch (result.status()) {
-                  case OK -> encodeResult(result);
-                  case BAD_REQUEST ->
-                      ApiResponse.createError(HttpResponseStatus.BAD_REQUEST, result.message());
-                  case CONFLICT ->
-                      ApiResponse.createError(HttpResponseStatus.CONFLICT, result.message());
-                  case UNAVAILABLE ->
-                      ApiResponse.createError(
-                          HttpResponseStatus.SERVICE_UNAVAILABLE, result.message()); };
+  private static ApiResponse createResponse(AdminResult result) {
+    return switch (result.status()) {
+      case OK -> encodeResult(result);
+      case BAD_REQUEST -> ApiResponse.createError(HttpResponseStatus.BAD_REQUEST, result.message());
+      case CONFLICT -> ApiResponse.createError(HttpResponseStatus.CONFLICT, result.message());
+      case UNAVAILABLE ->
+          ApiResponse.createError(HttpResponseStatus.SERVICE_UNAVAILABLE, result.message());
+    };
   }
 
   private static ApiResponse encodeResult(AdminResult result) {

@@ -45,8 +45,9 @@ public final class ClusterRouting {
             client,
             table ->
                 findProblem(table.catalog(), name, source) == null
-                    && !node.getCatalog().isStreamDropped(
-                        Objects.requireNonNull(table.catalog().findStream(name)).id()))
+                    && !node.getCatalog()
+                        .isStreamDropped(
+                            Objects.requireNonNull(table.catalog().findStream(name)).id()))
         .thenApply(
             table -> {
               String problem = findProblem(table.catalog(), name, source);

@@ -1,11 +1,5 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.server.config.KafkaClusterConfig;
-import java.util.Map;
-import io.freshpipe.core.control.TopicStoreService;
-import io.freshpipe.server.config.NodeConfig;
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.BlockedProducer;
@@ -13,6 +7,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.Node;
@@ -20,9 +15,14 @@ import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.PartitionedWatermark;
+import io.freshpipe.server.config.KafkaClusterConfig;
+import io.freshpipe.server.config.NodeConfig;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -155,10 +155,17 @@ public final class EventLoopGateway implements NodeGateway {
   @Override
   public Catalog getCatalog() {
     ClusterMetadata metadata = node.getMetadata();
-    return metadata == null ? Catalog.EMPTY : metadata.catalog(); }
+    return metadata == null ? Catalog.EMPTY : metadata.catalog();
+  }
 
-@Override public Map<String, KafkaClusterConfig> getKafkaClusters() { return config.kafkaClusters(); }
+  @Override
+  public Map<String, KafkaClusterConfig> getKafkaClusters() {
+    return config.kafkaClusters();
+  }
 
-@Override public CompletableFuture<TopicStoreService.Result> submitTopicCommand(TopicCommand command) {
- return callNode(CLUSTER_TIMEOUT_SECONDS, reply -> node.getTopicStore().submitCommand(command, reply)); }
+  @Override
+  public CompletableFuture<TopicStoreService.Result> submitTopicCommand(TopicCommand command) {
+    return callNode(
+        CLUSTER_TIMEOUT_SECONDS, reply -> node.getTopicStore().submitCommand(command, reply));
+  }
 }

@@ -1,22 +1,22 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.server.config.KafkaClusterConfig;
-import io.freshpipe.core.control.TopicStoreService;
-import io.freshpipe.protocol.catalog.Catalog;
-import java.util.Map;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.PartitionedWatermark;
+import io.freshpipe.server.config.KafkaClusterConfig;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -36,7 +36,7 @@ public interface NodeGateway {
 
   CompletableFuture<TopicStoreService.Result> submitTopicCommand(TopicCommand command);
 
-CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology);
+  CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology);
 
   /** Returns why the node cannot serve fresh reads, or empty if it can. */
   CompletableFuture<Optional<String>> getUnreadyReason();
@@ -58,7 +58,9 @@ CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology);
   /** Shows a producer in the status and the metrics for a few seconds. */
   void recordBlockedProducer(BlockedProducer producer);
 
-  /** Returns the node's catalog, which can be newer than its client's, and has the streams' options. */
+  /**
+   * Returns the node's catalog, which can be newer than its client's, and has the streams' options.
+   */
   Catalog getCatalog();
 
   Map<String, KafkaClusterConfig> getKafkaClusters();

@@ -1,6 +1,5 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.NodeReport;
@@ -11,6 +10,7 @@ import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.RowStoreManager;
+import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -54,7 +54,8 @@ final class NodeMetricsEncoder {
     encoder.addWatermarks();
     encoder.addReplays(catalog);
     encoder.addStreams(catalog);
-    encoder.addSources(); encoder.addTopics();
+    encoder.addSources();
+    encoder.addTopics();
     encoder.addBlockedProducers();
     encoder.addRejectedRecords(catalog);
     encoder.addHottestKey();
@@ -248,14 +249,30 @@ final class NodeMetricsEncoder {
   }
 
   private void addTopics() {
-    addTopicGauges("topic_lag_records", "Kafka offsets that this node's readers have not yet read.", TopicReaderStatus::lagRecordCount);
-    addTopicGauges("topic_initial_records", "Kafka offsets in the initial load of this node's readers.", TopicReaderStatus::loadRecordCount);
-    addTopicGauges("topic_loaded_records", "Those offsets of the initial load that are read.", TopicReaderStatus::loadedRecordCount);
-    addTopicGauges("topic_expired_records", "Records of these readers' Kafka partitions that were past the stream's retention.", TopicReaderStatus::expiredRecordCount);
-    addTopicGauges("topic_reader_problems", "This node's readers that have a problem in the status.", reader -> reader.problem() == null ? 0 : 1);
+    addTopicGauges(
+        "topic_lag_records",
+        "Kafka offsets that this node's readers have not yet read.",
+        TopicReaderStatus::lagRecordCount);
+    addTopicGauges(
+        "topic_initial_records",
+        "Kafka offsets in the initial load of this node's readers.",
+        TopicReaderStatus::loadRecordCount);
+    addTopicGauges(
+        "topic_loaded_records",
+        "Those offsets of the initial load that are read.",
+        TopicReaderStatus::loadedRecordCount);
+    addTopicGauges(
+        "topic_expired_records",
+        "Records of these readers' Kafka partitions that were past the stream's retention.",
+        TopicReaderStatus::expiredRecordCount);
+    addTopicGauges(
+        "topic_reader_problems",
+        "This node's readers that have a problem in the status.",
+        reader -> reader.problem() == null ? 0 : 1);
   }
 
-  private void addTopicGauges(String name, String help, ToLongFunction<TopicReaderStatus> getCount) {
+  private void addTopicGauges(
+      String name, String help, ToLongFunction<TopicReaderStatus> getCount) {
     Map<Labels, Double> counts = new HashMap<>();
     for (TopicSummary topic : TopicSummary.listSummaries(sample.report().health().topicReaders())) {
       counts.put(Labels.of("stream", topic.stream()), (double) topic.sumCounts(getCount));

@@ -47,7 +47,10 @@ final class StatusEncoder {
     json.writeEndArray();
     json.writeArrayPropertyStart("partitions");
     status.partitions().forEach(partition -> writePartition(json, partition));
-    json.writeEndArray(); json.writeArrayPropertyStart("topics"); TopicSummary.listSummaries(status).forEach(topic -> topic.writeTo(json)); json.writeEndArray();
+    json.writeEndArray();
+    json.writeArrayPropertyStart("topics");
+    TopicSummary.listSummaries(status).forEach(topic -> topic.writeTo(json));
+    json.writeEndArray();
     writeViews(json, status);
   }
 

@@ -1,12 +1,12 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
@@ -50,7 +50,8 @@ final class StatusProblems {
     collector.addNodes(status.nodes());
     collector.addPartitions(status.partitions());
     status.views().forEach(collector::addView);
-    collector.addTopics(status); sources.forEach(collector::addSource);
+    collector.addTopics(status);
+    sources.forEach(collector::addSource);
     collector.problems.sort(Comparator.comparing(Problem::severity));
     return collector.problems;
   }
@@ -173,16 +174,24 @@ final class StatusProblems {
     for (ClusterStatus.Node node : status.nodes()) {
       Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY).topicReaders().stream()
           .filter(reader -> reader.problem() != null)
-          .map(reader -> "Topic %s of stream %s: %s".formatted(reader.topic(), reader.stream(), reader.problem()))
+          .map(
+              reader ->
+                  "Topic %s of stream %s: %s"
+                      .formatted(reader.topic(), reader.stream(), reader.problem()))
           .distinct()
-          .forEach(message -> nodeIdsByMessage.computeIfAbsent(message, _ -> new ArrayList<>()).add(node.id()));
+          .forEach(
+              message ->
+                  nodeIdsByMessage.computeIfAbsent(message, _ -> new ArrayList<>()).add(node.id()));
     }
-    nodeIdsByMessage.forEach((message, ids) -> addProblem(Severity.CRITICAL, message + " (" + formatIds("node", ids) + ")"));
+    nodeIdsByMessage.forEach(
+        (message, ids) ->
+            addProblem(Severity.CRITICAL, message + " (" + formatIds("node", ids) + ")"));
     for (TopicSummary topic : TopicSummary.listSummaries(status)) {
       long loadedCount = topic.sumCounts(TopicReaderStatus::loadedRecordCount);
       long initialCount = topic.sumCounts(TopicReaderStatus::loadRecordCount);
       if (loadedCount < initialCount) {
-        addProblem(Severity.WARNING,
+        addProblem(
+            Severity.WARNING,
             "Topic %s of stream %s has loaded %d of its %d initial records; the stream's views are stale until it has all"
                 .formatted(topic.topic(), topic.stream(), loadedCount, initialCount));
       }

@@ -1,27 +1,28 @@
 package io.freshpipe.server.http;
 
-import java.util.Optional;
-import io.freshpipe.core.pipeline.TopicCompiler;
-import io.freshpipe.core.topic.TopicState;
-import io.freshpipe.core.pipeline.PipelineException;
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.server.config.KafkaClusterConfig;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.protocol.catalog.StreamSchema;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import io.freshpipe.core.topic.TopicKey;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executor;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.pipeline.PipelineException;
+import io.freshpipe.core.pipeline.TopicCompiler;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
+import io.freshpipe.server.config.KafkaClusterConfig;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** The steps of {@code apply} that concern topics, and the route that accepts a topic's loss. */
 final class TopicRoutes {
   private static final long START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
-  private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
 
   private final NodeGateway node;
 
@@ -34,21 +35,28 @@ final class TopicRoutes {
   }
 
   /**
-   * Checks the file's topics against this node's configuration, and applies it. With {@code start: latest}, success
-   * waits until the start is stored, so that no record from after it is skipped.
+   * Checks the file's topics against this node's configuration, and applies it. With {@code start:
+   * latest}, success waits until the start is stored, so that no record from after it is skipped.
    */
   CompletableFuture<AdminResult> applyPipeline(AdminCommand.Apply command) {
     Map<String, StreamTopic> topics = readTopics(command.yaml());
     topics.forEach(this::checkCluster);
-    return node.submitCommand(command).thenCompose(result -> {
-      long deadlineNanos = System.nanoTime() + START_TIMEOUT_NANOS;
-      CompletableFuture<?>[] starts = node.getCatalog().streams().stream()
-          .filter(stream -> result.status() == AdminResult.Status.OK && !command.dryRun() && topics.containsKey(stream.name())
-              && stream.getTopic().start() == StreamTopic.Start.LATEST)
-          .map(stream -> awaitStart(stream, deadlineNanos))
-          .toArray(CompletableFuture<?>[]::new);
-      return CompletableFuture.allOf(starts).thenApply(_ -> result);
-    });
+    return node.submitCommand(command)
+        .thenCompose(
+            result -> {
+              long deadlineNanos = System.nanoTime() + START_TIMEOUT_NANOS;
+              CompletableFuture<?>[] starts =
+                  node.getCatalog().streams().stream()
+                      .filter(
+                          stream ->
+                              result.status() == AdminResult.Status.OK
+                                  && !command.dryRun()
+                                  && topics.containsKey(stream.name())
+                                  && stream.getTopic().start() == StreamTopic.Start.LATEST)
+                      .map(stream -> awaitStart(stream, deadlineNanos))
+                      .toArray(CompletableFuture<?>[]::new);
+              return CompletableFuture.allOf(starts).thenApply(_ -> result);
+            });
   }
 
   private static Map<String, StreamTopic> readTopics(String yaml) {
@@ -62,9 +70,11 @@ final class TopicRoutes {
 
   private void checkCluster(String stream, StreamTopic topic) {
     KafkaClusterConfig cluster = node.getKafkaClusters().get(topic.cluster());
-    String requirement = "streams.%s.topic: node.yaml needs kafka_clusters.%s".formatted(stream, topic.cluster());
+    String requirement =
+        "streams.%s.topic: node.yaml needs kafka_clusters.%s".formatted(stream, topic.cluster());
     if (cluster == null) {
-      throw ApiException.badRequest(requirement + "; its clusters are " + node.getKafkaClusters().keySet());
+      throw ApiException.badRequest(
+          requirement + "; its clusters are " + node.getKafkaClusters().keySet());
     } else if (topic.hasReader() && cluster.properties().isEmpty()) {
       throw ApiException.badRequest(requirement + ".properties to read a topic");
     } else if (topic.format() != StreamTopic.Format.JSON && cluster.registryUrl() == null) {
@@ -73,39 +83,55 @@ final class TopicRoutes {
   }
 
   private CompletableFuture<TopicState> awaitStart(StreamSchema stream, long deadlineNanos) {
-    return node.submitTopicCommand(new TopicCommand.Load(TopicKey.of(stream))).thenComposeAsync(result -> {
-      if (result.state() != null) {
-        return CompletableFuture.completedFuture(result.state());
-      }
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new ApiException(HttpResponseStatus.BAD_GATEWAY,
-            "the pipeline is applied, but the end of topic %s is not yet known, so new records may still be skipped; see 'freshpipe status', and apply again"
-                .formatted(stream.getTopic().name()));
-      }
-      return awaitStart(stream, deadlineNanos);
-    }, RETRY_EXECUTOR);
+    return node.submitTopicCommand(new TopicCommand.Load(TopicKey.of(stream)))
+        .thenComposeAsync(
+            result -> {
+              if (result.state() != null) {
+                return CompletableFuture.completedFuture(result.state());
+              }
+              if (System.nanoTime() - deadlineNanos > 0) {
+                throw new ApiException(
+                    HttpResponseStatus.BAD_GATEWAY,
+                    "the pipeline is applied, but the end of topic %s is not yet known, so new records may still be skipped; see 'freshpipe status', and apply again"
+                        .formatted(stream.getTopic().name()));
+              }
+              return awaitStart(stream, deadlineNanos);
+            },
+            RETRY_EXECUTOR);
   }
 
   private CompletableFuture<ApiResponse> acceptLoss(ApiRequest request) {
     String name = request.getString("stream");
     StreamSchema stream = node.getCatalog().findStream(name);
     if (stream == null || !stream.getTopic().hasReader()) {
-      throw new ApiException(HttpResponseStatus.NOT_FOUND, "no stream '" + name + "' reads a topic");
+      throw new ApiException(
+          HttpResponseStatus.NOT_FOUND, "no stream '" + name + "' reads a topic");
     }
     TopicKey key = TopicKey.of(stream);
     return submitCommand(new TopicCommand.Load(key))
-        .thenCompose(state -> state.map(TopicState::loss)
-            .map(loss -> submitCommand(new TopicCommand.AcceptLoss(key, loss)).thenApply(_ -> "accepted that " + loss))
-            .orElseGet(() -> CompletableFuture.completedFuture("the topic has no recorded loss")))
-        .thenApply(message -> ApiResponse.createJson(json -> json.writeStringProperty("message", message)));
+        .thenCompose(
+            state ->
+                state
+                    .map(TopicState::loss)
+                    .map(
+                        loss ->
+                            submitCommand(new TopicCommand.AcceptLoss(key, loss))
+                                .thenApply(_ -> "accepted that " + loss))
+                    .orElseGet(
+                        () -> CompletableFuture.completedFuture("the topic has no recorded loss")))
+        .thenApply(
+            message ->
+                ApiResponse.createJson(json -> json.writeStringProperty("message", message)));
   }
 
   private CompletableFuture<Optional<TopicState>> submitCommand(TopicCommand command) {
-    return node.submitTopicCommand(command).thenApply(result -> {
-      if (!result.isCommitted()) {
-        throw ApiException.unavailable("no leader of the metadata group answered in time");
-      }
-      return Optional.ofNullable(result.state());
-    });
+    return node.submitTopicCommand(command)
+        .thenApply(
+            result -> {
+              if (!result.isCommitted()) {
+                throw ApiException.unavailable("no leader of the metadata group answered in time");
+              }
+              return Optional.ofNullable(result.state());
+            });
   }
 }

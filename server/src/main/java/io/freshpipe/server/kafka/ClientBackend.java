@@ -1,6 +1,5 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.ReplicaInspection;
@@ -15,6 +14,7 @@ import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.http.ClusterRouting;
 import io.freshpipe.server.http.NodeGateway;
 import io.freshpipe.server.http.RequestMemory;
@@ -44,7 +44,8 @@ public record ClientBackend(
     FreshpipeClient client,
     NodeGateway node,
     KafkaMetrics metrics,
-    RequestMemory memory, ValueDecoder decoder,
+    RequestMemory memory,
+    ValueDecoder decoder,
     WriteAdmission admission)
     implements KafkaBackend {
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
@@ -58,14 +59,17 @@ public record ClientBackend(
       FreshpipeClient client,
       NodeGateway node,
       KafkaMetrics metrics,
-      RequestMemory memory, ValueDecoder decoder) {
+      RequestMemory memory,
+      ValueDecoder decoder) {
     this(
         nodeId,
         metadata,
         client,
         node,
         metrics,
-        memory, decoder, new WriteAdmission(WRITE_OPTIONS.timeout()));
+        memory,
+        decoder,
+        new WriteAdmission(WRITE_OPTIONS.timeout()));
   }
 
   @Override
@@ -88,7 +92,10 @@ public record ClientBackend(
     return memory;
   }
 
-@Override public ValueDecoder getDecoder() { return decoder; }
+  @Override
+  public ValueDecoder getDecoder() {
+    return decoder;
+  }
 
   @Override
   public @Nullable StreamSchema findStream(String name) {

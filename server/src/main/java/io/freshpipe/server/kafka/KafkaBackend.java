@@ -1,6 +1,5 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.SequenceQuorum;
@@ -10,6 +9,7 @@ import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.http.RequestMemory;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ public interface KafkaBackend {
 
   RequestMemory getRequestMemory();
 
-ValueDecoder getDecoder();
+  ValueDecoder getDecoder();
 
   /** Returns a stream whose events can be encoded, or null. */
   @Nullable StreamSchema findStream(String name);

@@ -1,15 +1,13 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.server.format.SchemaPendingException;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.server.http.EventHeap;
-import io.freshpipe.server.http.EventParser;
-import io.freshpipe.server.http.ParsedEvent;
 import io.freshpipe.server.http.RequestMemory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -47,7 +45,7 @@ final class ProduceDecoder {
   private long decodedBytes;
   private long heapBytes;
   private long invalidBytesOfRequest;
-private @Nullable SchemaPendingException pendingSchema;
+  private @Nullable SchemaPendingException pendingSchema;
 
   /** See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. */
   ProduceDecoder(
@@ -86,9 +84,11 @@ private @Nullable SchemaPendingException pendingSchema;
   }
 
   /** Returns why a batch could not yet be decoded, or null. */
-@Nullable SchemaPendingException getPendingSchema() { return pendingSchema; }
+  @Nullable SchemaPendingException getPendingSchema() {
+    return pendingSchema;
+  }
 
-/** Returns a response for each decoded request. It changes as the request's batches fail. */
+  /** Returns a response for each decoded request. It changes as the request's batches fail. */
   List<ProduceResponseData> getResponses() {
     return responses;
   }
@@ -133,7 +133,10 @@ private @Nullable SchemaPendingException pendingSchema;
           decodeBatch(batch, partition, reader);
         } catch (ApiException e) {
           batch.fail(Errors.forException(e), String.valueOf(e.getMessage()));
-        } catch (SchemaPendingException e) { pendingSchema = e; batch.fail(Errors.REQUEST_TIMED_OUT, String.valueOf(e.getMessage())); } catch (RequestMemory.LimitException e) {
+        } catch (SchemaPendingException e) {
+          pendingSchema = e;
+          batch.fail(Errors.REQUEST_TIMED_OUT, String.valueOf(e.getMessage()));
+        } catch (RequestMemory.LimitException e) {
           batch.fail(Errors.RECORD_LIST_TOO_LARGE, String.valueOf(e.getMessage()));
           batch.discardRecords();
           countBytes(previousHeapBytes - heapBytes);
@@ -201,7 +204,13 @@ private @Nullable SchemaPendingException pendingSchema;
   private void decodeRecord(ProduceBatch batch, KafkaRecord record) {
     ByteBuffer value = Objects.requireNonNull(record.value());
     EncodedEvent event =
-        backend.getDecoder().decodeValue(batch.getSchema(), value, this::countBytes, properties -> backend.encodeEvent(batch.getSchema(), properties));
+        backend
+            .getDecoder()
+            .decodeValue(
+                batch.getSchema(),
+                value,
+                this::countBytes,
+                properties -> backend.encodeEvent(batch.getSchema(), properties));
     countBytes(EventHeap.estimateBytes(event));
     String reason = event.getError();
     if (reason == null) {

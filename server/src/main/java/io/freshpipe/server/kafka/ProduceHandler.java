@@ -1,7 +1,5 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.server.network.PauseGuard;
-import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Limits;
 import io.freshpipe.client.WriteResult;
@@ -10,6 +8,7 @@ import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.server.http.RequestMemory;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +36,7 @@ final class ProduceHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProduceHandler.class);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long SCHEMA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
-private static final int MAX_DISPLAYED_ID_LENGTH = 100;
+  private static final int MAX_DISPLAYED_ID_LENGTH = 100;
 
   private final KafkaBackend backend;
   private final KafkaLimits limits;
@@ -125,8 +124,10 @@ private static final int MAX_DISPLAYED_ID_LENGTH = 100;
 
     CompletableFuture<Outcome> start() {
       runningAttempt = this;
-SchemaPendingException pendingSchema = decoder.getPendingSchema();
-if (pendingSchema != null) { return awaitSchema(pendingSchema); }
+      SchemaPendingException pendingSchema = decoder.getPendingSchema();
+      if (pendingSchema != null) {
+        return awaitSchema(pendingSchema);
+      }
       return isFirst && batches.stream().anyMatch(ProduceBatch::dependsOnCatalog)
           ? confirmCatalog(version -> version > catalogVersion ? decodeAgain() : loadPositions())
           : loadPositions();
@@ -151,17 +152,25 @@ if (pendingSchema != null) { return awaitSchema(pendingSchema); }
     }
 
     private CompletableFuture<Outcome> awaitSchema(SchemaPendingException pendingSchema) {
- long remainingNanos = writeStartNanos + SCHEMA_TIMEOUT_NANOS - System.nanoTime();
- if (remainingNanos <= 0) {
-   String reason = String.valueOf(pendingSchema.getMessage());
-   recordBlockedProducer(batches, reason);
-   return failWithTimeout(reason);
- }
- return pendingSchema.getRetrySignal().thenApply(_ -> true).completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS)
-   .thenComposeAsync(_ -> { decoder.discardRecords(); return new Attempt(clientId, requests, isFirst, heapCounter).start(); }, eventLoop);
-}
+      long remainingNanos = writeStartNanos + SCHEMA_TIMEOUT_NANOS - System.nanoTime();
+      if (remainingNanos <= 0) {
+        String reason = String.valueOf(pendingSchema.getMessage());
+        recordBlockedProducer(batches, reason);
+        return failWithTimeout(reason);
+      }
+      return pendingSchema
+          .getRetrySignal()
+          .thenApply(_ -> true)
+          .completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS)
+          .thenComposeAsync(
+              _ -> {
+                decoder.discardRecords();
+                return new Attempt(clientId, requests, isFirst, heapCounter).start();
+              },
+              eventLoop);
+    }
 
-private CompletableFuture<Outcome> decodeAgain() {
+    private CompletableFuture<Outcome> decodeAgain() {
       decoder.discardRecords();
       return new Attempt(clientId, requests, false, heapCounter).start();
     }

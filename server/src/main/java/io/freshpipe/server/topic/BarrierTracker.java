@@ -1,19 +1,19 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.client.routing.ReceivedBarrier;
+import io.freshpipe.core.topic.TopicPosition;
+import io.freshpipe.server.topic.EndOffsetProber.EndOffsets;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Map;
-import java.util.ArrayDeque;
-import io.freshpipe.core.topic.TopicPosition;
 import java.util.concurrent.TimeUnit;
-import io.freshpipe.server.topic.EndOffsetProber.EndOffsets;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Pairs barriers with end offsets that were requested after them. Once the reader's positions reach those offsets,
- * it has read all input of the barrier.
+ * Pairs barriers with end offsets that were requested after them. Once the reader's positions reach
+ * those offsets, it has read all input of the barrier.
  */
 final class BarrierTracker {
   static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
@@ -32,7 +32,11 @@ final class BarrierTracker {
   private String probeError = "the brokers have not yet answered";
 
   /** A barrier, with the positions that the reader had before it. */
-  private record Target(ReceivedBarrier barrier, Map<Integer, TopicPosition> earlierPositions, EndOffsets ends, long startNanos) {}
+  private record Target(
+      ReceivedBarrier barrier,
+      Map<Integer, TopicPosition> earlierPositions,
+      EndOffsets ends,
+      long startNanos) {}
 
   BarrierTracker(ReaderHost host, EndOffsetProber prober, Executor readerThread, long nowNanos) {
     this.host = host;
@@ -59,10 +63,20 @@ final class BarrierTracker {
       probeNanos = nowNanos - Math.floorMod(nowNanos, PROBE_INTERVAL_NANOS);
       long sequence = ++probeCount;
       Map<Integer, TopicPosition> earlierPositions = Map.copyOf(positions);
-      probe = host.fetchBarrier().thenComposeAsync(
-          barrier -> prober.fetchEndOffsets(nowNanos).thenApply(
-              offsets -> new Target(new ReceivedBarrier(sequence, barrier), earlierPositions, offsets, nowNanos)),
-          readerThread);
+      probe =
+          host.fetchBarrier()
+              .thenComposeAsync(
+                  barrier ->
+                      prober
+                          .fetchEndOffsets(nowNanos)
+                          .thenApply(
+                              offsets ->
+                                  new Target(
+                                      new ReceivedBarrier(sequence, barrier),
+                                      earlierPositions,
+                                      offsets,
+                                      nowNanos)),
+                  readerThread);
     }
     return ends;
   }
@@ -90,19 +104,25 @@ final class BarrierTracker {
     return !targets.isEmpty();
   }
 
-  /** Returns whether only the newest probe has unread input, and it ended at most {@code delayNanos} ago. */
+  /**
+   * Returns whether only the newest probe has unread input, and it ended at most {@code delayNanos}
+   * ago.
+   */
   boolean isAboutToAdvance(long delayNanos, long nowNanos) {
     return targets.size() == 1 && nowNanos - successNanos <= delayNanos;
   }
 
   @Nullable String findProbeProblem(long nowNanos) {
-    return nowNanos - successNanos > PROBLEM_DELAY_NANOS ? "the end offsets are unknown: " + probeError : null;
+    return nowNanos - successNanos > PROBLEM_DELAY_NANOS
+        ? "the end offsets are unknown: " + probeError
+        : null;
   }
 
   /** Returns a Kafka partition whose records have been unread for long, or null. */
   @Nullable Integer findDelayedPartition(Map<Integer, TopicPosition> positions, long nowNanos) {
     return targets.isEmpty() || nowNanos - targets.getFirst().startNanos() < PROBLEM_DELAY_NANOS
-        ? null : findUnreadPartition(targets.getFirst(), positions);
+        ? null
+        : findUnreadPartition(targets.getFirst(), positions);
   }
 
   private void addTarget(Target target, long nowNanos) {
@@ -111,8 +131,10 @@ final class BarrierTracker {
       return;
     }
     for (Map.Entry<Integer, TopicPosition> earlier : target.earlierPositions().entrySet()) {
-      if (target.ends().offsets().getOrDefault(earlier.getKey(), 0L) < earlier.getValue().offset()) {
-        probeError = "Kafka partition " + earlier.getKey() + " ends below an offset that was already read";
+      if (target.ends().offsets().getOrDefault(earlier.getKey(), 0L)
+          < earlier.getValue().offset()) {
+        probeError =
+            "Kafka partition " + earlier.getKey() + " ends below an offset that was already read";
         return;
       }
     }
@@ -124,7 +146,8 @@ final class BarrierTracker {
     probeError = "a broker has not yet answered";
   }
 
-  private static @Nullable Integer findUnreadPartition(Target target, Map<Integer, TopicPosition> positions) {
+  private static @Nullable Integer findUnreadPartition(
+      Target target, Map<Integer, TopicPosition> positions) {
     for (Map.Entry<Integer, Long> end : target.ends().offsets().entrySet()) {
       if (Objects.requireNonNull(positions.get(end.getKey())).offset() < end.getValue()) {
         return end.getKey();

@@ -1,11 +1,14 @@
 package io.freshpipe.server.topic;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import org.apache.kafka.common.Node;
 
-/** Requests about one topic to single brokers. Each future completes in time, on the reader's thread. */
+/**
+ * Requests about one topic to single brokers. Each future completes in time, on the reader's
+ * thread.
+ */
 interface Brokers {
   /** A partition's leader. {@code brokerId} is negative if it has none. */
   record Leader(int brokerId, int epoch) {}
@@ -23,6 +26,9 @@ interface Brokers {
 
   CompletableFuture<View> fetchView(Node broker);
 
-  /** Returns the high watermarks, or fails unless {@code broker} leads each partition in that epoch. */
-  CompletableFuture<Map<Integer, Long>> fetchEndOffsets(Node broker, Map<Integer, Integer> epochsByPartition);
+  /**
+   * Returns the high watermarks, or fails unless {@code broker} leads each partition in that epoch.
+   */
+  CompletableFuture<Map<Integer, Long>> fetchEndOffsets(
+      Node broker, Map<Integer, Integer> epochsByPartition);
 }

@@ -1,27 +1,28 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.protocol.message.SourcePart;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Comparator;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.KafkaException;
-import java.util.concurrent.Future;
-import java.util.function.BinaryOperator;
 import io.freshpipe.server.topic.Brokers.Leader;
 import io.freshpipe.server.topic.Brokers.View;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 
 /**
  * Finds offsets that are above every record that Kafka had committed before the call.
  *
- * <p>A leader's end offset alone proves nothing: the leader may be deposed without knowing it, and the topic may
- * have a new partition. But a broker knows its own leaderships before it acknowledges a record. So the offsets count
- * only if every broker that any broker considers to be up answers, and none knows a newer leader or partition.
+ * <p>A leader's end offset alone proves nothing: the leader may be deposed without knowing it, and
+ * the topic may have a new partition. But a broker knows its own leaderships before it acknowledges
+ * a record. So the offsets count only if every broker that any broker considers to be up answers,
+ * and none knows a newer leader or partition.
  */
 final class EndOffsetProber {
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -53,15 +54,21 @@ final class EndOffsetProber {
   CompletableFuture<EndOffsets> fetchEndOffsets(long nowNanos) {
     if (knownBrokers.isEmpty()) {
       discoveryNanos = nowNanos;
-      return brokers.fetchBootstrapView().thenCompose(view -> {
-        adoptViews(List.of(view));
-        return runRound();
-      });
+      return brokers
+          .fetchBootstrapView()
+          .thenCompose(
+              view -> {
+                adoptViews(List.of(view));
+                return runRound();
+              });
     }
     if (nowNanos - discoveryNanos > DISCOVERY_INTERVAL_NANOS) {
       // The known brokers may all be cut off from those that have started since.
       if (discovery.state() == Future.State.SUCCESS) {
-        discovery.resultNow().brokers().forEach(broker -> knownBrokers.putIfAbsent(broker.id(), broker));
+        discovery
+            .resultNow()
+            .brokers()
+            .forEach(broker -> knownBrokers.putIfAbsent(broker.id(), broker));
       }
       discoveryNanos = nowNanos;
       discovery = brokers.fetchBootstrapView();
@@ -71,36 +78,50 @@ final class EndOffsetProber {
 
   private CompletableFuture<EndOffsets> runRound() {
     List<CompletableFuture<Map<Integer, Long>>> offsets = requestOffsets();
-    List<CompletableFuture<View>> views = knownBrokers.values().stream().map(brokers::fetchView).toList();
-    return CompletableFuture.allOf(Stream.concat(offsets.stream(), views.stream()).toArray(CompletableFuture<?>[]::new))
+    List<CompletableFuture<View>> views =
+        knownBrokers.values().stream().map(brokers::fetchView).toList();
+    return CompletableFuture.allOf(
+            Stream.concat(offsets.stream(), views.stream()).toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> finishRound(offsets, views));
   }
 
   private List<CompletableFuture<Map<Integer, Long>>> requestOffsets() {
     Map<Integer, Map<Integer, Integer>> epochsByBroker = new TreeMap<>();
-    leaders.forEach((partition, leader) -> {
-      if (isOwnPartition(partition)) {
-        epochsByBroker.computeIfAbsent(leader.brokerId(), _ -> new TreeMap<>()).put(partition, leader.epoch());
-      }
-    });
+    leaders.forEach(
+        (partition, leader) -> {
+          if (isOwnPartition(partition)) {
+            epochsByBroker
+                .computeIfAbsent(leader.brokerId(), _ -> new TreeMap<>())
+                .put(partition, leader.epoch());
+          }
+        });
     List<CompletableFuture<Map<Integer, Long>>> offsets = new ArrayList<>();
-    epochsByBroker.forEach((brokerId, epochs) -> {
-      Node broker = knownBrokers.get(brokerId);
-      offsets.add(broker == null
-          ? CompletableFuture.failedFuture(new KafkaException("Kafka partitions " + epochs.keySet() + " have no leader"))
-          : brokers.fetchEndOffsets(broker, epochs));
-    });
+    epochsByBroker.forEach(
+        (brokerId, epochs) -> {
+          Node broker = knownBrokers.get(brokerId);
+          offsets.add(
+              broker == null
+                  ? CompletableFuture.failedFuture(
+                      new KafkaException("Kafka partitions " + epochs.keySet() + " have no leader"))
+                  : brokers.fetchEndOffsets(broker, epochs));
+        });
     return offsets;
   }
 
-  private EndOffsets finishRound(List<CompletableFuture<Map<Integer, Long>>> offsets, List<CompletableFuture<View>> views) {
-    List<View> answers = views.stream().filter(view -> !view.isCompletedExceptionally()).map(CompletableFuture::join).toList();
+  private EndOffsets finishRound(
+      List<CompletableFuture<Map<Integer, Long>>> offsets, List<CompletableFuture<View>> views) {
+    List<View> answers =
+        views.stream()
+            .filter(view -> !view.isCompletedExceptionally())
+            .map(CompletableFuture::join)
+            .toList();
     boolean isOutdated = answers.stream().anyMatch(this::isNewer);
     adoptViews(answers);
     // Throws the failure of a silent broker.
     views.forEach(CompletableFuture::join);
     if (isOutdated) {
-      throw new KafkaException("the brokers do not yet agree on the topic, its leaders or the running brokers");
+      throw new KafkaException(
+          "the brokers do not yet agree on the topic, its leaders or the running brokers");
     }
     Map<Integer, Long> merged = new TreeMap<>();
     offsets.forEach(offset -> merged.putAll(offset.join()));
@@ -110,7 +131,8 @@ final class EndOffsetProber {
   private boolean isNewer(View view) {
     for (Map.Entry<Integer, Leader> entry : view.leaders().entrySet()) {
       Leader known = leaders.get(entry.getKey());
-      if (known == null || (isOwnPartition(entry.getKey()) && entry.getValue().epoch() > known.epoch())) {
+      if (known == null
+          || (isOwnPartition(entry.getKey()) && entry.getValue().epoch() > known.epoch())) {
         return true;
       }
     }
@@ -126,7 +148,10 @@ final class EndOffsetProber {
         topicId = view.topicId();
         leaders.clear();
       }
-      view.leaders().forEach((partition, leader) -> leaders.merge(partition, leader, BinaryOperator.maxBy(LEADER_ORDER)));
+      view.leaders()
+          .forEach(
+              (partition, leader) ->
+                  leaders.merge(partition, leader, BinaryOperator.maxBy(LEADER_ORDER)));
     }
   }
 

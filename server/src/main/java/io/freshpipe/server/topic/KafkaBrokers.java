@@ -1,24 +1,16 @@
 package io.freshpipe.server.topic;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.util.List;
-import java.util.Queue;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
-import java.util.HashMap;
-import java.net.InetSocketAddress;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
@@ -26,15 +18,23 @@ import org.apache.kafka.clients.DefaultHostResolver;
 import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches brokers with Kafka's network client, since its consumer cannot choose whom it asks. */
 final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
@@ -47,23 +47,41 @@ final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
   private final List<Node> bootstrapNodes = new ArrayList<>();
   private final List<Call> unsentCalls = new ArrayList<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-private int bootstrapIndex;
+  private int bootstrapIndex;
 
-  private record Call(Node broker, AbstractRequest.Builder<?> request, long startNanos, CompletableFuture<AbstractResponse> response) {}
+  private record Call(
+      Node broker,
+      AbstractRequest.Builder<?> request,
+      long startNanos,
+      CompletableFuture<AbstractResponse> response) {}
 
   KafkaBrokers(ConsumerConfig config, String topic) {
     this.topic = topic;
     List<String> addresses = config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
     for (InetSocketAddress address :
-        ClientUtils.parseAndValidateAddresses(addresses, config.getString(ConsumerConfig.CLIENT_DNS_LOOKUP_CONFIG))) {
-      bootstrapNodes.add(new Node(-1 - bootstrapNodes.size(), address.getHostString(), address.getPort()));
+        ClientUtils.parseAndValidateAddresses(
+            addresses, config.getString(ConsumerConfig.CLIENT_DNS_LOOKUP_CONFIG))) {
+      bootstrapNodes.add(
+          new Node(-1 - bootstrapNodes.size(), address.getHostString(), address.getPort()));
     }
     Collections.shuffle(bootstrapNodes);
     client =
         ClientUtils.createNetworkClient(
-            config, addresses, config.getString(ConsumerConfig.CLIENT_ID_CONFIG), metrics, "end-offsets", new LogContext(),
-            new ApiVersions(), Time.SYSTEM, MAX_IN_FLIGHT_COUNT, TIMEOUT_MILLIS, null,
-            new ManualMetadataUpdater(bootstrapNodes), new DefaultHostResolver(), null, null);
+            config,
+            addresses,
+            config.getString(ConsumerConfig.CLIENT_ID_CONFIG),
+            metrics,
+            "end-offsets",
+            new LogContext(),
+            new ApiVersions(),
+            Time.SYSTEM,
+            MAX_IN_FLIGHT_COUNT,
+            TIMEOUT_MILLIS,
+            null,
+            new ManualMetadataUpdater(bootstrapNodes),
+            new DefaultHostResolver(),
+            null,
+            null);
   }
 
   @Override
@@ -79,17 +97,30 @@ private int bootstrapIndex;
   }
 
   @Override
-  public CompletableFuture<Map<Integer, Long>> fetchEndOffsets(Node broker, Map<Integer, Integer> epochsByPartition) {
+  public CompletableFuture<Map<Integer, Long>> fetchEndOffsets(
+      Node broker, Map<Integer, Integer> epochsByPartition) {
     ListOffsetsTopic request = new ListOffsetsTopic().setName(topic);
-    epochsByPartition.forEach((partition, epoch) ->
-        request.partitions().add(new ListOffsetsPartition()
-            .setPartitionIndex(partition).setCurrentLeaderEpoch(epoch).setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)));
-    // The committed end offset stops at an open transaction, and omits acknowledged records behind it.
-    return sendRequest(broker, ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED).setTargetTimes(List.of(request)))
+    epochsByPartition.forEach(
+        (partition, epoch) ->
+            request
+                .partitions()
+                .add(
+                    new ListOffsetsPartition()
+                        .setPartitionIndex(partition)
+                        .setCurrentLeaderEpoch(epoch)
+                        .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)));
+    // The committed end offset stops at an open transaction, and omits acknowledged records behind
+    // it.
+    return sendRequest(
+            broker,
+            ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
+                .setTargetTimes(List.of(request)))
         .thenApply(response -> readOffsets(broker, (ListOffsetsResponse) response));
   }
 
-  /** Sends requests, completes futures and runs tasks. Returns after any I/O, task or the timeout. */
+  /**
+   * Sends requests, completes futures and runs tasks. Returns after any I/O, task or the timeout.
+   */
   void pollNetwork(long timeoutMillis) {
     long nowMillis = Time.SYSTEM.milliseconds();
     List<Call> calls = List.copyOf(unsentCalls);
@@ -97,19 +128,32 @@ private int bootstrapIndex;
     for (Call call : calls) {
       if (client.ready(call.broker(), nowMillis)) {
         client.send(
-            client.newClientRequest(call.broker().idString(), call.request(), nowMillis, true, TIMEOUT_MILLIS, response -> completeCall(call, response)),
+            client.newClientRequest(
+                call.broker().idString(),
+                call.request(),
+                nowMillis,
+                true,
+                TIMEOUT_MILLIS,
+                response -> completeCall(call, response)),
             nowMillis);
       } else if (client.connectionFailed(call.broker())
-          || System.nanoTime() - call.startNanos() > TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
+          || System.nanoTime() - call.startNanos()
+              > TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
         failCall(call, client.authenticationException(call.broker()));
       } else {
         unsentCalls.add(call);
       }
     }
-    client.poll(timeoutMillis, nowMillis); while (!tasks.isEmpty()) { tasks.remove().run(); }
+    client.poll(timeoutMillis, nowMillis);
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
   }
 
-  /** Runs {@code task} in {@link #pollNetwork}. Any thread may call this. */ @Override public void execute(Runnable task) { tasks.add(task);
+  /** Runs {@code task} in {@link #pollNetwork}. Any thread may call this. */
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
     client.wakeup();
   }
 
@@ -119,7 +163,8 @@ private int bootstrapIndex;
     metrics.close();
   }
 
-  private CompletableFuture<AbstractResponse> sendRequest(Node broker, AbstractRequest.Builder<?> request) {
+  private CompletableFuture<AbstractResponse> sendRequest(
+      Node broker, AbstractRequest.Builder<?> request) {
     Call call = new Call(broker, request, System.nanoTime(), new CompletableFuture<>());
     unsentCalls.add(call);
     return call.response();
@@ -129,13 +174,20 @@ private int bootstrapIndex;
     if (response.hasResponse()) {
       call.response().complete(response.responseBody());
     } else {
-      failCall(call, response.versionMismatch() == null ? response.authenticationException() : response.versionMismatch());
+      failCall(
+          call,
+          response.versionMismatch() == null
+              ? response.authenticationException()
+              : response.versionMismatch());
     }
   }
 
   private static void failCall(Call call, @Nullable KafkaException cause) {
-    call.response().completeExceptionally(new KafkaException(
-        describeBroker(call.broker()) + (cause == null ? " does not answer" : ": " + cause.getMessage())));
+    call.response()
+        .completeExceptionally(
+            new KafkaException(
+                describeBroker(call.broker())
+                    + (cause == null ? " does not answer" : ": " + cause.getMessage())));
   }
 
   private View readView(Node broker, MetadataResponse response) {
@@ -145,8 +197,13 @@ private int bootstrapIndex;
     }
     checkErrorCode(broker, description.errorCode());
     Map<Integer, Leader> leaders = new HashMap<>();
-    description.partitions().forEach(partition ->
-        leaders.put(partition.partitionIndex(), new Leader(partition.leaderId(), partition.leaderEpoch())));
+    description
+        .partitions()
+        .forEach(
+            partition ->
+                leaders.put(
+                    partition.partitionIndex(),
+                    new Leader(partition.leaderId(), partition.leaderEpoch())));
     return new View(description.topicId().toString(), leaders, List.copyOf(response.brokers()));
   }
 
@@ -166,6 +223,9 @@ private int bootstrapIndex;
   }
 
   private static String describeBroker(Node broker) {
-    return (broker.id() < 0 ? "bootstrap server " : "broker " + broker.id() + " at ") + broker.host() + ":" + broker.port();
+    return (broker.id() < 0 ? "bootstrap server " : "broker " + broker.id() + " at ")
+        + broker.host()
+        + ":"
+        + broker.port();
   }
 }

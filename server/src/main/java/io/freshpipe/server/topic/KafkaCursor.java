@@ -1,21 +1,17 @@
 package io.freshpipe.server.topic;
 
-import java.util.stream.IntStream;
-import java.util.Map;
+import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.server.config.KafkaClusterConfig;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Optional;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.freshpipe.core.topic.TopicPosition;
+import java.util.ArrayList;
 import java.util.HashMap;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,6 +20,10 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads with Kafka's consumer, which it opens at the first call. */
 final class KafkaCursor implements TopicCursor, AutoCloseable {
@@ -40,7 +40,10 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
     this.topic = topic;
   }
 
-  /** Returns the consumer's settings: defaults that leave a failed broker quickly, the operator's, and the fixed ones. */
+  /**
+   * Returns the consumer's settings: defaults that leave a failed broker quickly, the operator's,
+   * and the fixed ones.
+   */
   static Map<String, Object> createProperties(KafkaClusterConfig cluster, String clientId) {
     Map<String, Object> properties = new HashMap<>();
     properties.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
@@ -64,7 +67,8 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
   }
 
   @Override
-  public List<Entry> pollEntries(Map<Integer, TopicPosition> positions) throws MissingPositionException {
+  public List<Entry> pollEntries(Map<Integer, TopicPosition> positions)
+      throws MissingPositionException {
     if (positions.isEmpty()) {
       return List.of();
     }
@@ -77,22 +81,43 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
     }
     List<Entry> entries = new ArrayList<>(records.count());
     for (ConsumerRecord<ByteBuffer, byte[]> record : records) {
-      entries.add(new Entry(record.partition(), record.offset() + 1, record.leaderEpoch().orElse(TopicPosition.NO_EPOCH), record.value()));
+      entries.add(
+          new Entry(
+              record.partition(),
+              record.offset() + 1,
+              record.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
+              record.value()));
     }
-    records.nextOffsets().forEach((partition, next) -> {
-      offsets.put(partition.partition(), next.offset());
-      entries.add(new Entry(partition.partition(), next.offset(), next.leaderEpoch().orElse(TopicPosition.NO_EPOCH), null));
-    });
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, next) -> {
+              offsets.put(partition.partition(), next.offset());
+              entries.add(
+                  new Entry(
+                      partition.partition(),
+                      next.offset(),
+                      next.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
+                      null));
+            });
     return entries;
   }
 
   @Override
   public Map<Integer, TopicState.LoadRange> fetchRanges(int partitionCount) {
-    List<TopicPartition> partitions = IntStream.range(0, partitionCount).mapToObj(index -> new TopicPartition(topic, index)).toList();
+    List<TopicPartition> partitions =
+        IntStream.range(0, partitionCount)
+            .mapToObj(index -> new TopicPartition(topic, index))
+            .toList();
     Map<TopicPartition, Long> starts = getConsumer().beginningOffsets(partitions, TIMEOUT);
     Map<Integer, TopicState.LoadRange> ranges = new HashMap<>();
-    getConsumer().endOffsets(partitions, TIMEOUT).forEach((partition, end) ->
-        ranges.put(partition.partition(), new TopicState.LoadRange(Objects.requireNonNull(starts.get(partition)), end)));
+    getConsumer()
+        .endOffsets(partitions, TIMEOUT)
+        .forEach(
+            (partition, end) ->
+                ranges.put(
+                    partition.partition(),
+                    new TopicState.LoadRange(Objects.requireNonNull(starts.get(partition)), end)));
     return ranges;
   }
 
@@ -113,21 +138,35 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
   private void seekTo(Map<Integer, TopicPosition> positions) {
     if (!offsets.keySet().equals(positions.keySet())) {
       offsets.keySet().retainAll(positions.keySet());
-      getConsumer().assign(positions.keySet().stream().map(index -> new TopicPartition(topic, index)).toList());
+      getConsumer()
+          .assign(
+              positions.keySet().stream().map(index -> new TopicPartition(topic, index)).toList());
     }
-    positions.forEach((partition, position) -> {
-      if (!Objects.equals(offsets.put(partition, position.offset()), position.offset())) {
-        Optional<Integer> epoch = Optional.of(position.leaderEpoch()).filter(value -> value != TopicPosition.NO_EPOCH);
-        getConsumer().seek(new TopicPartition(topic, partition), new OffsetAndMetadata(position.offset(), epoch, ""));
-      }
-    });
+    positions.forEach(
+        (partition, position) -> {
+          if (!Objects.equals(offsets.put(partition, position.offset()), position.offset())) {
+            Optional<Integer> epoch =
+                Optional.of(position.leaderEpoch())
+                    .filter(value -> value != TopicPosition.NO_EPOCH);
+            getConsumer()
+                .seek(
+                    new TopicPartition(topic, partition),
+                    new OffsetAndMetadata(position.offset(), epoch, ""));
+          }
+        });
   }
 
   private Map<Integer, Long> findNewOffsets(OffsetOutOfRangeException failure) {
     Map<Integer, Long> newOffsets = new HashMap<>();
-    getConsumer().beginningOffsets(failure.partitions(), TIMEOUT).forEach((partition, start) -> newOffsets.put(partition.partition(), start));
+    getConsumer()
+        .beginningOffsets(failure.partitions(), TIMEOUT)
+        .forEach((partition, start) -> newOffsets.put(partition.partition(), start));
     if (failure instanceof LogTruncationException truncation) {
-      truncation.divergentOffsets().forEach((partition, divergence) -> newOffsets.merge(partition.partition(), divergence.offset(), Math::max));
+      truncation
+          .divergentOffsets()
+          .forEach(
+              (partition, divergence) ->
+                  newOffsets.merge(partition.partition(), divergence.offset(), Math::max));
     }
     return newOffsets;
   }

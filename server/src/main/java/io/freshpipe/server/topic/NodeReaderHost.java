@@ -1,39 +1,40 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.protocol.message.SourceProgress;
-import io.freshpipe.protocol.message.Barrier;
-import io.freshpipe.protocol.message.RoutingTable;
-import java.util.concurrent.CompletableFuture;
-import io.freshpipe.protocol.message.Response;
-import io.freshpipe.core.rejected.RejectedCommand;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.InvalidInputException;
-import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.control.TopicStoreService;
-import java.util.List;
-import java.util.ArrayList;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.SourceProgress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.core.control.Placement;
-import io.freshpipe.core.rejected.RejectedRecord;
-import java.util.Objects;
-import io.freshpipe.client.WriteResult;
-import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.client.WriteOptions;
-import io.freshpipe.client.EncodedEvent;
+import java.util.ArrayList;
 import java.util.Arrays;
-import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** Serves one reader with its node's client and gateway. Only the reader's thread calls it. */
 final class NodeReaderHost implements ReaderHost {
-  private static final WriteOptions WRITE_OPTIONS = WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
+  private static final WriteOptions WRITE_OPTIONS =
+      WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
 
   /** The CPU time of a client and three replicas for one live record (journal/kafka-topics.md). */
   private static final long RECORD_COST_NANOS = 12_000;
 
-private static final long DECODING_NANOS_PER_BYTE = 30;
-private static final int MAX_STORED_VALUE_BYTES = 1 << 20;
+  private static final long DECODING_NANOS_PER_BYTE = 30;
+  private static final int MAX_STORED_VALUE_BYTES = 1 << 20;
 
   private final StreamSchema stream;
   private final TopicReaders.Services services;
@@ -64,12 +65,15 @@ private static final int MAX_STORED_VALUE_BYTES = 1 << 20;
 
   @Override
   public CompletableFuture<Barrier> fetchBarrier() {
-    return client.fetchBarrier(stream.id(), stream.getTopic().getSourceName()).thenApply(response -> {
-      if (response instanceof Response.Failure failure) {
-        throw new IllegalStateException("no node issues a barrier: " + failure.message());
-      }
-      return ((Response.SourceWatermark) response).barrier();
-    });
+    return client
+        .fetchBarrier(stream.id(), stream.getTopic().getSourceName())
+        .thenApply(
+            response -> {
+              if (response instanceof Response.Failure failure) {
+                throw new IllegalStateException("no node issues a barrier: " + failure.message());
+              }
+              return ((Response.SourceWatermark) response).barrier();
+            });
   }
 
   @Override
@@ -79,12 +83,20 @@ private static final int MAX_STORED_VALUE_BYTES = 1 << 20;
 
   @Override
   public EncodedEvent decodeValue(byte[] value) {
-    StreamSchema current = Objects.requireNonNull(services.metadata().get()).catalog().findStream(stream.id());
-    parserBytes = 0; unpaidNanos += value.length * DECODING_NANOS_PER_BYTE;
+    StreamSchema current =
+        Objects.requireNonNull(services.metadata().get()).catalog().findStream(stream.id());
+    parserBytes = 0;
+    unpaidNanos += value.length * DECODING_NANOS_PER_BYTE;
     try {
-      return services.decoder().decodeValue(
-          current != null && current.sources().contains(stream.getTopic().getSourceName()) ? current : stream, ByteBuffer.wrap(value), this::countParserBytes,
-          properties -> client.encode(stream.name(), properties));
+      return services
+          .decoder()
+          .decodeValue(
+              current != null && current.sources().contains(stream.getTopic().getSourceName())
+                  ? current
+                  : stream,
+              ByteBuffer.wrap(value),
+              this::countParserBytes,
+              properties -> client.encode(stream.name(), properties));
     } catch (InvalidInputException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }
@@ -100,28 +112,38 @@ private static final int MAX_STORED_VALUE_BYTES = 1 << 20;
       events.forEach(event -> unpaidBytes += event.getRecords().getFirst().bytes().length);
       results.add(start.thenCompose(_ -> client.write(events, WRITE_OPTIONS)));
     }
-    client.getEventLoop().execute(() -> {
-      // The client encodes by name, and a new stream may have taken the name.
-      if (hasStream(client.getRoutingTable())) {
-        start.complete(true);
-      } else {
-        start.completeExceptionally(new IllegalStateException("the stream was dropped"));
-      }
-    });
+    client
+        .getEventLoop()
+        .execute(
+            () -> {
+              // The client encodes by name, and a new stream may have taken the name.
+              if (hasStream(client.getRoutingTable())) {
+                start.complete(true);
+              } else {
+                start.completeExceptionally(new IllegalStateException("the stream was dropped"));
+              }
+            });
     return results;
   }
 
   @Override
   public CompletableFuture<?> storeInvalidRecords(List<QueuedRecord> records) {
-    RejectedCommand.Batch batch = new RejectedCommand.Batch(stream.id(), records.stream().map(this::createRejectedRecord).toList());
-    return services.gateway().submitRejectedCommand(new RejectedCommand.AddBatches(List.of(batch))).thenAccept(result -> {
-      if (result instanceof RejectedResult.Unavailable unavailable) {
-        throw new IllegalStateException(unavailable.reason());
-      }
-      if (!((RejectedResult.Added) result).refusedIndexes().isEmpty()) {
-        throw new IllegalStateException("their store is full; see 'freshpipe rejected " + stream.name() + " --clear'");
-      }
-    });
+    RejectedCommand.Batch batch =
+        new RejectedCommand.Batch(
+            stream.id(), records.stream().map(this::createRejectedRecord).toList());
+    return services
+        .gateway()
+        .submitRejectedCommand(new RejectedCommand.AddBatches(List.of(batch)))
+        .thenAccept(
+            result -> {
+              if (result instanceof RejectedResult.Unavailable unavailable) {
+                throw new IllegalStateException(unavailable.reason());
+              }
+              if (!((RejectedResult.Added) result).refusedIndexes().isEmpty()) {
+                throw new IllegalStateException(
+                    "their store is full; see 'freshpipe rejected " + stream.name() + " --clear'");
+              }
+            });
   }
 
   @Override
@@ -129,7 +151,10 @@ private static final int MAX_STORED_VALUE_BYTES = 1 << 20;
     long costNanos = unpaidNanos;
     long byteCount = Placement.REPLICA_COUNT * unpaidBytes;
     boolean hasPermit =
-        CompletableFuture.supplyAsync(() -> services.node().getScheduler().tryTakePermit(costNanos, byteCount), services.nodeLoop()).join();
+        CompletableFuture.supplyAsync(
+                () -> services.node().getScheduler().tryTakePermit(costNanos, byteCount),
+                services.nodeLoop())
+            .join();
     if (hasPermit) {
       unpaidNanos = 0;
       unpaidBytes = 0;
@@ -144,15 +169,25 @@ private static final int MAX_STORED_VALUE_BYTES = 1 << 20;
   private void countParserBytes(long byteCount) {
     parserBytes += byteCount;
     if (byteCount > 0 && parserBytes > services.heapBytes()) {
-      throw new InvalidInputException("parsing the record takes more than the limit of " + services.heapBytes() + " bytes of heap");
+      throw new InvalidInputException(
+          "parsing the record takes more than the limit of "
+              + services.heapBytes()
+              + " bytes of heap");
     }
   }
 
   private RejectedRecord createRejectedRecord(QueuedRecord record) {
-    String origin = stream.getTopic().name() + "-" + record.kafkaPartition() + "@" + record.offset();
-    long identity = Hashing.komihash5_0().hashStream().putString(origin).putByteArray(record.value()).getAsLong();
+    String origin =
+        stream.getTopic().name() + "-" + record.kafkaPartition() + "@" + record.offset();
+    long identity =
+        Hashing.komihash5_0()
+            .hashStream()
+            .putString(origin)
+            .putByteArray(record.value())
+            .getAsLong();
     // A longer value might never fit in the store. The origin locates all of it.
-    byte[] value = Arrays.copyOf(record.value(), Math.min(record.value().length, MAX_STORED_VALUE_BYTES));
+    byte[] value =
+        Arrays.copyOf(record.value(), Math.min(record.value().length, MAX_STORED_VALUE_BYTES));
     return new RejectedRecord(identity, origin, String.valueOf(record.event().getError()), value);
   }
 }

@@ -1,24 +1,24 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.client.routing.ReceivedBarrier;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Map;
-import java.util.ArrayDeque;
 import io.freshpipe.core.topic.TopicPosition;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
- * The records that one of the cluster's partitions has not acknowledged. One write is in flight, and a failed
- * record returns to the head. So every reader sends a key's records in order and without a gap, and the log,
- * which drops copies, keeps that order however many readers run.
+ * The records that one of the cluster's partitions has not acknowledged. One write is in flight,
+ * and a failed record returns to the head. So every reader sends a key's records in order and
+ * without a gap, and the log, which drops copies, keeps that order however many readers run.
  *
- * <p>A queue can drop its records to free the memory. It then has a <i>gap</i> in each Kafka partition, and takes
- * records only from the gap's position on.
+ * <p>A queue can drop its records to free the memory. It then has a <i>gap</i> in each Kafka
+ * partition, and takes records only from the gap's position on.
  */
 final class PartitionQueue {
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -51,27 +51,43 @@ final class PartitionQueue {
   }
 
   /** Returns the gaps by Kafka partition. */
-  Map<Integer, TopicPosition> getGaps() { return gaps; }
+  Map<Integer, TopicPosition> getGaps() {
+    return gaps;
+  }
 
   boolean isInGap(QueuedRecord record) {
     TopicPosition gap = gaps.get(record.kafkaPartition());
     return gap != null && record.offset() >= gap.offset();
   }
 
-  /** Notes that the queue has its records below {@code filledPositions}. A gap closes at {@code readPositions}. */
-  void raiseGaps(Map<Integer, TopicPosition> filledPositions, Map<Integer, TopicPosition> readPositions) {
-    gaps.replaceAll((partition, gap) -> Collections.max(List.of(gap, filledPositions.getOrDefault(partition, gap))));
-    gaps.entrySet().removeIf(gap -> gap.getValue().compareTo(Objects.requireNonNull(readPositions.get(gap.getKey()))) >= 0);
+  /**
+   * Notes that the queue has its records below {@code filledPositions}. A gap closes at {@code
+   * readPositions}.
+   */
+  void raiseGaps(
+      Map<Integer, TopicPosition> filledPositions, Map<Integer, TopicPosition> readPositions) {
+    gaps.replaceAll(
+        (partition, gap) ->
+            Collections.max(List.of(gap, filledPositions.getOrDefault(partition, gap))));
+    gaps.entrySet()
+        .removeIf(
+            gap ->
+                gap.getValue().compareTo(Objects.requireNonNull(readPositions.get(gap.getKey())))
+                    >= 0);
   }
 
-  /** Returns the barrier whose input is all queued or acknowledged, given that the reader has read {@code readBarrier}'s. */
+  /**
+   * Returns the barrier whose input is all queued or acknowledged, given that the reader has read
+   * {@code readBarrier}'s.
+   */
   ReceivedBarrier getQueuedBarrier(ReceivedBarrier readBarrier) {
     return gaps.isEmpty() ? readBarrier : gapBarrier;
   }
 
   /** Returns the barrier whose input is all acknowledged. */
   ReceivedBarrier getAcknowledgedBarrier(ReceivedBarrier readBarrier) {
-    QueuedRecord oldest = sentRecords.isEmpty() ? waitingRecords.peekFirst() : sentRecords.getFirst();
+    QueuedRecord oldest =
+        sentRecords.isEmpty() ? waitingRecords.peekFirst() : sentRecords.getFirst();
     return oldest == null ? getQueuedBarrier(readBarrier) : oldest.barrier();
   }
 
@@ -107,7 +123,10 @@ final class PartitionQueue {
     }
   }
 
-  /** Drops the waiting records but one, whose acknowledgment will show that the partition has recovered. */
+  /**
+   * Drops the waiting records but one, whose acknowledgment will show that the partition has
+   * recovered.
+   */
   void dropRecords(Map<Integer, TopicPosition> readPositions) {
     if (waitingRecords.size() > 1) {
       readPositions.forEach(gaps::putIfAbsent);
@@ -124,7 +143,9 @@ final class PartitionQueue {
   void lowerPositions(Map<Integer, TopicPosition> positions) {
     gaps.forEach((partition, gap) -> positions.merge(partition, gap, TopicPosition::min));
     Stream.concat(sentRecords.stream(), waitingRecords.stream())
-        .forEach(record -> positions.merge(record.kafkaPartition(), record.position(), TopicPosition::min));
+        .forEach(
+            record ->
+                positions.merge(record.kafkaPartition(), record.position(), TopicPosition::min));
   }
 
   private static long countBytes(List<QueuedRecord> records) {

@@ -1,7 +1,7 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.client.routing.ReceivedBarrier;
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.routing.ReceivedBarrier;
 import io.freshpipe.core.topic.TopicPosition;
 
 /**
@@ -12,7 +12,12 @@ import io.freshpipe.core.topic.TopicPosition;
  */
 @SuppressWarnings("ArrayRecordComponent") // The value is shared, not copied or compared.
 record QueuedRecord(
-    int kafkaPartition, long offset, TopicPosition position, ReceivedBarrier barrier, byte[] value, EncodedEvent event) {
+    int kafkaPartition,
+    long offset,
+    TopicPosition position,
+    ReceivedBarrier barrier,
+    byte[] value,
+    EncodedEvent event) {
   private static final int OVERHEAD_BYTES = 128;
 
   long estimateHeapBytes() {

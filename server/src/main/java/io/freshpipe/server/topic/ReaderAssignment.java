@@ -1,20 +1,24 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.protocol.message.SourcePart;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.ClusterMetadata;
-import java.util.List;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.SourcePart;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.freshpipe.protocol.catalog.StreamSchema;
-import com.dynatrace.hash4j.hashing.Hashing;
 
 /**
- * Assigns one part of a topic to whichever node leads {@code anchorPartition}. So readers leave a failed, slow or
- * draining node as quickly as leaderships do, with no failure detector of their own.
+ * Assigns one part of a topic to whichever node leads {@code anchorPartition}. So readers leave a
+ * failed, slow or draining node as quickly as leaderships do, with no failure detector of their
+ * own.
  */
 record ReaderAssignment(StreamSchema stream, SourcePart part, int anchorPartition) {
-  /** Gives each topic one part for each node that is some partition's preferred leader, up to the limit. */
+  /**
+   * Gives each topic one part for each node that is some partition's preferred leader, up to the
+   * limit.
+   */
   static List<ReaderAssignment> listAssignments(ClusterMetadata metadata) {
     Map<Integer, Integer> anchorsByNode = new TreeMap<>();
     for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
@@ -25,9 +29,14 @@ record ReaderAssignment(StreamSchema stream, SourcePart part, int anchorPartitio
     List<ReaderAssignment> assignments = new ArrayList<>();
     for (StreamSchema stream : metadata.catalog().streams()) {
       // Topics with few partitions must not all start at the same node.
-      int firstIndex = Math.floorMod(Hashing.komihash5_0().hashIntToLong(stream.id()), anchors.size());
+      int firstIndex =
+          Math.floorMod(Hashing.komihash5_0().hashIntToLong(stream.id()), anchors.size());
       for (int index = 0; index < partCount && stream.getTopic().hasReader(); index++) {
-        assignments.add(new ReaderAssignment(stream, new SourcePart(index, partCount), anchors.get((firstIndex + index) % anchors.size())));
+        assignments.add(
+            new ReaderAssignment(
+                stream,
+                new SourcePart(index, partCount),
+                anchors.get((firstIndex + index) % anchors.size())));
       }
     }
     return assignments;

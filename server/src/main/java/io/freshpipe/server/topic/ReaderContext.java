@@ -1,14 +1,14 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.protocol.message.SourcePart;
-import java.util.function.LongSupplier;
-import java.util.Optional;
-import io.freshpipe.protocol.catalog.StreamTopic;
-import java.util.concurrent.CompletableFuture;
-import io.freshpipe.core.topic.TopicKey;
-import java.util.concurrent.Executor;
-import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.catalog.StreamTopic;
+import io.freshpipe.protocol.message.SourcePart;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /**
  * What one reader works with.
@@ -19,15 +19,25 @@ import io.freshpipe.core.topic.TopicCommand;
  * @param bufferBytes the heap for records that are not yet acknowledged
  */
 record ReaderContext(
-    TopicKey key, StreamTopic.Start start, SourcePart part, ReaderHost host,
-    TopicCursor cursor, TopicCursor gapCursor, Executor thread, LongSupplier bufferBytes) {
+    TopicKey key,
+    StreamTopic.Start start,
+    SourcePart part,
+    ReaderHost host,
+    TopicCursor cursor,
+    TopicCursor gapCursor,
+    Executor thread,
+    LongSupplier bufferBytes) {
   /** Returns the command's result, or fails if it has timed out. */
   CompletableFuture<Optional<TopicState>> submitCommand(TopicCommand command) {
-    return host.submitCommand(command).thenApplyAsync(result -> {
-      if (!result.isCommitted()) {
-        throw new IllegalStateException("the positions are unavailable, since no leader of the metadata group answers");
-      }
-      return Optional.ofNullable(result.state());
-    }, thread);
+    return host.submitCommand(command)
+        .thenApplyAsync(
+            result -> {
+              if (!result.isCommitted()) {
+                throw new IllegalStateException(
+                    "the positions are unavailable, since no leader of the metadata group answers");
+              }
+              return Optional.ofNullable(result.state());
+            },
+            thread);
   }
 }

@@ -1,14 +1,14 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.protocol.message.SourceProgress;
-import io.freshpipe.protocol.message.Barrier;
-import io.freshpipe.server.format.SchemaPendingException;
-import java.util.concurrent.CompletableFuture;
-import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.protocol.message.SourceProgress;
+import io.freshpipe.server.format.SchemaPendingException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** What a reader needs from its node. Every future completes in time, on any thread. */
 interface ReaderHost {
@@ -21,7 +21,10 @@ interface ReaderHost {
   /** Throws {@link SchemaPendingException} if the call must be repeated. */
   EncodedEvent decodeValue(byte[] value);
 
-  /** Writes each list in one call of the client, in which no event overtakes a failed one of its key. */
+  /**
+   * Writes each list in one call of the client, in which no event overtakes a failed one of its
+   * key.
+   */
   List<CompletableFuture<List<WriteResult>>> writeEvents(List<List<EncodedEvent>> batches);
 
   /** The future fails unless all records are stored. */

@@ -1,41 +1,57 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.topic.TopicState.LoadRange;
 import io.freshpipe.protocol.catalog.StreamTopic;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import io.freshpipe.core.topic.TopicState;
-import io.freshpipe.core.topic.TopicCommand;
-import java.util.HashMap;
-import io.freshpipe.core.topic.TopicState.LoadRange;
 
 /** Loads a topic's stored state, and creates it if the topic is new to the stream. */
 final class ReaderStartup {
   private ReaderStartup() {}
 
   /** Kafka is asked after the store, so an outdated topic id never replaces a newer one. */
-  static CompletableFuture<TopicState> loadState(ReaderContext context, EndOffsetProber prober, long nowNanos) {
-    return context.submitCommand(new TopicCommand.Load(context.key()))
-        .thenComposeAsync(stored -> prober.fetchEndOffsets(nowNanos)
-            .thenComposeAsync(ends -> startTopic(context, stored.orElse(null), ends), context.thread()), context.thread());
+  static CompletableFuture<TopicState> loadState(
+      ReaderContext context, EndOffsetProber prober, long nowNanos) {
+    return context
+        .submitCommand(new TopicCommand.Load(context.key()))
+        .thenComposeAsync(
+            stored ->
+                prober
+                    .fetchEndOffsets(nowNanos)
+                    .thenComposeAsync(
+                        ends -> startTopic(context, stored.orElse(null), ends), context.thread()),
+            context.thread());
   }
 
-  private static CompletableFuture<TopicState> startTopic(ReaderContext context, @Nullable TopicState stored, EndOffsetProber.EndOffsets ends) {
+  private static CompletableFuture<TopicState> startTopic(
+      ReaderContext context, @Nullable TopicState stored, EndOffsetProber.EndOffsets ends) {
     if (stored != null && (stored.topicId().equals(ends.topicId()) || ends.topicId().isEmpty())) {
       return CompletableFuture.completedFuture(stored);
     }
-    Map<Integer, LoadRange> ranges = new HashMap<>(context.cursor().fetchRanges(ends.partitionCount()));
+    Map<Integer, LoadRange> ranges =
+        new HashMap<>(context.cursor().fetchRanges(ends.partitionCount()));
     if (stored != null) {
       // All records of a topic that was created after the start belong to the stream.
       ranges.replaceAll((_, range) -> new LoadRange(0, range.end()));
     } else if (context.start() == StreamTopic.Start.LATEST) {
       ranges.replaceAll((_, range) -> new LoadRange(range.end(), range.end()));
     }
-    String loss = stored == null || stored.topicId().isEmpty()
-        ? null : "the topic with id " + stored.topicId() + " was deleted, perhaps with unread records";
+    String loss =
+        stored == null || stored.topicId().isEmpty()
+            ? null
+            : "the topic with id " + stored.topicId() + " was deleted, perhaps with unread records";
     return context
-        .submitCommand(new TopicCommand.Start(
-            new TopicState(context.key(), ends.topicId(), ranges, Map.of(), loss), stored == null ? null : stored.topicId()))
-        .thenApply(state -> state.orElseThrow(() -> new IllegalStateException("the stream now reads another topic")));
+        .submitCommand(
+            new TopicCommand.Start(
+                new TopicState(context.key(), ends.topicId(), ranges, Map.of(), loss),
+                stored == null ? null : stored.topicId()))
+        .thenApply(
+            state ->
+                state.orElseThrow(
+                    () -> new IllegalStateException("the stream now reads another topic")));
   }
 }

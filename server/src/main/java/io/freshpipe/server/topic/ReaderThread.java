@@ -1,23 +1,23 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.protocol.message.SourcePart;
-import io.freshpipe.core.topic.TopicReaderStatus;
-import java.util.concurrent.CompletableFuture;
 import io.freshpipe.core.topic.TopicKey;
-import java.util.Map;
-import io.freshpipe.server.process.FatalErrors;
+import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.core.topic.TopicState;
-import io.freshpipe.server.config.KafkaClusterConfig;
-import java.util.function.LongSupplier;
-import org.slf4j.LoggerFactory;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import org.jspecify.annotations.Nullable;
+import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.server.config.KafkaClusterConfig;
+import io.freshpipe.server.process.FatalErrors;
+import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.locks.LockSupport;
-import org.slf4j.Logger;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one {@link TopicReader} after another on real connections, until it is stopped. */
 final class ReaderThread {
@@ -34,14 +34,22 @@ final class ReaderThread {
   private volatile TopicReaderStatus status;
   private volatile boolean isStopped;
 
-  ReaderThread(StreamSchema stream, SourcePart part, @Nullable KafkaClusterConfig cluster, NodeReaderHost host, LongSupplier bufferBytes) {
+  ReaderThread(
+      StreamSchema stream,
+      SourcePart part,
+      @Nullable KafkaClusterConfig cluster,
+      NodeReaderHost host,
+      LongSupplier bufferBytes) {
     this.stream = stream;
     this.part = part;
     this.cluster = cluster;
     this.host = host;
     this.bufferBytes = bufferBytes;
-    status = new TopicReaderStatus(stream.name(), stream.getTopic().name(), part.index(), part.count(), 0, 0, 0, 0, null);
-    FatalErrors.startThread("topic-" + stream.id() + "-" + part.index(), FatalErrors::haltProcess, this::runReaders);
+    status =
+        new TopicReaderStatus(
+            stream.name(), stream.getTopic().name(), part.index(), part.count(), 0, 0, 0, 0, null);
+    FatalErrors.startThread(
+        "topic-" + stream.id() + "-" + part.index(), FatalErrors::haltProcess, this::runReaders);
   }
 
   TopicReaderStatus getStatus() {
@@ -54,10 +62,13 @@ final class ReaderThread {
 
   private void runReaders() {
     if (cluster == null || cluster.properties().isEmpty()) {
-      publishStatus(status.withProblem("node.yaml has no kafka_clusters." + stream.getTopic().cluster() + ".properties"));
+      publishStatus(
+          status.withProblem(
+              "node.yaml has no kafka_clusters." + stream.getTopic().cluster() + ".properties"));
       return;
     }
-    Map<String, Object> properties = KafkaCursor.createProperties(cluster, "freshpipe-" + stream.name() + "-" + part.index());
+    Map<String, Object> properties =
+        KafkaCursor.createProperties(cluster, "freshpipe-" + stream.name() + "-" + part.index());
     String topic = stream.getTopic().name();
     while (!isStopped) {
       try (KafkaBrokers brokers = new KafkaBrokers(new ConsumerConfig(properties), topic);
@@ -75,10 +86,19 @@ final class ReaderThread {
   }
 
   private void runReader(KafkaBrokers brokers, TopicCursor cursor, TopicCursor gapCursor) {
-    ReaderContext context = new ReaderContext(
-        TopicKey.of(stream), stream.getTopic().start(), part, host, cursor, gapCursor, brokers, bufferBytes);
+    ReaderContext context =
+        new ReaderContext(
+            TopicKey.of(stream),
+            stream.getTopic().start(),
+            part,
+            host,
+            cursor,
+            gapCursor,
+            brokers,
+            bufferBytes);
     EndOffsetProber prober = new EndOffsetProber(brokers, part);
-    CompletableFuture<TopicState> state = ReaderStartup.loadState(context, prober, System.nanoTime());
+    CompletableFuture<TopicState> state =
+        ReaderStartup.loadState(context, prober, System.nanoTime());
     while (!state.isDone()) {
       brokers.pollNetwork(STARTUP_POLL_MILLIS);
     }
@@ -97,7 +117,8 @@ final class ReaderThread {
 
   private void publishStatus(TopicReaderStatus newStatus) {
     if (newStatus.problem() != null && status.problem() == null) {
-      LOGGER.warn("Topic {} of stream {}: {}", newStatus.topic(), newStatus.stream(), newStatus.problem());
+      LOGGER.warn(
+          "Topic {} of stream {}: {}", newStatus.topic(), newStatus.stream(), newStatus.problem());
     }
     status = newStatus;
   }
@@ -107,6 +128,7 @@ final class ReaderThread {
     if (failure.getCause() == null) {
       return message;
     }
-    return (failure instanceof CompletionException ? "" : message + ": ") + describeFailure(failure.getCause());
+    return (failure instanceof CompletionException ? "" : message + ": ")
+        + describeFailure(failure.getCause());
   }
 }

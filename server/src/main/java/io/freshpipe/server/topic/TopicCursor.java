@@ -1,14 +1,17 @@
 package io.freshpipe.server.topic;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicPosition;
+import io.freshpipe.core.topic.TopicState;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a topic's committed records. Any call may throw Kafka's exceptions. */
 interface TopicCursor {
-  /** A record, or the offsets of markers and aborted or compacted records. It ends before {@code nextOffset}. */
+  /**
+   * A record, or the offsets of markers and aborted or compacted records. It ends before {@code
+   * nextOffset}.
+   */
   @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
   record Entry(int partition, long nextOffset, int leaderEpoch, byte @Nullable [] value) {}
 
@@ -24,7 +27,10 @@ interface TopicCursor {
     }
   }
 
-  /** Returns the entries that have arrived from {@code positions} on, in each partition's order. It does not wait. */
+  /**
+   * Returns the entries that have arrived from {@code positions} on, in each partition's order. It
+   * does not wait.
+   */
   List<Entry> pollEntries(Map<Integer, TopicPosition> positions) throws MissingPositionException;
 
   /** Returns the readable offsets of every partition, blocking. */

@@ -1,38 +1,41 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.protocol.message.SourceProgress;
-import io.freshpipe.protocol.message.Barrier;
-import io.freshpipe.client.routing.ReceivedBarrier;
-import io.freshpipe.server.format.SchemaPendingException;
-import io.freshpipe.core.topic.TopicReaderStatus;
-import java.util.concurrent.CompletableFuture;
-import io.freshpipe.protocol.message.PartitionedWatermark;
-import java.util.Map;
-import io.freshpipe.core.topic.TopicState;
-import java.util.Set;
-import io.freshpipe.core.topic.TopicCommand;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.routing.ReceivedBarrier;
+import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicPosition;
-import java.util.function.Function;
-import java.util.concurrent.TimeUnit;
+import io.freshpipe.core.topic.TopicReaderStatus;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.protocol.message.PartitionedWatermark;
+import io.freshpipe.protocol.message.SourceProgress;
+import io.freshpipe.server.format.SchemaPendingException;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one part of a topic into its stream, reports the part's barriers, and stores its positions. It has no I/O,
- * clock or thread of its own. Several readers of one part may run at once; see {@link PartitionQueue}.
+ * Reads one part of a topic into its stream, reports the part's barriers, and stores its positions.
+ * It has no I/O, clock or thread of its own. Several readers of one part may run at once; see
+ * {@link PartitionQueue}.
  */
 final class TopicReader {
   private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-private static final long BUSY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long BUSY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** Records wait this long for the rest of their barrier's input, so that one write carries all. */
+  /**
+   * Records wait this long for the rest of their barrier's input, so that one write carries all.
+   */
   private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
   private final ReaderContext context;
@@ -49,7 +52,7 @@ private static final long BUSY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private @Nullable CompletableFuture<?> termination;
   private ReceivedBarrier reportedMinimum = ReceivedBarrier.NONE;
   private long pollNanos;
-private long reportNanos;
+  private long reportNanos;
   private long storeNanos;
   private boolean hasSpace = true;
 
@@ -60,7 +63,8 @@ private long reportNanos;
     loss = startState.loss();
     barriers = new BarrierTracker(host, prober, context.thread(), nowNanos);
     writer = new TopicWriter(host, () -> context.thread().execute(() -> {}));
-    pollNanos = nowNanos; reportNanos = nowNanos;
+    pollNanos = nowNanos;
+    reportNanos = nowNanos;
     storeNanos = nowNanos;
   }
 
@@ -88,15 +92,25 @@ private long reportNanos;
     if (barriers.hasUnreadInput() || !writer.listRecoveringQueues(nowNanos).isEmpty()) {
       return hasRead ? 0 : BUSY_DELAY_NANOS;
     }
-    return hasRead && barriers.isProbeLate(nowNanos) ? 0 : barriers.computeProbeDelayNanos(nowNanos);
+    return hasRead && barriers.isProbeLate(nowNanos)
+        ? 0
+        : barriers.computeProbeDelayNanos(nowNanos);
   }
 
   TopicReaderStatus describeStatus(String stream, String topic, long nowNanos) {
     return new TopicReaderStatus(
-        stream, topic, context.part().index(), context.part().count(),
-        sumPartitions((partition, position) -> Math.max(0, endOffsets.getOrDefault(partition, 0L) - position.offset())),
-        sumPartitions((partition, position) -> startState.getLoadRange(partition).countOffsetsBelow(position.offset())),
-        sumPartitions((partition, _) -> startState.getLoadRange(partition).countOffsetsBelow(Long.MAX_VALUE)),
+        stream,
+        topic,
+        context.part().index(),
+        context.part().count(),
+        sumPartitions(
+            (partition, position) ->
+                Math.max(0, endOffsets.getOrDefault(partition, 0L) - position.offset())),
+        sumPartitions(
+            (partition, position) ->
+                startState.getLoadRange(partition).countOffsetsBelow(position.offset())),
+        sumPartitions(
+            (partition, _) -> startState.getLoadRange(partition).countOffsetsBelow(Long.MAX_VALUE)),
         sumPartitions((_, position) -> position.expiredCount()),
         findProblem(stream, nowNanos));
   }
@@ -110,20 +124,32 @@ private long reportNanos;
       termination = CompletableFuture.completedFuture(null);
     }
     endOffsets = ends.offsets();
-    endOffsets.keySet().forEach(partition -> positions.computeIfAbsent(partition, startState::getPosition));
+    endOffsets
+        .keySet()
+        .forEach(partition -> positions.computeIfAbsent(partition, startState::getPosition));
   }
 
   /** Returns whether any record has arrived. */
   private boolean readRecords(long nowNanos) {
     hasSpace = writer.tryFreeSpace(context.bufferBytes().getAsLong(), positions, nowNanos);
-    if (!hasSpace || (pendingSchema != null && !pendingSchema.getRetrySignal().isDone()) || (isLoading() && !host.tryTakePermit())) {
+    if (!hasSpace
+        || (pendingSchema != null && !pendingSchema.getRetrySignal().isDone())
+        || (isLoading() && !host.tryTakePermit())) {
       return false;
     }
     boolean hasRead = false;
-    // Probes set the pace, so that a fetch has many records. Without them, the working brokers are still read.
-    if (barriers.hasUnreadInput() || barriers.isProbeLate(nowNanos) || nowNanos - pollNanos > IDLE_POLL_INTERVAL_NANOS) {
+    // Probes set the pace, so that a fetch has many records. Without them, the working brokers are
+    // still read.
+    if (barriers.hasUnreadInput()
+        || barriers.isProbeLate(nowNanos)
+        || nowNanos - pollNanos > IDLE_POLL_INTERVAL_NANOS) {
       pollNanos = nowNanos;
-      hasRead = pollCursor(context.cursor(), positions, record -> queue -> !queue.getGaps().containsKey(record.kafkaPartition()), nowNanos);
+      hasRead =
+          pollCursor(
+              context.cursor(),
+              positions,
+              record -> queue -> !queue.getGaps().containsKey(record.kafkaPartition()),
+              nowNanos);
     }
     return fillGaps(writer.listRecoveringQueues(nowNanos), nowNanos) || hasRead;
   }
@@ -132,19 +158,30 @@ private long reportNanos;
   private boolean fillGaps(List<PartitionQueue> queues, long nowNanos) {
     Map<Integer, TopicPosition> gapPositions = new HashMap<>();
     for (PartitionQueue queue : queues) {
-      queue.getGaps().forEach((partition, gap) -> gapPositions.merge(partition, gap, TopicPosition::min));
+      queue
+          .getGaps()
+          .forEach((partition, gap) -> gapPositions.merge(partition, gap, TopicPosition::min));
     }
     Set<PartitionQueue> selectedQueues = Set.copyOf(queues);
-    boolean hasRead = pollCursor(context.gapCursor(), gapPositions,
-        record -> queue -> selectedQueues.contains(queue) && queue.isInGap(record), nowNanos);
+    boolean hasRead =
+        pollCursor(
+            context.gapCursor(),
+            gapPositions,
+            record -> queue -> selectedQueues.contains(queue) && queue.isInGap(record),
+            nowNanos);
     queues.forEach(queue -> queue.raiseGaps(gapPositions, positions));
     return hasRead;
   }
 
-  /** Queues the records at {@code cursorPositions} and advances those. Returns whether there were any. */
+  /**
+   * Queues the records at {@code cursorPositions} and advances those. Returns whether there were
+   * any.
+   */
   private boolean pollCursor(
-      TopicCursor cursor, Map<Integer, TopicPosition> cursorPositions,
-      Function<QueuedRecord, Predicate<PartitionQueue>> selectQueues, long nowNanos) {
+      TopicCursor cursor,
+      Map<Integer, TopicPosition> cursorPositions,
+      Function<QueuedRecord, Predicate<PartitionQueue>> selectQueues,
+      long nowNanos) {
     try {
       List<TopicCursor.Entry> entries = cursor.pollEntries(cursorPositions);
       for (TopicCursor.Entry entry : entries) {
@@ -156,11 +193,21 @@ private long reportNanos;
           if (event.isExpired()) {
             expiredCount++;
           } else {
-            QueuedRecord record = new QueuedRecord(entry.partition(), entry.nextOffset() - 1, position, barriers.getReadBarrier(), entry.value(), event);
+            QueuedRecord record =
+                new QueuedRecord(
+                    entry.partition(),
+                    entry.nextOffset() - 1,
+                    position,
+                    barriers.getReadBarrier(),
+                    entry.value(),
+                    event);
             writer.addRecord(record, selectQueues.apply(record), nowNanos);
           }
         }
-        cursorPositions.put(entry.partition(), new TopicPosition(entry.nextOffset(), entry.leaderEpoch(), position.resetCount(), expiredCount));
+        cursorPositions.put(
+            entry.partition(),
+            new TopicPosition(
+                entry.nextOffset(), entry.leaderEpoch(), position.resetCount(), expiredCount));
       }
       return !entries.isEmpty();
     } catch (SchemaPendingException e) {
@@ -168,26 +215,40 @@ private long reportNanos;
     } catch (TopicCursor.MissingPositionException e) {
       Map<Integer, TopicPosition> failedPositions = new HashMap<>(cursorPositions);
       failedPositions.keySet().retainAll(e.newOffsets.keySet());
-      termination = context.submitCommand(new TopicCommand.Reset(context.key(), startState.topicId(), failedPositions, e.newOffsets));
+      termination =
+          context.submitCommand(
+              new TopicCommand.Reset(
+                  context.key(), startState.topicId(), failedPositions, e.newOffsets));
     }
     return false;
   }
 
-  /** Reports when all partitions have advanced, which needs no list of them, or else at an interval. */
+  /**
+   * Reports when all partitions have advanced, which needs no list of them, or else at an interval.
+   */
   private void reportProgress(long nowNanos) {
     if (loss != null) {
       return;
     }
-    PartitionedWatermark<ReceivedBarrier> acknowledged = writer.computeBarriers(barriers.getReadBarrier());
+    PartitionedWatermark<ReceivedBarrier> acknowledged =
+        writer.computeBarriers(barriers.getReadBarrier());
     boolean isDue = nowNanos - reportNanos > 2 * BarrierTracker.PROBE_INTERVAL_NANOS;
-    if ((isDue ? acknowledged.commonValue() : acknowledged.getMinimum()).compareTo(reportedMinimum) <= 0) {
+    if ((isDue ? acknowledged.commonValue() : acknowledged.getMinimum()).compareTo(reportedMinimum)
+        <= 0) {
       return;
     }
     reportedMinimum = acknowledged.getMinimum();
     reportNanos = nowNanos;
     Map<Integer, Barrier> olderBarriers = new HashMap<>();
-    acknowledged.lowerValues().forEach((partition, older) -> olderBarriers.put(partition, older.barrier()));
-    host.reportProgress(new SourceProgress(context.part(), SourceProgress.NO_EVENT_TIMES, acknowledged.commonValue().barrier(), olderBarriers));
+    acknowledged
+        .lowerValues()
+        .forEach((partition, older) -> olderBarriers.put(partition, older.barrier()));
+    host.reportProgress(
+        new SourceProgress(
+            context.part(),
+            SourceProgress.NO_EVENT_TIMES,
+            acknowledged.commonValue().barrier(),
+            olderBarriers));
   }
 
   /** Also learns whether a loss was recorded or accepted. */
@@ -198,21 +259,32 @@ private long reportNanos;
     storeNanos = nowNanos;
     Map<Integer, TopicPosition> newPositions = writer.computeStoredPositions(positions);
     if (loss != null || !newPositions.equals(storedPositions)) {
-      positionUpdate = context.submitCommand(new TopicCommand.Advance(context.key(), startState.topicId(), newPositions))
-          .thenAccept(state -> state.ifPresent(stored -> {
-            storedPositions = newPositions;
-            loss = stored.loss();
-          }));
+      positionUpdate =
+          context
+              .submitCommand(
+                  new TopicCommand.Advance(context.key(), startState.topicId(), newPositions))
+              .thenAccept(
+                  state ->
+                      state.ifPresent(
+                          stored -> {
+                            storedPositions = newPositions;
+                            loss = stored.loss();
+                          }));
     }
   }
 
   private boolean isLoading() {
-    return positions.entrySet().stream().anyMatch(entry -> entry.getValue().offset() < startState.getLoadRange(entry.getKey()).end());
+    return positions.entrySet().stream()
+        .anyMatch(
+            entry -> entry.getValue().offset() < startState.getLoadRange(entry.getKey()).end());
   }
 
   private @Nullable String findProblem(String stream, long nowNanos) {
     if (loss != null) {
-      return loss + "; backfill the missing events, then run 'freshpipe accept-loss " + stream + "'";
+      return loss
+          + "; backfill the missing events, then run 'freshpipe accept-loss "
+          + stream
+          + "'";
     }
     if (pendingSchema != null) {
       return pendingSchema.getMessage();
@@ -223,13 +295,18 @@ private long reportNanos;
     }
     Integer partition = barriers.findDelayedPartition(positions, nowNanos);
     TopicPosition position = partition == null ? null : positions.get(partition);
-    return position != null && hasSpace && !isLoading() && position.equals(storedPositions.get(partition))
+    return position != null
+            && hasSpace
+            && !isLoading()
+            && position.equals(storedPositions.get(partition))
         ? "Kafka partition %d has acknowledged records, but returns none from offset %d on; a transaction is open there, or the fetch is slow"
             .formatted(partition, position.offset())
         : writer.findProblem();
   }
 
   private long sumPartitions(ToLongBiFunction<Integer, TopicPosition> getCount) {
-    return positions.entrySet().stream().mapToLong(entry -> getCount.applyAsLong(entry.getKey(), entry.getValue())).sum();
+    return positions.entrySet().stream()
+        .mapToLong(entry -> getCount.applyAsLong(entry.getKey(), entry.getValue()))
+        .sum();
   }
 }

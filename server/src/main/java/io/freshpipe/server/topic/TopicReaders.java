@@ -1,23 +1,26 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.node.Node;
 import io.freshpipe.core.topic.TopicKey;
-import java.util.Map;
-import io.freshpipe.server.http.NodeGateway;
-import io.freshpipe.server.config.KafkaClusterConfig;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import io.freshpipe.server.format.ValueDecoder;
-import java.util.concurrent.Executor;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.server.config.KafkaClusterConfig;
+import io.freshpipe.server.format.ValueDecoder;
+import io.freshpipe.server.http.NodeGateway;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import io.freshpipe.client.FreshpipeClient;
-import java.util.concurrent.TimeUnit;
-import io.freshpipe.core.node.Node;
 
-/** Starts and stops a node's readers as its {@link ReaderAssignment}s change. The node's event loop owns it. */
+/**
+ * Starts and stops a node's readers as its {@link ReaderAssignment}s change. The node's event loop
+ * owns it.
+ */
 public final class TopicReaders {
   private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -38,8 +41,13 @@ public final class TopicReaders {
    * @param heapBytes the heap for the buffers of all readers
    */
   public record Services(
-      Node node, Executor nodeLoop, NodeGateway gateway, FreshpipeClient client,
-      Supplier<@Nullable ClusterMetadata> metadata, ValueDecoder decoder, long heapBytes) {}
+      Node node,
+      Executor nodeLoop,
+      NodeGateway gateway,
+      FreshpipeClient client,
+      Supplier<@Nullable ClusterMetadata> metadata,
+      ValueDecoder decoder,
+      long heapBytes) {}
 
   private record ReaderId(TopicKey key, SourcePart part) {}
 
@@ -63,24 +71,35 @@ public final class TopicReaders {
       if (services.node().isPartitionLeader(assignment.anchorPartition())) {
         readers.compute(
             new ReaderId(TopicKey.of(assignment.stream()), assignment.part()),
-            (_, running) -> new RunningReader(running == null ? startReader(assignment) : running.thread(), updateNanos));
+            (_, running) ->
+                new RunningReader(
+                    running == null ? startReader(assignment) : running.thread(), updateNanos));
       }
     }
-    readers.forEach((id, reader) -> {
-      StreamSchema stream = metadata.catalog().findStream(id.key().streamId());
-      if (stream == null || !stream.getTopic().hasReader() || !TopicKey.of(stream).equals(id.key())
-          || updateNanos - reader.assignedNanos() > HANDOVER_NANOS) {
-        reader.thread().stopReading();
-        readers.remove(id);
-      }
-    });
-    services.node().setTopicReaders(readers.values().stream().map(reader -> reader.thread().getStatus()).toList());
+    readers.forEach(
+        (id, reader) -> {
+          StreamSchema stream = metadata.catalog().findStream(id.key().streamId());
+          if (stream == null
+              || !stream.getTopic().hasReader()
+              || !TopicKey.of(stream).equals(id.key())
+              || updateNanos - reader.assignedNanos() > HANDOVER_NANOS) {
+            reader.thread().stopReading();
+            readers.remove(id);
+          }
+        });
+    services
+        .node()
+        .setTopicReaders(
+            readers.values().stream().map(reader -> reader.thread().getStatus()).toList());
   }
 
   private ReaderThread startReader(ReaderAssignment assignment) {
     StreamSchema stream = assignment.stream();
     return new ReaderThread(
-        stream, assignment.part(), clusters.get(stream.getTopic().cluster()), new NodeReaderHost(stream, services),
+        stream,
+        assignment.part(),
+        clusters.get(stream.getTopic().cluster()),
+        new NodeReaderHost(stream, services),
         () -> services.heapBytes() / Math.max(1, readers.size()));
   }
 }

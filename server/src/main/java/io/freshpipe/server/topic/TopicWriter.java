@@ -1,25 +1,31 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.client.routing.ReceivedBarrier;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.client.routing.ReceivedBarrier;
+import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.protocol.message.PartitionedWatermark;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.freshpipe.client.WriteResult;
-import java.util.Map;
-import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.core.topic.TopicPosition;
-import java.util.List;
-import java.util.HashMap;
 
-/** Writes a reader's records through one {@link PartitionQueue} for each partition, and one for invalid records. */
+/**
+ * Writes a reader's records through one {@link PartitionQueue} for each partition, and one for
+ * invalid records.
+ */
 final class TopicWriter {
   private static final int INVALID_QUEUE = -1;
 
-  /** A backlog is read only this far ahead of the working partitions, so that it delays no other write. */
+  /**
+   * A backlog is read only this far ahead of the working partitions, so that it delays no other
+   * write.
+   */
   private static final long MAX_WINDOW_BYTES = 2 << 20;
 
   private final ReaderHost host;
@@ -28,54 +34,70 @@ final class TopicWriter {
   private final List<Write> writes = new ArrayList<>();
   private @Nullable String invalidStoreError;
 
-  private record Write(int queueId, List<QueuedRecord> records, CompletableFuture<List<WriteResult>> results) {}
+  private record Write(
+      int queueId, List<QueuedRecord> records, CompletableFuture<List<WriteResult>> results) {}
 
   TopicWriter(ReaderHost host, Runnable wakeUp) {
     this.host = host;
     this.wakeUp = wakeUp;
   }
 
-  /** Adds each key of {@code record} to its partition's queue, if {@code isSelected} accepts that queue. */
+  /**
+   * Adds each key of {@code record} to its partition's queue, if {@code isSelected} accepts that
+   * queue.
+   */
   void addRecord(QueuedRecord record, Predicate<PartitionQueue> isSelected, long nowNanos) {
     if (record.event().getError() != null) {
       addCopy(INVALID_QUEUE, record, record.event(), isSelected, nowNanos);
     }
     for (EncodedEvent.KeyRecord key : record.event().getRecords()) {
-      addCopy(key.partition(), record, record.event().selectEntity(key.entity()), isSelected, nowNanos);
+      addCopy(
+          key.partition(), record, record.event().selectEntity(key.entity()), isSelected, nowNanos);
     }
   }
 
   /** Returns whether more records fit. If the buffer is full, the stalled queues drop theirs. */
   boolean tryFreeSpace(long bufferBytes, Map<Integer, TopicPosition> readPositions, long nowNanos) {
     if (countBytes(_ -> true) >= bufferBytes) {
-      queues.values().stream().filter(queue -> queue.isStalled(nowNanos)).forEach(queue -> queue.dropRecords(readPositions));
+      queues.values().stream()
+          .filter(queue -> queue.isStalled(nowNanos))
+          .forEach(queue -> queue.dropRecords(readPositions));
     }
     return countBytes(_ -> true) < bufferBytes
-        && countBytes(queue -> !queue.isStalled(nowNanos)) < Math.min(MAX_WINDOW_BYTES, bufferBytes / 2);
+        && countBytes(queue -> !queue.isStalled(nowNanos))
+            < Math.min(MAX_WINDOW_BYTES, bufferBytes / 2);
   }
 
   /** Returns the queues that have dropped records, and can take them again. */
   List<PartitionQueue> listRecoveringQueues(long nowNanos) {
-    return queues.values().stream().filter(queue -> !queue.getGaps().isEmpty() && !queue.isStalled(nowNanos)).toList();
+    return queues.values().stream()
+        .filter(queue -> !queue.getGaps().isEmpty() && !queue.isStalled(nowNanos))
+        .toList();
   }
 
   void startWrites(long nowNanos) {
     List<Integer> queueIds = new ArrayList<>();
     List<List<QueuedRecord>> batches = new ArrayList<>();
-    queues.forEach((queueId, queue) -> {
-      List<QueuedRecord> records = queue.startWrite(nowNanos);
-      if (!records.isEmpty() && queueId == INVALID_QUEUE) {
-        writes.add(new Write(queueId, records, host.storeInvalidRecords(records).thenApply(_ -> List.of())));
-      } else if (!records.isEmpty()) {
-        queueIds.add(queueId);
-        batches.add(records);
-      }
-    });
+    queues.forEach(
+        (queueId, queue) -> {
+          List<QueuedRecord> records = queue.startWrite(nowNanos);
+          if (!records.isEmpty() && queueId == INVALID_QUEUE) {
+            writes.add(
+                new Write(
+                    queueId, records, host.storeInvalidRecords(records).thenApply(_ -> List.of())));
+          } else if (!records.isEmpty()) {
+            queueIds.add(queueId);
+            batches.add(records);
+          }
+        });
     if (batches.isEmpty()) {
       return;
     }
     List<CompletableFuture<List<WriteResult>>> results =
-        host.writeEvents(batches.stream().map(records -> records.stream().map(QueuedRecord::event).toList()).toList());
+        host.writeEvents(
+            batches.stream()
+                .map(records -> records.stream().map(QueuedRecord::event).toList())
+                .toList());
     for (int i = 0; i < batches.size(); i++) {
       writes.add(new Write(queueIds.get(i), batches.get(i), results.get(i)));
     }
@@ -87,7 +109,8 @@ final class TopicWriter {
     writes.clear();
     for (Write write : startedWrites) {
       if (write.results().isDone()) {
-        Objects.requireNonNull(queues.get(write.queueId())).finishWrite(settleRecords(write, nowNanos), nowNanos);
+        Objects.requireNonNull(queues.get(write.queueId()))
+            .finishWrite(settleRecords(write, nowNanos), nowNanos);
       } else {
         writes.add(write);
       }
@@ -95,13 +118,21 @@ final class TopicWriter {
     queues.values().removeIf(PartitionQueue::isEmpty);
   }
 
-  /** Returns each partition's barrier whose input is acknowledged. An invalid record is in no answer, so it holds none. */
+  /**
+   * Returns each partition's barrier whose input is acknowledged. An invalid record is in no
+   * answer, so it holds none.
+   */
   PartitionedWatermark<ReceivedBarrier> computeBarriers(ReceivedBarrier readBarrier) {
     Map<Integer, ReceivedBarrier> barriers = new HashMap<>();
-    queues.forEach((queueId, queue) -> barriers.put(queueId, queue.getAcknowledgedBarrier(readBarrier)));
+    queues.forEach(
+        (queueId, queue) -> barriers.put(queueId, queue.getAcknowledgedBarrier(readBarrier)));
     barriers.remove(INVALID_QUEUE);
     ReceivedBarrier common =
-        barriers.values().stream().sorted().skip(PartitionedWatermark.MAX_LISTED_PARTITIONS).findFirst().orElse(readBarrier);
+        barriers.values().stream()
+            .sorted()
+            .skip(PartitionedWatermark.MAX_LISTED_PARTITIONS)
+            .findFirst()
+            .orElse(readBarrier);
     return new PartitionedWatermark<>(common, barriers);
   }
 
@@ -113,7 +144,9 @@ final class TopicWriter {
   }
 
   @Nullable String findProblem() {
-    return invalidStoreError == null ? null : "invalid records are not stored, so the position does not advance: " + invalidStoreError;
+    return invalidStoreError == null
+        ? null
+        : "invalid records are not stored, so the position does not advance: " + invalidStoreError;
   }
 
   /** Returns the records that must be sent again. */
@@ -139,16 +172,30 @@ final class TopicWriter {
     return failedRecords;
   }
 
-  private void addCopy(int queueId, QueuedRecord record, EncodedEvent event, Predicate<PartitionQueue> isSelected, long nowNanos) {
+  private void addCopy(
+      int queueId,
+      QueuedRecord record,
+      EncodedEvent event,
+      Predicate<PartitionQueue> isSelected,
+      long nowNanos) {
     PartitionQueue queue = queues.computeIfAbsent(queueId, _ -> new PartitionQueue(nowNanos));
     if (isSelected.test(queue)) {
       queue.addRecord(
-          new QueuedRecord(record.kafkaPartition(), record.offset(), record.position(), queue.getQueuedBarrier(record.barrier()), record.value(), event),
+          new QueuedRecord(
+              record.kafkaPartition(),
+              record.offset(),
+              record.position(),
+              queue.getQueuedBarrier(record.barrier()),
+              record.value(),
+              event),
           nowNanos);
     }
   }
 
   private long countBytes(Predicate<PartitionQueue> isSelected) {
-    return queues.values().stream().filter(isSelected).mapToLong(PartitionQueue::getHeapBytes).sum();
+    return queues.values().stream()
+        .filter(isSelected)
+        .mapToLong(PartitionQueue::getHeapBytes)
+        .sum();
   }
 }

@@ -1,11 +1,14 @@
 package io.freshpipe.server.format;
 
-import java.nio.ByteBuffer;
-import java.util.SplittableRandom;
-import io.freshpipe.client.InvalidInputException;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Overwrites random ranges of a valid payload. Any other exception would block the record's topic. */
+import io.freshpipe.client.InvalidInputException;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+
+/**
+ * Overwrites random ranges of a valid payload. Any other exception would block the record's topic.
+ */
 final class PayloadFuzzer {
   private PayloadFuzzer() {}
 
@@ -16,7 +19,10 @@ final class PayloadFuzzer {
       byte[] damage = new byte[random.nextInt(1, 8)];
       random.nextBytes(damage);
       try {
-        parser.parsePayload(ByteBuffer.wrap(payload.clone()).put(random.nextInt(payload.length - damage.length), damage), _ -> {});
+        parser.parsePayload(
+            ByteBuffer.wrap(payload.clone())
+                .put(random.nextInt(payload.length - damage.length), damage),
+            _ -> {});
       } catch (InvalidInputException e) {
         errorCount++;
       }

@@ -1,21 +1,22 @@
 package io.freshpipe.server.format;
 
-import java.time.Instant;
-import java.util.List;
-import java.io.IOException;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.io.ByteArrayOutputStream;
-import java.util.Base64;
-import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Timestamp;
 import com.google.type.Money;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 class ProtobufParserTest {
   private static final String SCHEMA =
@@ -50,26 +51,59 @@ class ProtobufParserTest {
 
   @Test
   void convertsWellKnownTypesAndFollowsPresence() throws IOException {
-    Map<String, Object> event = createParser(SCHEMA).parsePayload(ByteBuffer.wrap(encodePayment()), _ -> {});
+    Map<String, Object> event =
+        createParser(SCHEMA).parsePayload(ByteBuffer.wrap(encodePayment()), _ -> {});
     assertThat(event)
-        .containsAllEntriesOf(Map.of("id", new BigInteger("18446744073709551615"), "time", Instant.ofEpochSecond(5, 6), "device", "d-1",
-            "price", Map.of("currency_code", "", "units", 12L, "nanos", 0), "rate", new BigDecimal("1.25"), "labels", Map.of("k", "")))
-        .containsAllEntriesOf(Map.of("wallet", "w-1", "status", "OK", "future_status", 7, "implicit", 0, "zero", 0, "items", List.of()))
-        .containsEntry("card", null).containsEntry("absent", null);
+        .containsAllEntriesOf(
+            Map.of(
+                "id",
+                new BigInteger("18446744073709551615"),
+                "time",
+                Instant.ofEpochSecond(5, 6),
+                "device",
+                "d-1",
+                "price",
+                Map.of("currency_code", "", "units", 12L, "nanos", 0),
+                "rate",
+                new BigDecimal("1.25"),
+                "labels",
+                Map.of("k", "")))
+        .containsAllEntriesOf(
+            Map.of(
+                "wallet",
+                "w-1",
+                "status",
+                "OK",
+                "future_status",
+                7,
+                "implicit",
+                0,
+                "zero",
+                0,
+                "items",
+                List.of()))
+        .containsEntry("card", null)
+        .containsEntry("absent", null);
   }
 
   @Test
   void readsADescriptorInBase64AndProto2Defaults() {
-    String descriptor = Base64.getEncoder().encodeToString(Money.getDescriptor().getFile().toProto().toByteArray());
+    String descriptor =
+        Base64.getEncoder().encodeToString(Money.getDescriptor().getFile().toProto().toByteArray());
     ByteBuffer payload = ByteBuffer.wrap(new byte[] {0, 0x10, 3});
     assertThat(createParser(descriptor).parsePayload(payload, _ -> {})).containsEntry("units", 3L);
-    assertThat(createParser("message M { optional string country = 1 [default = \"US\"]; required int64 units = 2; }").parsePayload(payload, _ -> {}))
+    assertThat(
+            createParser(
+                    "message M { optional string country = 1 [default = \"US\"]; required int64 units = 2; }")
+                .parsePayload(payload, _ -> {}))
         .isEqualTo(Map.of("country", "US", "units", 3L));
   }
 
   @Test
   void refusesASchemaWithAnUnknownType() {
-    assertThatThrownBy(() -> createParser("import \"card.proto\"; message M { optional Card card = 1; }")).hasMessageContaining("Card");
+    assertThatThrownBy(
+            () -> createParser("import \"card.proto\"; message M { optional Card card = 1; }"))
+        .hasMessageContaining("Card");
   }
 
   @Test
@@ -78,7 +112,8 @@ class ProtobufParserTest {
   }
 
   private static ProtobufParser createParser(String text) {
-    return new ProtobufParser(ProtobufSchemas.buildFile(List.of(new RegisteredSchema("schema-1", "PROTOBUF", text))));
+    return new ProtobufParser(
+        ProtobufSchemas.buildFile(List.of(new RegisteredSchema("schema-1", "PROTOBUF", text))));
   }
 
   private static byte[] encodePayment() throws IOException {

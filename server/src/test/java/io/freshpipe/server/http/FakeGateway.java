@@ -1,9 +1,5 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.server.config.KafkaClusterConfig;
-import io.freshpipe.core.control.TopicStoreService;
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.BlockedProducer;
@@ -11,14 +7,18 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rowstore.RowStoreManager;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.server.config.KafkaClusterConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -126,10 +126,17 @@ final class FakeGateway implements NodeGateway {
   }
 
   @Override
-  public Catalog getCatalog() { return Catalog.EMPTY; }
+  public Catalog getCatalog() {
+    return Catalog.EMPTY;
+  }
 
-@Override public Map<String, KafkaClusterConfig> getKafkaClusters() { return Map.of(); }
+  @Override
+  public Map<String, KafkaClusterConfig> getKafkaClusters() {
+    return Map.of();
+  }
 
-@Override public CompletableFuture<TopicStoreService.Result> submitTopicCommand(TopicCommand command) {
- return CompletableFuture.completedFuture(new TopicStoreService.Result(false, null)); }
+  @Override
+  public CompletableFuture<TopicStoreService.Result> submitTopicCommand(TopicCommand command) {
+    return CompletableFuture.completedFuture(new TopicStoreService.Result(false, null));
+  }
 }

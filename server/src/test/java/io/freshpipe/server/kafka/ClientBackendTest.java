@@ -1,10 +1,10 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.server.format.ValueDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.http.WriteAdmission;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -40,7 +40,8 @@ final class ClientBackendTest {
               null,
               encoder.getMetrics(),
               encoder.getRequestMemory(),
-              new ValueDecoder(Map.of()), admission);
+              new ValueDecoder(Map.of()),
+              admission);
 
       var _ = backend.writeEvents(Collections.nCopies(10_000, event), false);
       assertThat(getBufferedBytes(client)).isZero();

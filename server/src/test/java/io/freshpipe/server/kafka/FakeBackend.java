@@ -1,6 +1,5 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.server.format.ValueDecoder;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshpipe.client.EncodedEvent;
@@ -22,6 +21,7 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.http.RequestMemory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
@@ -176,9 +176,12 @@ final class FakeBackend implements KafkaBackend {
   }
 
   @Override
-  public ValueDecoder getDecoder() { return new ValueDecoder(Map.of()); }
+  public ValueDecoder getDecoder() {
+    return new ValueDecoder(Map.of());
+  }
 
-@Override public RequestMemory getRequestMemory() {
+  @Override
+  public RequestMemory getRequestMemory() {
     return memory;
   }
 

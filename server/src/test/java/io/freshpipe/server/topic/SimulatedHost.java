@@ -1,54 +1,71 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.protocol.message.SourceProgress;
-import io.freshpipe.protocol.message.Barrier;
-import io.freshpipe.protocol.message.SourcePart;
-import java.util.HashSet;
-import io.freshpipe.core.topic.TopicStore;
-import io.freshpipe.protocol.message.RoutingTable;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.server.format.SchemaPendingException;
-import io.freshpipe.client.WriteStatus;
-import io.freshpipe.core.topic.TopicCommand;
-import java.util.concurrent.CompletableFuture;
-import io.freshpipe.core.control.NodeRole;
-import java.util.HashMap;
-import io.freshpipe.protocol.catalog.Catalog;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.client.WriteResult;
-import java.util.ArrayList;
-import io.freshpipe.core.pipeline.PipelineCompiler;
-import io.freshpipe.core.topic.TopicState;
-import java.nio.ByteBuffer;
-import java.util.Map;
-import io.freshpipe.server.config.NodeEndpoint;
-import io.freshpipe.core.topic.TopicKey;
-import java.util.SplittableRandom;
-import io.freshpipe.server.topic.SimulatedKafka.LoggedRecord;
 import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.topic.TopicStore;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.protocol.message.SourceProgress;
+import io.freshpipe.server.config.NodeEndpoint;
+import io.freshpipe.server.format.SchemaPendingException;
+import io.freshpipe.server.topic.SimulatedKafka.LoggedRecord;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** A cluster whose logs drop copies, and which checks every report and stored position against Kafka's records. */
+/**
+ * A cluster whose logs drop copies, and which checks every report and stored position against
+ * Kafka's records.
+ */
 final class SimulatedHost implements ReaderHost {
   static final int PARTITION_COUNT = 4;
   static final TopicKey KEY = new TopicKey(1, 1);
   private static final long BASE_TIME = 1_800_000_000_000L;
   private static final RoutingTable TABLE =
-      ClusterMetadata.createInitial("test",
-          IntStream.rangeClosed(1, 3).mapToObj(id -> new NodeEndpoint(id, "h" + id, 1, "h" + id, "z", NodeRole.REPLICA).toNodeInfo(false)).toList(),
-          PARTITION_COUNT,
-          PipelineCompiler.apply(Catalog.EMPTY,
-              "streams: {payments: {retention: 1d, fields: {c: long, m: long}, keys: {card: c, merchant: m}}}", 0).catalog())
+      ClusterMetadata.createInitial(
+              "test",
+              IntStream.rangeClosed(1, 3)
+                  .mapToObj(
+                      id ->
+                          new NodeEndpoint(id, "h" + id, 1, "h" + id, "z", NodeRole.REPLICA)
+                              .toNodeInfo(false))
+                  .toList(),
+              PARTITION_COUNT,
+              PipelineCompiler.apply(
+                      Catalog.EMPTY,
+                      "streams: {payments: {retention: 1d, fields: {c: long, m: long}, keys: {card: c, merchant: m}}}",
+                      0)
+                  .catalog())
           .toRoutingTable();
 
   private record Copy(int id, String entity) {}
 
   final List<String> violations = new ArrayList<>();
-  /** Until when each partition is stalled. The last two are the store of invalid records and the schema registry. */
+
+  /**
+   * Until when each partition is stalled. The last two are the store of invalid records and the
+   * schema registry.
+   */
   final long[] stallEndMillis = new long[PARTITION_COUNT + 2];
+
   final TopicStore store = new TopicStore(List.of());
   boolean hasSlack = true;
   private final VirtualTime time;
@@ -69,7 +86,9 @@ final class SimulatedHost implements ReaderHost {
     this.kafka = kafka;
   }
 
-  int countStoredCopies() { return storedCopies.size(); }
+  int countStoredCopies() {
+    return storedCopies.size();
+  }
 
   long computeAgeMillis(SourcePart part, int partition) {
     return time.getMillis() - provenMillis.getOrDefault(List.of(part, partition), 0L);
@@ -78,7 +97,9 @@ final class SimulatedHost implements ReaderHost {
   void acceptLoss() {
     for (TopicState state : store.listStates()) {
       if (state.loss() != null) {
-        kafka.records.stream().filter(record -> record.isDeleted).forEach(record -> acceptedLostIds.add(record.id));
+        kafka.records.stream()
+            .filter(record -> record.isDeleted)
+            .forEach(record -> acceptedLostIds.add(record.id));
         store.applyCommand(new TopicCommand.AcceptLoss(KEY, state.loss()));
       }
     }
@@ -87,22 +108,28 @@ final class SimulatedHost implements ReaderHost {
   void checkInvalidRecordsAreStored() {
     for (LoggedRecord record : kafka.records) {
       EncodedEvent event = getEvent(record.id);
-      if (isRequired(record, time.getMillis()) && event.getError() != null && !event.isExpired()
-          && !record.isDeleted && !storedInvalidIds.contains(record.id)) {
+      if (isRequired(record, time.getMillis())
+          && event.getError() != null
+          && !event.isExpired()
+          && !record.isDeleted
+          && !storedInvalidIds.contains(record.id)) {
         violations.add("invalid record " + record.id + " is not stored");
       }
     }
   }
 
   long countExpiredRecords() {
-    return kafka.records.stream().filter(record -> isRequired(record, time.getMillis()) && getEvent(record.id).isExpired()).count();
+    return kafka.records.stream()
+        .filter(record -> isRequired(record, time.getMillis()) && getEvent(record.id).isExpired())
+        .count();
   }
 
   @Override
   public CompletableFuture<TopicStoreService.Result> submitCommand(TopicCommand command) {
     // A resent copy commits late.
     time.scheduleTask(random.nextInt(3000), () -> store.applyCommand(command));
-    return time.supplyAfter(random.nextInt(30), () -> new TopicStoreService.Result(true, store.applyCommand(command)));
+    return time.supplyAfter(
+        random.nextInt(30), () -> new TopicStoreService.Result(true, store.applyCommand(command)));
   }
 
   @Override
@@ -117,9 +144,13 @@ final class SimulatedHost implements ReaderHost {
       long checkedMillis = time.getMillis() - computeAgeMillis(progress.part(), partition);
       provenMillis.merge(List.of(progress.part(), partition), barrierMillis, Math::max);
       for (LoggedRecord record : kafka.records) {
-        if (record.commitMillis >= checkedMillis && isRequired(record, barrierMillis)
-            && record.partition % progress.part().count() == progress.part().index() && !isStored(record, partition)) {
-          violations.add("partition %d lacks record %d, which the barrier of %d covers".formatted(partition, record.id, barrierMillis));
+        if (record.commitMillis >= checkedMillis
+            && isRequired(record, barrierMillis)
+            && record.partition % progress.part().count() == progress.part().index()
+            && !isStored(record, partition)) {
+          violations.add(
+              "partition %d lacks record %d, which the barrier of %d covers"
+                  .formatted(partition, record.id, barrierMillis));
         }
       }
     }
@@ -141,16 +172,21 @@ final class SimulatedHost implements ReaderHost {
 
   @Override
   public CompletableFuture<?> storeInvalidRecords(List<QueuedRecord> records) {
-    return time.supplyAfter(random.nextInt(30), () -> {
-      if (isStalled(PARTITION_COUNT)) {
-        throw new IllegalStateException("the store is full");
-      }
-      return storedInvalidIds.addAll(records.stream().map(record -> ByteBuffer.wrap(record.value()).getInt()).toList());
-    });
+    return time.supplyAfter(
+        random.nextInt(30),
+        () -> {
+          if (isStalled(PARTITION_COUNT)) {
+            throw new IllegalStateException("the store is full");
+          }
+          return storedInvalidIds.addAll(
+              records.stream().map(record -> ByteBuffer.wrap(record.value()).getInt()).toList());
+        });
   }
 
   @Override
-  public boolean tryTakePermit() { return hasSlack && random.nextBoolean(); }
+  public boolean tryTakePermit() {
+    return hasSlack && random.nextBoolean();
+  }
 
   /** A stalled partition acknowledges a prefix at most, and may store the rest later. */
   private CompletableFuture<List<WriteResult>> writeBatch(List<EncodedEvent> events) {
@@ -159,19 +195,29 @@ final class SimulatedHost implements ReaderHost {
     if (isStalled && random.nextBoolean()) {
       time.scheduleTask(random.nextInt(3000), () -> events.forEach(this::appendEvent));
     }
-    return time.supplyAfter(random.nextInt(isStalled ? 600 : 30), () -> {
-      events.subList(0, acknowledgedCount).forEach(this::appendEvent);
-      return IntStream.range(0, events.size())
-          .mapToObj(index -> new WriteResult(index < acknowledgedCount ? WriteStatus.ACCEPTED : WriteStatus.UNKNOWN, 0, Map.of(), null))
-          .toList();
-    });
+    return time.supplyAfter(
+        random.nextInt(isStalled ? 600 : 30),
+        () -> {
+          events.subList(0, acknowledgedCount).forEach(this::appendEvent);
+          return IntStream.range(0, events.size())
+              .mapToObj(
+                  index ->
+                      new WriteResult(
+                          index < acknowledgedCount ? WriteStatus.ACCEPTED : WriteStatus.UNKNOWN,
+                          0,
+                          Map.of(),
+                          null))
+              .toList();
+        });
   }
 
   private void appendEvent(EncodedEvent event) {
     LoggedRecord record = kafka.records.get((int) (BASE_TIME - event.getEventTime()));
     EncodedEvent.KeyRecord key = event.getRecords().getFirst();
-    if (storedCopies.add(new Copy(record.id, key.entity())) && !record.isDeleted
-        && lastIds.merge(List.of(record.partition, key.partition()), record.id, Math::max) != record.id) {
+    if (storedCopies.add(new Copy(record.id, key.entity()))
+        && !record.isDeleted
+        && lastIds.merge(List.of(record.partition, key.partition()), record.id, Math::max)
+            != record.id) {
       violations.add("record " + record.id + " was overtaken in partition " + key.partition());
     }
   }
@@ -182,13 +228,30 @@ final class SimulatedHost implements ReaderHost {
 
   private boolean isStored(LoggedRecord record, int partition) {
     return getEvent(record.id).getRecords().stream()
-        .allMatch(key -> key.partition() != partition || storedCopies.contains(new Copy(record.id, key.entity())));
+        .allMatch(
+            key ->
+                key.partition() != partition
+                    || storedCopies.contains(new Copy(record.id, key.entity())));
   }
 
-  private boolean isStalled(int index) { return time.getMillis() < stallEndMillis[index]; }
+  private boolean isStalled(int index) {
+    return time.getMillis() < stallEndMillis[index];
+  }
 
   private EncodedEvent getEvent(int id) {
-    return eventsById.computeIfAbsent(id, _ -> encoder.encode("payments",
-        Map.of("event_id", id, "event_time", id % 53 == 0 ? 0 : BASE_TIME - id, "c", id % 37 == 0 ? "invalid" : id % 11, "m", id % 3)));
+    return eventsById.computeIfAbsent(
+        id,
+        _ ->
+            encoder.encode(
+                "payments",
+                Map.of(
+                    "event_id",
+                    id,
+                    "event_time",
+                    id % 53 == 0 ? 0 : BASE_TIME - id,
+                    "c",
+                    id % 37 == 0 ? "invalid" : id % 11,
+                    "m",
+                    id % 3)));
   }
 }

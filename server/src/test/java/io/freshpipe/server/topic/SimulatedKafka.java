@@ -1,22 +1,25 @@
 package io.freshpipe.server.topic;
 
-import java.util.function.Supplier;
 import io.freshpipe.core.topic.TopicPosition;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.ArrayList;
 import io.freshpipe.core.topic.TopicState;
 import java.nio.ByteBuffer;
-import java.util.Map;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.Node;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 
-/** One topic on three brokers, each of which learns of changes with its own delay. One broker at a time is faulty. */
+/**
+ * One topic on three brokers, each of which learns of changes with its own delay. One broker at a
+ * time is faulty.
+ */
 final class SimulatedKafka implements Brokers {
   private static final int BROKER_COUNT = 3;
   private static final int NO_BROKER = -1;
@@ -28,7 +31,10 @@ final class SimulatedKafka implements Brokers {
     long commitMillis = Long.MAX_VALUE;
     boolean isDeleted;
 
-    LoggedRecord(int id, int partition) { this.id = id; this.partition = partition; }
+    LoggedRecord(int id, int partition) {
+      this.id = id;
+      this.partition = partition;
+    }
   }
 
   private static final class Partition {
@@ -37,7 +43,9 @@ final class SimulatedKafka implements Brokers {
     Leader leader;
     int startOffset;
 
-    int getStableOffset() { return transaction.isEmpty() ? log.size() : log.lastIndexOf(transaction.getFirst()); }
+    int getStableOffset() {
+      return transaction.isEmpty() ? log.size() : log.lastIndexOf(transaction.getFirst());
+    }
   }
 
   final List<LoggedRecord> records = new ArrayList<>();
@@ -49,7 +57,7 @@ final class SimulatedKafka implements Brokers {
   private final Map<Integer, Integer> deposedEnds = new HashMap<>();
   private int faultyId = NO_BROKER;
   // The faulty broker, or one that only the readers cannot reach.
-private int silentId = NO_BROKER;
+  private int silentId = NO_BROKER;
 
   SimulatedKafka(VirtualTime time, SplittableRandom random) {
     this.time = time;
@@ -79,13 +87,15 @@ private int silentId = NO_BROKER;
     int index = random.nextInt(partitions.size());
     List<LoggedRecord> transaction = partitions.get(index).transaction;
     transaction.add(appendRecord(index));
-    time.scheduleTask(durationMillis, () -> {
-      if (random.nextBoolean()) {
-        transaction.forEach(record -> record.commitMillis = time.getMillis());
-      }
-      transaction.clear();
-      appendRecord(index);
-    });
+    time.scheduleTask(
+        durationMillis,
+        () -> {
+          if (random.nextBoolean()) {
+            transaction.forEach(record -> record.commitMillis = time.getMillis());
+          }
+          transaction.clear();
+          appendRecord(index);
+        });
   }
 
   void deleteOldRecords() {
@@ -107,11 +117,14 @@ private int silentId = NO_BROKER;
         electLeader(partition, partition.leader.epoch() + 1);
       }
     }
-    time.scheduleTask(durationMillis, () -> {
-      silentId = NO_BROKER; faultyId = NO_BROKER;
-      deposedEnds.clear();
-      Arrays.setAll(views, _ -> createCurrentView());
-    });
+    time.scheduleTask(
+        durationMillis,
+        () -> {
+          silentId = NO_BROKER;
+          faultyId = NO_BROKER;
+          deposedEnds.clear();
+          Arrays.setAll(views, _ -> createCurrentView());
+        });
   }
 
   @Override
@@ -125,17 +138,27 @@ private int silentId = NO_BROKER;
   }
 
   @Override
-  public CompletableFuture<Map<Integer, Long>> fetchEndOffsets(Node broker, Map<Integer, Integer> epochsByPartition) {
-    return answerRequest(broker, () -> {
-      Map<Integer, Long> offsets = new HashMap<>();
-      epochsByPartition.forEach((index, epoch) -> {
-        if (!new Leader(broker.id(), epoch).equals(views[broker.id()].leaders().get(index))) {
-          throw new KafkaException("not the leader");
-        }
-        offsets.put(index, (long) (broker.id() == faultyId ? deposedEnds.get(index) : partitions.get(index).log.size()));
-      });
-      return offsets;
-    });
+  public CompletableFuture<Map<Integer, Long>> fetchEndOffsets(
+      Node broker, Map<Integer, Integer> epochsByPartition) {
+    return answerRequest(
+        broker,
+        () -> {
+          Map<Integer, Long> offsets = new HashMap<>();
+          epochsByPartition.forEach(
+              (index, epoch) -> {
+                if (!new Leader(broker.id(), epoch)
+                    .equals(views[broker.id()].leaders().get(index))) {
+                  throw new KafkaException("not the leader");
+                }
+                offsets.put(
+                    index,
+                    (long)
+                        (broker.id() == faultyId
+                            ? deposedEnds.get(index)
+                            : partitions.get(index).log.size()));
+              });
+          return offsets;
+        });
   }
 
   /** Returns a cursor that may stay with a deposed leader. */
@@ -143,7 +166,8 @@ private int silentId = NO_BROKER;
     boolean followsDeposedLeader = random.nextBoolean();
     return new TopicCursor() {
       @Override
-      public List<Entry> pollEntries(Map<Integer, TopicPosition> positions) throws MissingPositionException {
+      public List<Entry> pollEntries(Map<Integer, TopicPosition> positions)
+          throws MissingPositionException {
         List<Entry> entries = new ArrayList<>();
         for (int index : positions.keySet()) {
           Partition partition = partitions.get(index);
@@ -155,7 +179,10 @@ private int silentId = NO_BROKER;
           end = followsDeposedLeader ? Math.min(end, deposedEnds.getOrDefault(index, end)) : end;
           for (int offset = start; offset < end; offset++) {
             LoggedRecord record = partition.log.get(offset);
-            byte[] value = record.commitMillis == Long.MAX_VALUE ? null : ByteBuffer.allocate(4).putInt(record.id).array();
+            byte[] value =
+                record.commitMillis == Long.MAX_VALUE
+                    ? null
+                    : ByteBuffer.allocate(4).putInt(record.id).array();
             entries.add(new Entry(index, offset + 1L, 0, value));
           }
         }
@@ -164,17 +191,29 @@ private int silentId = NO_BROKER;
 
       @Override
       public Map<Integer, TopicState.LoadRange> fetchRanges(int partitionCount) {
-        return IntStream.range(0, partitionCount).boxed().collect(Collectors.toMap(index -> index,
-            index -> new TopicState.LoadRange(partitions.get(index).startOffset, partitions.get(index).getStableOffset())));
+        return IntStream.range(0, partitionCount)
+            .boxed()
+            .collect(
+                Collectors.toMap(
+                    index -> index,
+                    index ->
+                        new TopicState.LoadRange(
+                            partitions.get(index).startOffset,
+                            partitions.get(index).getStableOffset())));
       }
     };
   }
 
   private <T> CompletableFuture<T> answerRequest(Node broker, Supplier<T> answer) {
     if (broker.id() == silentId) {
-      return time.supplyAfter(random.nextInt(100), () -> { throw new KafkaException("no answer"); });
+      return time.supplyAfter(
+          random.nextInt(100),
+          () -> {
+            throw new KafkaException("no answer");
+          });
     }
-    return time.supplyAfter(random.nextInt(10), answer).thenCompose(value -> time.supplyAfter(random.nextInt(10), () -> value));
+    return time.supplyAfter(random.nextInt(10), answer)
+        .thenCompose(value -> time.supplyAfter(random.nextInt(10), () -> value));
   }
 
   private LoggedRecord appendRecord(int index) {
@@ -189,16 +228,27 @@ private int silentId = NO_BROKER;
   }
 
   private int selectHealthyBroker() {
-    return faultyId == NO_BROKER ? random.nextInt(BROKER_COUNT) : (faultyId + random.nextInt(1, BROKER_COUNT)) % BROKER_COUNT;
+    return faultyId == NO_BROKER
+        ? random.nextInt(BROKER_COUNT)
+        : (faultyId + random.nextInt(1, BROKER_COUNT)) % BROKER_COUNT;
   }
 
-  private void updateView(int brokerId) { views[brokerId] = createCurrentView(); }
+  private void updateView(int brokerId) {
+    views[brokerId] = createCurrentView();
+  }
 
   private View createCurrentView() {
-    return new View("topic-id",
-        partitions.stream().collect(Collectors.toMap(partitions::indexOf, partition -> partition.leader)),
-        IntStream.range(0, BROKER_COUNT).filter(id -> id != faultyId).mapToObj(SimulatedKafka::createNode).toList());
+    return new View(
+        "topic-id",
+        partitions.stream()
+            .collect(Collectors.toMap(partitions::indexOf, partition -> partition.leader)),
+        IntStream.range(0, BROKER_COUNT)
+            .filter(id -> id != faultyId)
+            .mapToObj(SimulatedKafka::createNode)
+            .toList());
   }
 
-  private static Node createNode(int id) { return new Node(id, "broker", id); }
+  private static Node createNode(int id) {
+    return new Node(id, "broker", id);
+  }
 }

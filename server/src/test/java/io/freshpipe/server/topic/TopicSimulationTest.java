@@ -1,20 +1,21 @@
 package io.freshpipe.server.topic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshpipe.client.routing.ReceivedBarrier;
-import io.freshpipe.protocol.message.SourcePart;
-import io.freshpipe.protocol.catalog.StreamTopic;
-import java.util.concurrent.TimeUnit;
 import io.freshpipe.core.topic.TopicPosition;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.ArrayList;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.catalog.StreamTopic;
+import io.freshpipe.protocol.message.SourcePart;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -41,13 +42,24 @@ class TopicSimulationTest {
     boolean isKilled;
 
     ReaderProcess(SourcePart part) {
-      context = new ReaderContext(SimulatedHost.KEY, StreamTopic.Start.EARLIEST, part, host, kafka.openCursor(), kafka.openCursor(), tasks::add, () -> BUFFER_BYTES);
+      context =
+          new ReaderContext(
+              SimulatedHost.KEY,
+              StreamTopic.Start.EARLIEST,
+              part,
+              host,
+              kafka.openCursor(),
+              kafka.openCursor(),
+              tasks::add,
+              () -> BUFFER_BYTES);
       runLoop();
     }
 
     void runLoop() {
       if (!isKilled) {
-        time.scheduleTask(time.getMillis() < resumeMillis ? resumeMillis - time.getMillis() : runStep(), this::runLoop);
+        time.scheduleTask(
+            time.getMillis() < resumeMillis ? resumeMillis - time.getMillis() : runStep(),
+            this::runLoop);
       }
     }
 
@@ -55,18 +67,24 @@ class TopicSimulationTest {
       while (!tasks.isEmpty()) {
         tasks.remove().run();
       }
-      if (state == null || state.isCompletedExceptionally() || (reader != null && reader.hasEnded())) {
+      if (state == null
+          || state.isCompletedExceptionally()
+          || (reader != null && reader.hasEnded())) {
         reader = null;
         prober = new EndOffsetProber(kafka, context.part());
         state = ReaderStartup.loadState(context, prober, time.getNanos());
       } else if (reader == null && state.isDone()) {
         reader = new TopicReader(context, prober, state.join(), time.getNanos());
       }
-      return reader == null ? 5 : Math.clamp(TimeUnit.NANOSECONDS.toMillis(reader.runStep(time.getNanos())), 1, 5);
+      return reader == null
+          ? 5
+          : Math.clamp(TimeUnit.NANOSECONDS.toMillis(reader.runStep(time.getNanos())), 1, 5);
     }
   }
 
-  static IntStream listSeeds() { return IntStream.range(0, Integer.getInteger("topic.seeds", 40)); }
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("topic.seeds", 40));
+  }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
@@ -99,7 +117,10 @@ class TopicSimulationTest {
       }
     }
     assertRecovery();
-    assertThat(host.store.listStates().getFirst().positions().values().stream().mapToLong(TopicPosition::expiredCount).sum())
+    assertThat(
+            host.store.listStates().getFirst().positions().values().stream()
+                .mapToLong(TopicPosition::expiredCount)
+                .sum())
         .isEqualTo(host.countExpiredRecords());
   }
 
@@ -119,9 +140,15 @@ class TopicSimulationTest {
   void provesNothingFromAPartitionThatEndsBelowThePosition() {
     isProducing = false;
     startSimulation(1, true);
-    BarrierTracker tracker = new BarrierTracker(host, new EndOffsetProber(kafka, PARTS.getFirst()), Runnable::run, 0);
+    BarrierTracker tracker =
+        new BarrierTracker(host, new EndOffsetProber(kafka, PARTS.getFirst()), Runnable::run, 0);
     Map<Integer, TopicPosition> positions = Map.of(0, new TopicPosition(1000, 0, 0, 0));
-    time.repeatTask(() -> 5, () -> { tracker.pollProbe(positions, time.getNanos()); tracker.recordPositions(positions); });
+    time.repeatTask(
+        () -> 5,
+        () -> {
+          tracker.pollProbe(positions, time.getNanos());
+          tracker.recordPositions(positions);
+        });
     time.runFor(2000);
     assertThat(tracker.getReadBarrier()).isEqualTo(ReceivedBarrier.NONE);
     assertThat(tracker.findProbeProblem(time.getNanos())).contains("ends below");
@@ -133,7 +160,13 @@ class TopicSimulationTest {
     host = new SimulatedHost(time, random, kafka);
     host.hasSlack = hasSlack;
     IntStream.range(0, 100).forEach(_ -> kafka.produceRecord());
-    time.repeatTask(() -> random.nextInt(20), () -> { if (isProducing) { kafka.produceRecord(); } });
+    time.repeatTask(
+        () -> random.nextInt(20),
+        () -> {
+          if (isProducing) {
+            kafka.produceRecord();
+          }
+        });
     PARTS.forEach(part -> processes.add(new ReaderProcess(part)));
   }
 
@@ -151,7 +184,9 @@ class TopicSimulationTest {
         time.scheduleTask(durationMillis + 2000L, () -> former.isKilled = true);
       }
       case 7 -> host.acceptLoss();
-      default -> host.stallEndMillis[random.nextInt(host.stallEndMillis.length)] = time.getMillis() + durationMillis;
+      default ->
+          host.stallEndMillis[random.nextInt(host.stallEndMillis.length)] =
+              time.getMillis() + durationMillis;
     }
   }
 
@@ -166,6 +201,9 @@ class TopicSimulationTest {
   }
 
   private long computeAgeMillis(int partition) {
-    return PARTS.stream().mapToLong(part -> host.computeAgeMillis(part, partition)).max().orElseThrow();
+    return PARTS.stream()
+        .mapToLong(part -> host.computeAgeMillis(part, partition))
+        .max()
+        .orElseThrow();
   }
 }
