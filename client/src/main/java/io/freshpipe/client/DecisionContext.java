@@ -14,11 +14,11 @@ public record DecisionContext(List<ReadResult> results, long waitedMillis) {
     this(results, 0);
   }
 
-  /** Returns the worst status of the results. */
+  /** Returns the worst status of the results that were not skipped. */
   public ReadStatus getStatus() {
     ReadStatus worstStatus = ReadStatus.FRESH;
     for (ReadResult result : results) {
-      if (result.status().compareTo(worstStatus) > 0) {
+      if (result.status() != ReadStatus.SKIPPED && result.status().compareTo(worstStatus) > 0) {
         worstStatus = result.status();
       }
     }
@@ -29,6 +29,9 @@ public record DecisionContext(List<ReadResult> results, long waitedMillis) {
   public OptionalLong getStalenessBoundMillis() {
     long highestBound = 0;
     for (ReadResult result : results) {
+      if (result.status() == ReadStatus.SKIPPED) {
+        continue;
+      }
       if (result.stalenessBoundMillis().isEmpty()) {
         return OptionalLong.empty();
       }

@@ -136,7 +136,7 @@ public final class EventEncoder {
   }
 
   /** Copies nested maps too, since the caller may reuse them before the event is encoded again. */
-  private static Map<String, @Nullable Object> copyProperties(Map<?, ?> properties, int maxDepth) {
+  static Map<String, @Nullable Object> copyProperties(Map<?, ?> properties, int maxDepth) {
     Map<String, @Nullable Object> copy = new HashMap<>();
     properties.forEach(
         (name, value) ->

@@ -4,6 +4,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.ScalarValues;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HashMap;
@@ -78,7 +79,7 @@ final class EventLayout {
     return createInput(
         decodeText(record, cursor.getEventIdStart(), cursor.getEventIdLength()),
         cursor.getTimeMillis(),
-        index -> cursor.isNull(index) ? null : decodeValue(cursor, index));
+        index -> ScalarValues.getField(cursor, index, schema.fields().get(index).type()));
   }
 
   /**
@@ -126,17 +127,6 @@ final class EventLayout {
       }
     }
     return true;
-  }
-
-  private Object decodeValue(RecordCursor cursor, int index) {
-    return switch (schema.fields().get(index).type()) {
-      case STRING ->
-          decodeText(
-              cursor.getArray(), cursor.getStringStart(index), cursor.getStringLength(index));
-      case LONG -> cursor.getLong(index);
-      case DOUBLE -> cursor.getDouble(index);
-      case BOOLEAN -> cursor.getBoolean(index);
-    };
   }
 
   private static String decodeText(byte[] array, int start, int length) {

@@ -1,12 +1,13 @@
 package io.freshpipe.client;
 
 import io.freshpipe.protocol.ByteReader;
-import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.record.ValueTag;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ public final class Features {
 
   private final ViewDefinition view;
   private final byte[] encodedValues;
+  private final List<String> selectedNames;
   private volatile @Nullable Decoded decoded;
 
   private record Decoded(
@@ -33,6 +35,12 @@ public final class Features {
 
   /** Wraps one tagged value for each feature and derived feature of {@code view}. */
   public Features(ViewDefinition view, byte[] encodedValues) {
+    this(view, encodedValues, List.of());
+  }
+
+  /** Exposes only the features in {@code selectedNames}, or all if it is empty. */
+  public Features(ViewDefinition view, byte[] encodedValues, List<String> selectedNames) {
+    this.selectedNames = selectedNames;
     this.view = view;
     this.encodedValues = encodedValues;
   }
@@ -95,9 +103,7 @@ public final class Features {
   private Decoded decode() {
     Decoded result = decoded;
     if (result == null) {
-      List<String> names = new ArrayList<>();
-      view.features().forEach(feature -> names.add(feature.name()));
-      view.derived().forEach(derived -> names.add(derived.name()));
+      List<String> names = view.listAnswerNames();
       Map<String, @Nullable Object> values = new LinkedHashMap<>();
       Map<String, String> errors = new LinkedHashMap<>();
       ByteReader reader = new ByteReader(encodedValues);
@@ -108,6 +114,9 @@ public final class Features {
           value = null;
         }
         values.put(name, value);
+      }
+      if (!selectedNames.isEmpty()) {
+        values.keySet().retainAll(new HashSet<>(selectedNames));
       }
       List<String> incompleteFeatures =
           reader.hasRemaining() && reader.readByte() == ValueTag.INCOMPLETE_FEATURES
@@ -126,16 +135,10 @@ public final class Features {
   private static @Nullable Object readValue(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case ValueTag.NULL -> null;
-      case ValueTag.FALSE -> false;
-      case ValueTag.TRUE -> true;
-      case ValueTag.LONG -> Long.valueOf(reader.readSignedVarLong());
-      case ValueTag.DOUBLE -> Double.valueOf(reader.readDouble());
-      case ValueTag.STRING -> reader.readString();
       case ValueTag.LIST -> readElements(reader);
       case ValueTag.BIG_INTEGER -> new BigInteger(reader.readBytes());
       case ValueTag.ERROR -> new FeatureError(reader.readString());
-      default -> throw new MalformedDataException("a feature has the unknown tag " + tag);
+      default -> ScalarValues.readValue(tag, reader);
     };
   }
 

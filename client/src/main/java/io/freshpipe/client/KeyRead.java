@@ -1,29 +1,70 @@
 package io.freshpipe.client;
 
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.ReadArguments;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One key to read from one view.
+ * One key to read from one view. If {@code key} or a part of {@code group} is null, the result is
+ * {@link ReadStatus#SKIPPED}.
  *
  * @param version a view version, or {@link Catalog#ACTIVE_VERSION}
+ * @param group a string, number or boolean for each part of the view's {@code group_by}
+ * @param features the names of the features to return, or empty for all
  */
-public record KeyRead(String view, int version, String key) {
-  /** Throws {@link IllegalArgumentException} for a negative version or an invalid key. */
+public record KeyRead(
+    String view,
+    int version,
+    @Nullable String key,
+    List<@Nullable Object> group,
+    List<String> features) {
+  /** Throws {@link IllegalArgumentException} for a negative version or an invalid name or key. */
   public KeyRead {
     if (version < 0) {
       throw new IllegalArgumentException("version must not be negative, but is " + version);
     }
-    if (view == null || key == null) {
-      throw new IllegalArgumentException(
-          "view and key must not be null, but view is %s and key is %s; omit the read of a null key"
-              .formatted(view, key));
+    if (view == null) {
+      throw new IllegalArgumentException("view must not be null");
     }
     Limits.checkText("view", view, Limits.MAX_KEY_BYTES);
-    Limits.checkText("key", key, Limits.MAX_KEY_BYTES);
+    if (key != null) {
+      Limits.checkText("key", key, Limits.MAX_KEY_BYTES);
+    }
+    if (features.size() > ReadArguments.MAX_ELEMENTS) {
+      throw new IllegalArgumentException(
+          "features has " + features.size() + " names; the limit is " + ReadArguments.MAX_ELEMENTS);
+    }
+    features = List.copyOf(features);
+    features.forEach(
+        name -> Limits.checkText("a name in features", name, Limits.MAX_FEATURE_NAME_BYTES));
+    group =
+        group.isEmpty()
+            ? Collections.emptyList()
+            : Collections.unmodifiableList(new ArrayList<>(group));
+  }
+
+  public KeyRead(String view, int version, @Nullable String key) {
+    this(view, version, key, Collections.emptyList(), List.of());
   }
 
   /** Reads the view's active version. */
-  public KeyRead(String view, String key) {
+  public KeyRead(String view, @Nullable String key) {
     this(view, Catalog.ACTIVE_VERSION, key);
+  }
+
+  public KeyRead withGroup(@Nullable Object... parts) {
+    return new KeyRead(view, version, key, Arrays.asList(parts), features);
+  }
+
+  public KeyRead withFeatures(String... names) {
+    return new KeyRead(view, version, key, group, List.of(names));
+  }
+
+  public boolean hasNullKeyPart() {
+    return key == null || group.contains(null);
   }
 }

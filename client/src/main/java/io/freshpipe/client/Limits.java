@@ -14,6 +14,10 @@ public final class Limits {
   public static final long MAX_EVENT_TIME_LEAD_MILLIS = 5 * 60_000;
 
   public static final int MAX_READS_PER_DECISION = 1000;
+  public static final int MAX_FEATURE_NAME_BYTES = 128;
+
+  /** The limit on the strings in one view's request fields together. */
+  public static final int MAX_REQUEST_STRING_BYTES = 8192;
 
   /** The limit on the encoded features of all of a decision's keys. */
   public static final int MAX_DECISION_BYTES = 16 << 20;

@@ -1,19 +1,23 @@
 package io.freshpipe.client;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The options of one decision's reads. Invalid values throw {@link IllegalArgumentException}.
  *
  * @param session the session to follow and advance, or null for the client's own
+ * @param request the values of the views' request fields, by name. Other names are ignored.
  */
 public record ReadOptions(
     Duration maxStaleness,
     OnStale onStale,
     Duration timeout,
     Consistency consistency,
-    @Nullable Session session) {
+    @Nullable Session session,
+    Map<String, @Nullable Object> request) {
   public static final ReadOptions DEFAULT =
       new ReadOptions(
           Limits.STALENESS_BUDGET,
@@ -33,23 +37,44 @@ public record ReadOptions(
     Limits.checkTimeout(timeout);
   }
 
+  public ReadOptions(
+      Duration maxStaleness,
+      OnStale onStale,
+      Duration timeout,
+      Consistency consistency,
+      @Nullable Session session) {
+    this(maxStaleness, onStale, timeout, consistency, session, Collections.emptyMap());
+  }
+
+  /** Copies {@code newRequest}, which follows the input rules for events. */
+  public ReadOptions withRequest(Map<String, ? extends @Nullable Object> newRequest) {
+    return new ReadOptions(
+        maxStaleness,
+        onStale,
+        timeout,
+        consistency,
+        session,
+        Collections.unmodifiableMap(
+            EventEncoder.copyProperties(newRequest, EventEncoder.MAX_COPIED_DEPTH)));
+  }
+
   public ReadOptions withMaxStaleness(Duration newMaxStaleness) {
-    return new ReadOptions(newMaxStaleness, onStale, timeout, consistency, session);
+    return new ReadOptions(newMaxStaleness, onStale, timeout, consistency, session, request);
   }
 
   public ReadOptions withOnStale(OnStale newOnStale) {
-    return new ReadOptions(maxStaleness, newOnStale, timeout, consistency, session);
+    return new ReadOptions(maxStaleness, newOnStale, timeout, consistency, session, request);
   }
 
   public ReadOptions withTimeout(Duration newTimeout) {
-    return new ReadOptions(maxStaleness, onStale, newTimeout, consistency, session);
+    return new ReadOptions(maxStaleness, onStale, newTimeout, consistency, session, request);
   }
 
   public ReadOptions withConsistency(Consistency newConsistency) {
-    return new ReadOptions(maxStaleness, onStale, timeout, newConsistency, session);
+    return new ReadOptions(maxStaleness, onStale, timeout, newConsistency, session, request);
   }
 
   public ReadOptions withSession(Session newSession) {
-    return new ReadOptions(maxStaleness, onStale, timeout, consistency, newSession);
+    return new ReadOptions(maxStaleness, onStale, timeout, consistency, newSession, request);
   }
 }

@@ -1,5 +1,7 @@
 package io.freshpipe.client;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param offset the answer reflects exactly the events up to this offset; 0 if {@code REFUSED}
  * @param partition the key's partition, or -1 if the view is unknown
  * @param nodeId the node that answered, or {@link NodeAddress#NO_NODE}
- * @param features empty if {@code REFUSED}
- * @param cause null if {@code FRESH}
+ * @param features empty if {@code REFUSED} or {@code SKIPPED}
+ * @param cause null if {@code FRESH} or {@code SKIPPED}
  * @param error describes {@code cause}, and names the partition and the stage or source
+ * @param group the parts of the key that follow {@code key}
  */
 public record ReadResult(
     String view,
     int version,
-    String key,
+    @Nullable String key,
     ReadStatus status,
     OptionalLong stalenessBoundMillis,
     long evaluatedAt,
@@ -28,4 +31,35 @@ public record ReadResult(
     int nodeId,
     Features features,
     @Nullable ReadCause cause,
-    @Nullable String error) {}
+    @Nullable String error,
+    List<@Nullable Object> group) {
+  /** Creates the result for a view without {@code group_by}. */
+  public ReadResult(
+      String view,
+      int version,
+      @Nullable String key,
+      ReadStatus status,
+      OptionalLong stalenessBoundMillis,
+      long evaluatedAt,
+      long offset,
+      int partition,
+      int nodeId,
+      Features features,
+      @Nullable ReadCause cause,
+      @Nullable String error) {
+    this(
+        view,
+        version,
+        key,
+        status,
+        stalenessBoundMillis,
+        evaluatedAt,
+        offset,
+        partition,
+        nodeId,
+        features,
+        cause,
+        error,
+        Collections.emptyList());
+  }
+}

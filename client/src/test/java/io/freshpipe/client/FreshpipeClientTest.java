@@ -196,13 +196,6 @@ class FreshpipeClientTest {
   }
 
   @Test
-  void nullKeyErrorNamesTheView() {
-    assertThatThrownBy(() -> new KeyRead("cards", null))
-        .isInstanceOf(IllegalArgumentException.class)
-        .hasMessageContaining("view is cards and key is null");
-  }
-
-  @Test
   void tlsContextVerifiesHostNames() {
     assertThat(
             Credentials.NONE

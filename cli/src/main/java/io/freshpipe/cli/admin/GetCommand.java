@@ -9,7 +9,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -21,7 +23,8 @@ import tools.jackson.databind.node.ObjectNode;
     footer = {
       "%nExamples:",
       "  freshpipe get card_activity c-17",
-      "  freshpipe get card_activity c-17 --version 2 --json"
+      "  freshpipe get card_activity c-17 --version 2 --json",
+      "  freshpipe get card_merchant c-17 m-4 --request '{\"amount_minor\": 1250}'"
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class GetCommand implements Runnable {
@@ -32,6 +35,25 @@ public final class GetCommand implements Runnable {
 
   @Parameters(index = "1", paramLabel = "KEY", description = "The entity's key.")
   private String key;
+
+  @Parameters(
+      index = "2..*",
+      paramLabel = "PART",
+      description = "A value for each part of the view's group_by.")
+  private List<String> group = new ArrayList<>();
+
+  @Option(
+      names = "--features",
+      paramLabel = "NAME",
+      split = ",",
+      description = "The features to read. Default: all.")
+  private List<String> features = new ArrayList<>();
+
+  @Option(
+      names = "--request",
+      paramLabel = "JSON",
+      description = "An object with the view's request fields.")
+  private String requestJson = "{}";
 
   @Option(
       names = "--version",
@@ -52,13 +74,23 @@ public final class GetCommand implements Runnable {
 
   @Override
   public void run() {
-    if (key.contains("\uFFFD")) {
+    if ((key + group + requestJson).contains("\uFFFD")) {
       throw new CommandException(
-          "KEY has bytes that the locale cannot decode; pass it as UTF-8, and set LC_ALL=C.UTF-8");
+          "KEY, PART or --request has bytes that the locale cannot decode; pass it as UTF-8, and set LC_ALL=C.UTF-8");
     }
     ObjectNode request =
         JsonNodeFactory.instance.objectNode().put("max_staleness_ms", maxStalenessMillis);
-    request.putArray("reads").addObject().put("view", view).put("key", key).put("version", version);
+    ObjectNode read =
+        request.putArray("reads").addObject().put("view", view).put("version", version);
+    group.forEach(read.putArray("key").add(key)::add);
+    if (!features.isEmpty()) {
+      features.forEach(read.putArray("features")::add);
+    }
+    try {
+      request.set("request", JsonMapper.shared().readValue(requestJson, JsonNode.class));
+    } catch (JacksonException e) {
+      throw new CommandException("--request is not JSON: " + e.getOriginalMessage());
+    }
     if (allowsStale) {
       request.put("on_stale", "mark").put("consistency", "session");
     }
@@ -97,7 +129,7 @@ public final class GetCommand implements Runnable {
         .formatted(
             view,
             result.path("version").asInt(),
-            key,
+            group.isEmpty() ? key : result.path("key").toString(),
             result.path("status").asString(),
             result.path("staleness_bound_ms").asLong(),
             result.path("offset").asLong(),

@@ -10,6 +10,7 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.StoredKeys;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,7 @@ final class Decision {
   private final Runnable refreshWaiter = this::resumeAfterRefresh;
   // By index in reads. A read of an unknown view has no entry.
   private final Map<Integer, PendingRead> pendingReads = new LinkedHashMap<>();
-  private final List<KeyRead> ambiguousReads = new ArrayList<>();
+  private final Map<KeyRead, String> errorsByInvalidRead = new HashMap<>();
   private boolean isStarted;
 
   // The session's id when the decision began to wait for a table, and then that of its reads.
@@ -71,11 +73,24 @@ final class Decision {
   }
 
   static ReadResult createRefusal(KeyRead read, int partition, ReadCause cause, String error) {
+    return createEmptyResult(read, ReadStatus.REFUSED, partition, cause, error);
+  }
+
+  static ReadResult createSkippedResult(KeyRead read) {
+    return createEmptyResult(read, ReadStatus.SKIPPED, UNKNOWN_PARTITION, null, null);
+  }
+
+  private static ReadResult createEmptyResult(
+      KeyRead read,
+      ReadStatus status,
+      int partition,
+      @Nullable ReadCause cause,
+      @Nullable String error) {
     return new ReadResult(
         read.view(),
         read.version(),
         read.key(),
-        ReadStatus.REFUSED,
+        status,
         OptionalLong.empty(),
         0,
         0,
@@ -83,7 +98,8 @@ final class Decision {
         NodeAddress.NO_NODE,
         Features.EMPTY,
         cause,
-        error);
+        error,
+        read.group());
   }
 
   void start() {
@@ -131,39 +147,55 @@ final class Decision {
   private void startReads() {
     isStarted = true;
     RoutingTable table = context.routing().findTable();
-    if (table != null && !reads.isEmpty()) {
+    if (table != null && !reads.stream().allMatch(KeyRead::hasNullKeyPart)) {
       historyId = table.history().getCurrentId();
       isSessionReset = session.takeUnreportedReset();
     }
     Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
     for (int i = 0; i < reads.size() && !isSessionReset; i++) {
       ViewEntry view = findView(reads.get(i));
-      String storedKey =
-          view == null
-              ? null
-              : StoredKeys.findStoredKey(
-                  context.routing().getTable().catalog(), view.definition(), reads.get(i).key());
-      if (view != null && storedKey == null) {
-        ambiguousReads.add(reads.get(i));
-      }
-      if (view != null && storedKey != null) {
-        EntityKey key = new EntityKey(view.definition().entityId(), storedKey);
-        PendingRead read =
-            new PendingRead(
-                context,
-                selector,
-                reads.get(i),
-                key.entityId(),
-                storedKey,
-                options,
-                session,
-                lastReadByKey.get(key),
-                this::requestAdvance);
-        pendingReads.put(i, read);
-        lastReadByKey.put(key, read);
+      if (view != null && !reads.get(i).hasNullKeyPart()) {
+        startRead(i, view.definition(), lastReadByKey);
       }
     }
     requestAdvance();
+  }
+
+  private void startRead(
+      int index, ViewDefinition view, Map<EntityKey, PendingRead> lastReadByKey) {
+    KeyRead read = reads.get(index);
+    String storedKey =
+        StoredKeys.findStoredKey(
+            context.routing().getTable().catalog(), view, Objects.requireNonNull(read.key()));
+    if (storedKey == null) {
+      errorsByInvalidRead.put(
+          read,
+          "the streams of view '%s' store the key '%s' both as a long and as a string; write and read it as plain digits, with no leading zero"
+              .formatted(read.view(), read.key()));
+      return;
+    }
+    BoundArguments arguments;
+    try {
+      arguments = new BoundArguments(view, read, options);
+    } catch (IllegalArgumentException e) {
+      errorsByInvalidRead.put(read, "in a read of view '" + read.view() + "', " + e.getMessage());
+      return;
+    }
+    EntityKey key = new EntityKey(view.entityId(), storedKey);
+    PendingRead pendingRead =
+        new PendingRead(
+            context,
+            selector,
+            read,
+            key.entityId(),
+            storedKey,
+            arguments,
+            options,
+            session,
+            lastReadByKey.get(key),
+            this::requestAdvance);
+    pendingReads.put(index, pendingRead);
+    lastReadByKey.put(key, pendingRead);
   }
 
   /** Defers to the next poll, so that all responses of a frame are seen before any is hedged. */
@@ -269,6 +301,9 @@ final class Decision {
   }
 
   private ReadResult refuseUnroutedRead(KeyRead read) {
+    if (read.hasNullKeyPart() && findView(read) != null) {
+      return createSkippedResult(read);
+    }
     if (isSessionReset) {
       return createRefusal(
           read,
@@ -286,13 +321,9 @@ final class Decision {
               + ": "
               + context.routing().getLastError());
     }
-    if (ambiguousReads.contains(read)) {
-      return createRefusal(
-          read,
-          UNKNOWN_PARTITION,
-          ReadCause.INVALID_REQUEST,
-          "the streams of view '%s' store the key '%s' both as a long and as a string; write and read it as plain digits, with no leading zero"
-              .formatted(read.view(), read.key()));
+    String error = errorsByInvalidRead.get(read);
+    if (error != null) {
+      return createRefusal(read, UNKNOWN_PARTITION, ReadCause.INVALID_REQUEST, error);
     }
     String version = read.version() == Catalog.ACTIVE_VERSION ? "" : " version " + read.version();
     return createRefusal(

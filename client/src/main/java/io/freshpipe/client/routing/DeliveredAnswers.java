@@ -7,16 +7,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The answer that was last delivered for each read, kept while an equal read is in flight. */
 final class DeliveredAnswers {
-  private final Map<KeyRead, Entry> entries = new HashMap<>();
+  private final Map<Key, Entry> entries = new HashMap<>();
+
+  private record Key(KeyRead read, BoundArguments arguments) {}
 
   /** What the equal reads in flight share. */
   final class Entry {
-    private final KeyRead read;
+    private final Key key;
     private int readCount;
     private @Nullable Answer answer;
 
-    private Entry(KeyRead read) {
-      this.read = read;
+    private Entry(Key key) {
+      this.key = key;
     }
 
     @Nullable Answer findAnswer() {
@@ -26,15 +28,15 @@ final class DeliveredAnswers {
     /** Ends one read. {@code deliveredAnswer} is null if it was refused. */
     void endRead(@Nullable Answer deliveredAnswer) {
       if (--readCount == 0) {
-        entries.remove(read);
+        entries.remove(key);
       } else if (deliveredAnswer != null) {
         answer = deliveredAnswer;
       }
     }
   }
 
-  Entry beginRead(KeyRead read) {
-    Entry entry = entries.computeIfAbsent(read, Entry::new);
+  Entry beginRead(KeyRead read, BoundArguments arguments) {
+    Entry entry = entries.computeIfAbsent(new Key(read, arguments), Entry::new);
     entry.readCount++;
     return entry;
   }

@@ -13,9 +13,11 @@ import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
 import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -73,6 +75,8 @@ final class PendingRead {
   private final Map<Integer, String> errorsByNode = new HashMap<>();
   private final Set<Integer> triedNodes = new HashSet<>();
   private final Set<Integer> respondedNodes = new HashSet<>();
+  private final BoundArguments initialArguments;
+  private BoundArguments arguments;
   private @Nullable Answer bestAnswer;
   private boolean isRowTooLarge;
   private boolean hasEnded;
@@ -92,6 +96,7 @@ final class PendingRead {
       KeyRead read,
       int entityId,
       String storedKey,
+      BoundArguments arguments,
       ReadOptions options,
       Session session,
       @Nullable PendingRead previousRead,
@@ -99,6 +104,8 @@ final class PendingRead {
     this.context = context;
     this.selector = selector;
     this.read = read;
+    this.arguments = arguments;
+    initialArguments = arguments;
     this.entityId = entityId;
     this.options = options;
     this.session = session;
@@ -107,7 +114,7 @@ final class PendingRead {
     key = storedKey.getBytes(StandardCharsets.UTF_8);
     partitionCount = context.routing().getTable().replicas().size();
     partition = Partitioner.computePartition(entityId, key, partitionCount);
-    equalReads = context.deliveredAnswers().beginRead(read);
+    equalReads = context.deliveredAnswers().beginRead(read, arguments);
     // The floor is registered first, so that no concurrent delivery falls between the two calls.
     floor = session.beginRead(partition, storedKey);
     OptionalLong knownOffset = session.getOffset(partition);
@@ -237,6 +244,7 @@ final class PendingRead {
     }
     triedNodes.add(nodeId);
     nextAttemptAt = now + selector.getHedgeDelay(isLatest);
+    BoundArguments sentArguments = arguments;
     ReadAttempt attempt =
         new ReadAttempt(
             context.scheduler(),
@@ -245,8 +253,8 @@ final class PendingRead {
             now,
             deadline,
             options.maxStaleness().toNanos(),
-            (id, isFallback) -> createRequest(id, deadline, isFallback),
-            response -> onResponse(nodeId, response));
+            (id, isFallback) -> createRequest(id, sentArguments.values(), deadline, isFallback),
+            response -> onResponse(nodeId, sentArguments, response));
     pendingAttempts.put(nodeId, attempt);
     if (!isLatest) {
       readings.requestPeerClocks(partition, nodeId);
@@ -254,7 +262,8 @@ final class PendingRead {
     attempt.sendRequest();
   }
 
-  private Request.Read createRequest(long requestId, long deadline, boolean isFallback) {
+  private Request.Read createRequest(
+      long requestId, ReadArguments values, long deadline, boolean isFallback) {
     long remainingNanos = Math.max(0, deadline - context.scheduler().getNow());
     long maxWaitMillis = isLatest ? MAX_LATEST_WAIT_MILLIS : MAX_SESSION_WAIT_MILLIS;
     int waitMillis =
@@ -271,7 +280,8 @@ final class PendingRead {
         isLatest || isFallback,
         waitMillis,
         0,
-        false);
+        false,
+        values);
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
@@ -286,7 +296,10 @@ final class PendingRead {
       floor.recordDelivery(result.offset());
     }
     floor.release();
-    equalReads.endRead(result.status() == ReadStatus.REFUSED ? null : bestAnswer);
+    boolean isShareable =
+        result.status() != ReadStatus.REFUSED
+            && initialArguments.matchesView(Objects.requireNonNull(bestAnswer).view());
+    equalReads.endRead(isShareable ? bestAnswer : null);
     return result;
   }
 
@@ -315,7 +328,7 @@ final class PendingRead {
     }
   }
 
-  private void onResponse(int nodeId, Response response) {
+  private void onResponse(int nodeId, BoundArguments sentArguments, Response response) {
     long now = context.scheduler().getNow();
     ReadAttempt attempt = Objects.requireNonNull(pendingAttempts.remove(nodeId));
     long sentAt = attempt.getSentAt();
@@ -332,7 +345,7 @@ final class PendingRead {
       if (!isLatest) {
         selector.recordNodeRoundTrip(nodeId, attempt.getRoundTripNanos(), now);
       }
-      onAnswer(nodeId, answer, attempt, now);
+      onAnswer(nodeId, sentArguments, answer, attempt, now);
     } else {
       errorsByNode.put(nodeId, Endpoint.describeFailure(response));
       if (response instanceof Response.Failure failure) {
@@ -350,7 +363,12 @@ final class PendingRead {
     changeListener.run();
   }
 
-  private void onAnswer(int nodeId, Response.Context response, ReadAttempt attempt, long now) {
+  private void onAnswer(
+      int nodeId,
+      BoundArguments sentArguments,
+      Response.Context response,
+      ReadAttempt attempt,
+      long now) {
     if (!response.historyId().equals(context.routing().getTable().history().getCurrentId())) {
       context.routing().requestRefresh(nodeId);
       errorsByNode.put(nodeId, "its history id differs from the client's");
@@ -378,6 +396,10 @@ final class PendingRead {
               + " create a new client after a cluster is rebuilt");
       return;
     }
+    if (!sentArguments.matchesView(view.definition())) {
+      bindArgumentsAgain(nodeId, view.definition());
+      return;
+    }
     // A declared source delays every replica alike.
     boolean isLimitedByReplica = response.limitingSource() == null;
     if (isLimitedByReplica) {
@@ -399,6 +421,17 @@ final class PendingRead {
     if (bestAnswer == null
         || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
       bestAnswer = hasEnded ? answer.withoutFeatures() : answer;
+    }
+  }
+
+  /** Prepares the next attempts for a version that was promoted with other request fields. */
+  private void bindArgumentsAgain(int nodeId, ViewDefinition view) {
+    try {
+      arguments = new BoundArguments(view, read, options);
+      errorsByNode.put(nodeId, "its version " + view.version() + " has other request fields");
+    } catch (IllegalArgumentException e) {
+      errorsByNode.put(nodeId, String.valueOf(e.getMessage()));
+      failureCause = ReadCause.INVALID_REQUEST;
     }
   }
 
@@ -507,6 +540,19 @@ final class PendingRead {
   }
 
   private ReadResult classifyFreshness(Answer answer, long now) {
+    if (!read.features().isEmpty()) {
+      Set<String> names = new HashSet<>(answer.view().listAnswerNames());
+      for (String name : read.features()) {
+        if (!names.contains(name)) {
+          return Decision.createRefusal(
+              read,
+              partition,
+              ReadCause.INVALID_REQUEST,
+              "version %d of view '%s' has no feature '%s'"
+                  .formatted(answer.view().version(), read.view(), name));
+        }
+      }
+    }
     long boundMillis = answer.computeBoundMillis(now);
     ReadStatus status = ReadStatus.FRESH;
     String error = null;
@@ -535,9 +581,12 @@ final class PendingRead {
         isRefused ? 0 : answer.context().offset(),
         partition,
         answer.nodeId(),
-        isRefused ? Features.EMPTY : new Features(answer.view(), answer.context().features()),
+        isRefused
+            ? Features.EMPTY
+            : new Features(answer.view(), answer.context().features(), read.features()),
         error == null ? null : ReadCause.BOUND_EXCEEDED,
-        error);
+        error,
+        read.group());
   }
 
   private ReadResult createRefusal() {

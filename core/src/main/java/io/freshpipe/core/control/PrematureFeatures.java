@@ -98,14 +98,7 @@ public final class PrematureFeatures {
       ViewDefinition view, int newId, Catalog catalog, long timeMillis) {
     List<Feature> features =
         view.features().stream().map(each -> lowerTime(each, catalog, timeMillis)).toList();
-    return new ViewDefinition(
-        newId,
-        view.name(),
-        view.version(),
-        view.entityId(),
-        view.entity(),
-        features,
-        view.derived());
+    return view.withId(newId).withFeatures(features, view.derived());
   }
 
   private static boolean isPremature(Feature feature, Catalog catalog, long timeMillis) {

@@ -14,7 +14,7 @@ public final class DerivedCompiler {
   /** {@code resultTypes} has each feature's {@link ViewScopes#getResultType}. */
   public DerivedCompiler(ViewDefinition view, List<FieldType> resultTypes) {
     this.view = view;
-    scope = ViewScopes.createDerivedScope(view.features(), resultTypes);
+    scope = ViewScopes.createDerivedScope(view.features(), resultTypes, view.request());
   }
 
   /** Compiles one derived feature, or returns false if none is left. */

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.freshpipe.protocol.catalog.FieldType;
+import java.util.Arrays;
 import java.util.List;
 import org.codehaus.commons.compiler.CompileException;
 import org.codehaus.janino.ClassBodyEvaluator;
@@ -16,7 +17,7 @@ public final class ExpressionCompiler {
    *
    * @param plainInputIndex as {@link CompiledExpression#getPlainInputIndex}
    */
-  public record Analysis(FieldType type, int plainInputIndex) {}
+  public record Analysis(FieldType type, int plainInputIndex, List<Integer> inputIndexes) {}
 
   private record Translation(Analysis analysis, Binder binder, CodeGenerator code) {}
 
@@ -87,7 +88,12 @@ public final class ExpressionCompiler {
                   ? CompiledExpression.TIME_INPUT
                   : CompiledExpression.NO_INPUT;
       return new Translation(
-          new Analysis(root.type(), plainInputIndex), binder, new CodeGenerator(root));
+          new Analysis(
+              root.type(),
+              plainInputIndex,
+              Arrays.stream(binder.getInputIndexes()).boxed().toList()),
+          binder,
+          new CodeGenerator(root));
     } catch (ExpressionException e) {
       throw addQuotingHint(e, sql, scope);
     }

@@ -62,6 +62,7 @@ final class SqlSyntax {
           "(?<space>\\s++|--[^\\r\\n]*+)"
               + "|(?<string>(?:'[^']*+')++)"
               + "|(?<quoted>(?:\"[^\"]*+\")++)"
+              + "|(?i:request)\\.(?<request>(?:\"[^\"]*+\")++|[\\p{L}_][\\p{L}\\d_]*+)"
               + "|(?<number>(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?+(?![\\w.]))"
               + "|(?<word>(?i:double\\s++precision\\b)|[\\p{L}_][\\p{L}\\d_]*+)(?=(?<call>\\s*+\\()?)"
               + "|<>|<=|>=|!=|==|\\|\\||::|/(?![/*])|[-+*%=<>(),]");
@@ -81,7 +82,7 @@ final class SqlSyntax {
 
   static boolean requiresQuotes(String name) {
     return KEYWORDS.contains(name.toUpperCase(Locale.ROOT))
-        || !name.matches("[\\p{L}_][\\p{L}\\d_]*");
+        || !name.matches("(request\\.)?[\\p{L}_][\\p{L}\\d_]*");
   }
 
   static List<String> listComments(String sql) {
@@ -157,6 +158,11 @@ final class SqlSyntax {
     }
     if (matcher.group("quoted") != null) {
       return prefix + "x" + addPlaceholder(removeQuotes(text, "\""));
+    }
+    String requestField = matcher.group("request");
+    if (requestField != null) {
+      String name = requestField.startsWith("\"") ? removeQuotes(requestField, "\"") : requestField;
+      return prefix + "x" + addPlaceholder(ViewScopes.REQUEST_PREFIX + name);
     }
     if (matcher.group("number") != null) {
       return prefix + addPlaceholder(text);

@@ -1,5 +1,7 @@
 package io.freshpipe.core.expression;
 
+import io.freshpipe.protocol.catalog.FieldType;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +82,23 @@ public final class Value {
 
   public void setBoolean(boolean value) {
     setLong(value ? 1 : 0);
+  }
+
+  /** Takes a String, Long, Double or Boolean, and returns its type. */
+  public FieldType setObject(Object value) {
+    if (value instanceof Long number) {
+      setLong(number);
+      return FieldType.LONG;
+    } else if (value instanceof Double number) {
+      setDouble(number);
+      return FieldType.DOUBLE;
+    } else if (value instanceof Boolean flag) {
+      setBoolean(flag);
+      return FieldType.BOOLEAN;
+    }
+    byte[] bytes = ((String) value).getBytes(StandardCharsets.UTF_8);
+    setString(bytes, 0, bytes.length);
+    return FieldType.STRING;
   }
 
   /** Refers to UTF-8 bytes, without copying them. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ViewScopes {
   public static final String EVENT_TIME = "event_time";
   public static final String EVALUATED_AT = "evaluated_at";
+  public static final String REQUEST_PREFIX = "request.";
   public static final int NO_RETAINED_FIELD = CompiledExpression.NO_INPUT;
   public static final int RETAINED_EVENT_TIME = CompiledExpression.TIME_INPUT;
 
@@ -41,18 +42,22 @@ public final class ViewScopes {
   }
 
   /**
-   * Returns the scope of a view's first derived feature. Indexes are positions in an answer, so
-   * each derived feature joins the scope of the later ones through {@link Scope#addVariable}.
+   * Returns the scope of a view's first derived feature. It has the features and then the request
+   * fields. Each derived feature joins the scope of the later ones through {@link
+   * Scope#addVariable}.
    *
    * @param resultTypes each feature's {@link #getResultType}
    */
-  public static Scope createDerivedScope(List<Feature> features, List<FieldType> resultTypes) {
+  public static Scope createDerivedScope(
+      List<Feature> features, List<FieldType> resultTypes, List<StreamSchema.Field> request) {
     List<Variable> variables = new ArrayList<>();
     for (int i = 0; i < features.size(); i++) {
       Feature feature = features.get(i);
       boolean isList = feature.function() == FeatureFunction.LAST_N;
       variables.add(new Variable(feature.name(), isList ? null : resultTypes.get(i)));
     }
+    request.forEach(
+        field -> variables.add(new Variable(REQUEST_PREFIX + field.name(), field.type())));
     return new Scope(variables, EVALUATED_AT);
   }
 

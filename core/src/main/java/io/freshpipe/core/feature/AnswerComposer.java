@@ -6,22 +6,31 @@ import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a view version's answer from the features of its groups, and evaluates the derived
  * features, whose input row it also is. Used by one thread at a time.
  *
- * <p>Slots number the features of all groups in order, and then the derived features.
+ * <p>Slots number the features of all groups in order, the derived features, and then the request
+ * fields.
  */
 public final class AnswerComposer implements FieldValues {
   private final ViewDefinition definition;
@@ -30,11 +39,18 @@ public final class AnswerComposer implements FieldValues {
   private final int[] firstSlots;
   // The slot of each value of the answer.
   private final int[] answerSlots;
+  // The slot of each variable of the derived features' scope.
+  private final int[] inputSlots;
+  private final Map<String, Integer> slotsByName = new HashMap<>();
+  private final int firstRequestSlot;
   private final List<CompiledExpression> derived;
   private final int[][] derivedInputSlots;
   private final Value[] values;
   private final int[] encodedStarts;
   private final int[] encodedLengths;
+  private final BitSet allSlots = new BitSet();
+  private final BitSet selectedSlots = new BitSet();
+  // The selected slots, and those that their expressions name.
   private final BitSet usedSlots = new BitSet();
   private final BitSet incompleteSlots = new BitSet();
   private long evaluatedAt;
@@ -63,16 +79,29 @@ public final class AnswerComposer implements FieldValues {
                                 + location.featureIndex()),
                 IntStream.range(storedCount, storedCount + derived.size()))
             .toArray();
-    Arrays.stream(answerSlots).forEach(usedSlots::set);
+    Arrays.stream(answerSlots).forEach(allSlots::set);
+    definition
+        .listAnswerNames()
+        .forEach(name -> slotsByName.put(name, answerSlots[slotsByName.size()]));
+    firstRequestSlot = storedCount + derived.size();
+    int slotCount = firstRequestSlot + definition.request().size();
+    int featureCount = view.locations().size();
+    inputSlots =
+        Stream.of(
+                Arrays.stream(answerSlots, 0, featureCount),
+                IntStream.range(firstRequestSlot, slotCount),
+                IntStream.range(storedCount, firstRequestSlot))
+            .flatMapToInt(slots -> slots)
+            .toArray();
     derivedInputSlots =
         derived.stream()
             .map(
                 expression ->
                     Arrays.stream(expression.getInputIndexes())
-                        .map(index -> answerSlots[index])
+                        .map(index -> inputSlots[index])
                         .toArray())
             .toArray(int[][]::new);
-    values = new Value[storedCount + derived.size()];
+    values = new Value[slotCount];
     Arrays.setAll(values, _ -> new Value());
     encodedStarts = new int[storedCount];
     encodedLengths = new int[storedCount];
@@ -82,7 +111,52 @@ public final class AnswerComposer implements FieldValues {
     return groupIds;
   }
 
-  /** Returns which features of the group at {@code groupIndex} the version uses. */
+  /**
+   * Sets the request fields and the selected features of the next answer. Unknown names are
+   * ignored.
+   */
+  public void beginAnswer(ReadArguments arguments) {
+    selectedSlots.clear();
+    if (arguments.features().isEmpty()) {
+      selectedSlots.or(allSlots);
+    }
+    for (String name : arguments.features()) {
+      Integer slot = slotsByName.get(name);
+      if (slot != null) {
+        selectedSlots.set(slot);
+      }
+    }
+    usedSlots.clear();
+    usedSlots.or(selectedSlots);
+    for (int i = derived.size() - 1; i >= 0 && !arguments.features().isEmpty(); i--) {
+      if (usedSlots.get(encodedStarts.length + i)) {
+        for (int inputSlot : derivedInputSlots[i]) {
+          usedSlots.set(inputSlot);
+        }
+      }
+    }
+    for (int i = 0; i < definition.request().size(); i++) {
+      StreamSchema.Field field = definition.request().get(i);
+      loadRequestField(field, arguments.request().get(field.name()), values[firstRequestSlot + i]);
+    }
+  }
+
+  private static void loadRequestField(
+      StreamSchema.Field field, @Nullable Object input, Value result) {
+    if (input == null) {
+      result.setNull();
+    } else if (input instanceof Long number && field.type() == FieldType.DOUBLE) {
+      result.setDouble(number.doubleValue());
+    } else if (result.setObject(input) != field.type()) {
+      result.setError(
+          "the value of request."
+              + field.name()
+              + " is not a "
+              + field.type().name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  /** Returns which features of the group at {@code groupIndex} the next answer needs. */
   public IntPredicate getUsedFeatures(int groupIndex) {
     return featureIndex -> usedSlots.get(firstSlots[groupIndex] + featureIndex);
   }
@@ -100,17 +174,21 @@ public final class AnswerComposer implements FieldValues {
     for (int i = 0; i < answerSlots.length && output.getSize() <= maxBytes; i++) {
       int slot = answerSlots[i];
       int derivedIndex = slot - encodedStarts.length;
-      if (derivedIndex < 0) {
-        output.writeRaw(groupFeatures.getArray(), encodedStarts[slot], encodedLengths[slot]);
-        if (values[slot].isError()) {
-          values[slot].setError(
-              "feature " + definition.features().get(i).name() + " is " + values[slot].getError());
-        }
-      } else {
+      if (derivedIndex < 0 && values[slot].isError()) {
+        values[slot].setError(
+            "feature " + definition.features().get(i).name() + " is " + values[slot].getError());
+      } else if (derivedIndex >= 0 && usedSlots.get(slot)) {
         evaluateDerived(derivedIndex, slot);
+      }
+      if (!selectedSlots.get(slot)) {
+        output.writeByte(ValueTag.NULL);
+      } else if (derivedIndex < 0) {
+        output.writeRaw(groupFeatures.getArray(), encodedStarts[slot], encodedLengths[slot]);
+      } else {
         ValueCodec.writeTagged(derived.get(derivedIndex).getType(), values[slot], output);
       }
     }
+    incompleteSlots.and(selectedSlots);
     if (!incompleteSlots.isEmpty()) {
       output.writeByte(ValueTag.INCOMPLETE_FEATURES);
       output.writeList(
@@ -160,7 +238,7 @@ public final class AnswerComposer implements FieldValues {
    */
   @Override
   public boolean isNull(int fieldIndex) {
-    Value value = values[answerSlots[fieldIndex]];
+    Value value = values[inputSlots[fieldIndex]];
     if (value.isError()) {
       throw new EvaluationException(value.getError());
     }
@@ -169,31 +247,31 @@ public final class AnswerComposer implements FieldValues {
 
   @Override
   public long getLong(int fieldIndex) {
-    return values[answerSlots[fieldIndex]].getLong();
+    return values[inputSlots[fieldIndex]].getLong();
   }
 
   @Override
   public double getDouble(int fieldIndex) {
-    return values[answerSlots[fieldIndex]].getDouble();
+    return values[inputSlots[fieldIndex]].getDouble();
   }
 
   @Override
   public boolean getBoolean(int fieldIndex) {
-    return values[answerSlots[fieldIndex]].getBoolean();
+    return values[inputSlots[fieldIndex]].getBoolean();
   }
 
   @Override
   public byte[] getStringArray(int fieldIndex) {
-    return values[answerSlots[fieldIndex]].getStringArray();
+    return values[inputSlots[fieldIndex]].getStringArray();
   }
 
   @Override
   public int getStringStart(int fieldIndex) {
-    return values[answerSlots[fieldIndex]].getStringStart();
+    return values[inputSlots[fieldIndex]].getStringStart();
   }
 
   @Override
   public int getStringLength(int fieldIndex) {
-    return values[answerSlots[fieldIndex]].getStringLength();
+    return values[inputSlots[fieldIndex]].getStringLength();
   }
 }

@@ -5,9 +5,13 @@ import io.freshpipe.protocol.record.RecordBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /** Evaluates blocks of history, and passes runs of their records to rows or to encoded updates. */
 public final class BlockProjector {
+  private static final int TARGET_GROUPED_BYTES = 16 << 10;
+
+  private final ByteWriter update = new ByteWriter(0);
   private final ViewProgram program;
   private final long evictionTime;
   private final List<StreamProjector> sources = new ArrayList<>();
@@ -51,6 +55,35 @@ public final class BlockProjector {
       }
     }
     return projectedEnd;
+  }
+
+  /**
+   * Like {@link #encodeRecords}, with {@code group_by}. {@code output} takes each row key and
+   * update, and must copy them.
+   */
+  public int encodeGroupedRecords(
+      int sourceIndex,
+      RecordBlock block,
+      int start,
+      int end,
+      ByteWriter key,
+      BiConsumer<ByteWriter, ByteWriter> output) {
+    StreamProjector source = sources.get(sourceIndex);
+    int projectedEnd = source.projectRecords(start, end);
+    int next = start;
+    for (int byteCount = 0; next < projectedEnd && byteCount < TARGET_GROUPED_BYTES; next++) {
+      ByteWriter rowKey =
+          source.updates.hasAnyInput(next)
+              ? source.groups.findRowKey(key.getArray(), 0, key.getSize(), block.selectRecord(next))
+              : null;
+      if (rowKey != null) {
+        update.truncate(0);
+        source.updates.writeUpdate(next, update);
+        output.accept(rowKey, update);
+        byteCount += rowKey.getSize() + update.getSize();
+      }
+    }
+    return next;
   }
 
   /** See {@link Projector#getFailedEventCount}. */

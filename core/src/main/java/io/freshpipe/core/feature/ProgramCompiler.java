@@ -8,6 +8,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -29,7 +30,9 @@ public final class ProgramCompiler {
     definition.features().stream()
         .flatMap(
             feature ->
-                Stream.of(feature.where(), feature.value())
+                Stream.concat(
+                        Stream.of(feature.where(), feature.value()),
+                        definition.groupBy().stream().map(ViewDefinition.GroupPart::expression))
                     .filter(Objects::nonNull)
                     .map(sql -> new Source(feature.streamId(), sql)))
         .distinct()
@@ -55,6 +58,12 @@ public final class ProgramCompiler {
     return expressions.computeIfAbsent(
         new Source(streamId, sql),
         _ -> ExpressionCompiler.compile(sql, ViewScopes.createStreamScope(getStream(streamId))));
+  }
+
+  List<CompiledExpression> compileGroupBy(int streamId) {
+    return definition.groupBy().stream()
+        .map(part -> compileExpression(streamId, part.expression()))
+        .toList();
   }
 
   StreamSchema getStream(int streamId) {

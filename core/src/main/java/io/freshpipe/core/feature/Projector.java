@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.FieldValues;
 import java.util.Arrays;
 
@@ -45,7 +46,15 @@ public final class Projector {
       StreamProjector stream = streams[plan.index];
       stream.projectEvent(event, backfill, evictionTime);
       if (stream.updates.hasAnyInput(0)) {
-        stream.updates.writeUpdate(0, output.beginUpdate(keyArray, keyStart, keyLength));
+        if (plan.groupParts.isEmpty()) {
+          stream.updates.writeUpdate(0, output.beginUpdate(keyArray, keyStart, keyLength));
+        } else {
+          ByteWriter rowKey = stream.groups.findRowKey(keyArray, keyStart, keyLength, event);
+          if (rowKey != null) {
+            stream.updates.writeUpdate(
+                0, output.beginUpdate(rowKey.getArray(), 0, rowKey.getSize()));
+          }
+        }
       }
       stream.releaseStrings();
     }

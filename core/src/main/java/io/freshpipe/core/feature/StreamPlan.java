@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The expressions, inputs and sections that a view has for the events of one stream. Each kind is
@@ -26,6 +27,7 @@ final class StreamPlan {
   /** The position among the view's streams. */
   final int index;
 
+  final List<CompiledExpression> groupParts;
   final Operand[] operands;
   final Input[] inputs;
   final int[] sectionIndexes;
@@ -48,6 +50,7 @@ final class StreamPlan {
   StreamPlan(
       int streamId,
       int index,
+      List<CompiledExpression> groupParts,
       List<Operand> operands,
       List<Input> inputs,
       BitSet valueInputs,
@@ -56,14 +59,16 @@ final class StreamPlan {
     this.streamId = streamId;
     this.index = index;
     this.operands = operands.toArray(Operand[]::new);
+    this.groupParts = groupParts;
+    List<CompiledExpression> expressions =
+        Stream.concat(groupParts.stream(), operands.stream().map(Operand::expression)).toList();
     evaluatedFields =
-        operands.stream()
-            .filter(operand -> operand.fieldIndex() < 0)
-            .flatMap(operand -> operand.expression().getInputUses().stream())
+        expressions.stream()
+            .filter(expression -> expression.getPlainInputIndex() < 0)
+            .flatMap(expression -> expression.getInputUses().stream())
             .toList();
     patternFields =
-        operands.stream()
-            .map(Operand::expression)
+        expressions.stream()
             .flatMap(
                 expression ->
                     Collections.nCopies(

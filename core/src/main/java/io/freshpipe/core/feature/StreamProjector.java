@@ -2,6 +2,7 @@ package io.freshpipe.core.feature;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.expression.CompiledExpression;
+import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -31,6 +32,7 @@ final class StreamProjector {
   static final int MAX_EVENT_STRING_BYTES = 2 << 20;
 
   final Updates updates;
+  final GroupEvaluator groups;
   private final StreamPlan stream;
   private final Value result = new Value();
   // Indexed by an operand's index plus 1. The first element stands for Input.NONE.
@@ -53,6 +55,7 @@ final class StreamProjector {
 
   StreamProjector(StreamPlan stream, int capacity) {
     this.stream = stream;
+    groups = new GroupEvaluator(stream.groupParts);
     updates = new Updates(stream, capacity);
     ownValues = updates.values.clone();
     states = new byte[stream.operands.length + 1][];
@@ -65,7 +68,7 @@ final class StreamProjector {
 
   /** Returns the number of events that were left out of a feature because an evaluation failed. */
   long getFailedEventCount() {
-    return failedEventCount;
+    return failedEventCount + groups.getFailedEventCount();
   }
 
   /** Makes the event update 0, with at most {@link #MAX_EVENT_STRING_BYTES} of computed strings. */

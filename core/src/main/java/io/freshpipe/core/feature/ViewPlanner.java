@@ -135,6 +135,7 @@ final class ViewPlanner {
                 new StreamPlan(
                     stream.streamId,
                     stream.index,
+                    compiler.compileGroupBy(stream.streamId),
                     stream.operands,
                     stream.inputs,
                     stream.valueInputs,

@@ -1,6 +1,8 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.core.expression.SqlStrings;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,9 +91,14 @@ public final class ViewProgram {
     long minAge = Window.computeAge(maxEventTime, evictionTime);
     return Arrays.stream(streams)
         .filter(stream -> stream.streamId == streamId)
-        .flatMap(stream -> Arrays.stream(stream.operands))
-        .filter(operand -> minAge <= operand.maxAge())
-        .flatMapToInt(operand -> Arrays.stream(operand.expression().getInputIndexes()))
+        .flatMap(
+            stream ->
+                Stream.concat(
+                    stream.groupParts.stream(),
+                    Arrays.stream(stream.operands)
+                        .filter(operand -> minAge <= operand.maxAge())
+                        .map(StreamPlan.Operand::expression)))
+        .flatMapToInt(expression -> Arrays.stream(expression.getInputIndexes()))
         .distinct()
         .sorted()
         .toArray();
@@ -118,6 +126,9 @@ public final class ViewProgram {
    */
   public boolean areTimesEquivalent(int streamId, long minTime, long maxTime, long evictionTime) {
     StreamPlan stream = Objects.requireNonNull(findStream(streamId));
+    if (stream.groupParts.stream().anyMatch(part -> part.getPlainInputIndex() < 0)) {
+      return false;
+    }
     for (int i = 0; i < extensions.size(); i++) {
       Feature feature = definition.features().get(i);
       Input input = extensions.get(i).input();
@@ -210,6 +221,24 @@ public final class ViewProgram {
 
   public void recordOversizedRow() {
     hasOversizedRow = true;
+  }
+
+  /**
+   * Returns the key of the row that {@code record} belongs to. With {@code group_by}, it is null if
+   * the record has no group, or is of a stream that the program does not use.
+   */
+  public byte @Nullable [] findRowKey(RecordCursor record) {
+    if (definition.groupBy().isEmpty()) {
+      return Arrays.copyOfRange(
+          record.getArray(), record.getKeyStart(), record.getKeyStart() + record.getKeyLength());
+    }
+    StreamPlan stream = findStream(record.getStreamId());
+    ByteWriter rowKey =
+        stream == null
+            ? null
+            : new GroupEvaluator(stream.groupParts)
+                .findRowKey(record.getArray(), record.getKeyStart(), record.getKeyLength(), record);
+    return rowKey == null ? null : rowKey.toByteArray();
   }
 
   public Projector createProjector() {

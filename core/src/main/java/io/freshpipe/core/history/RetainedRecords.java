@@ -1,122 +1,135 @@
 package io.freshpipe.core.history;
 
-import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.core.expression.ExpressionCompiler;
+import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.protocol.ByteWriter;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the expired records that hold a key's newest non-null value of a retained field, in a first
- * pass over a section, and then selects the records to keep in a second pass in the same order.
+ * Finds the records that hold a section's {@link RetainedValues}, in one pass for each {@code
+ * group_by}, and then selects the records to keep in a last pass in the same order. A pass in which
+ * one key's groups exceed the heap limit is replaced by two that each take half of the groups.
  */
 final class RetainedRecords {
   private static final int RECORDS_PER_STEP = 2048;
-  private static final long NO_OFFSET = 0;
-  // In fieldIndexes, selects a key's newest record whatever its values.
-  private static final int ANY_RECORD = -1;
-  // The kinds of record. The newest uncapped or capped one can be the value of a last, depending on
-  // the backfill rows in other segments. The newest uncapped live one can supersede a capped one.
-  private static final int UNCAPPED = 0;
-  private static final int CAPPED = 1;
-  private static final int UNCAPPED_LIVE = 2;
-  private static final int KIND_COUNT = 3;
+  private static final int GROUP_OVERHEAD_BYTES = 128;
 
   private final long cutoffTime;
-  private final int[] fieldIndexes;
-  // One element for each field and kind of record.
-  private final long[] newestOffsets;
-  private final long[] newestTimes;
-  private final boolean[] newestIsBackfill;
-  private final ByteWriter retainedOffsets = new ByteWriter();
-  private final ByteReader remainingOffsets = new ByteReader(new byte[0]);
-  private byte[] key = new byte[0];
-  private long nextRetainedOffset = NO_OFFSET;
+  private final Supplier<MergingCursor> cursorFactory;
+  private final long maxGroupBytes;
+  private final Deque<Supplier<Pass>> pendingPasses = new ArrayDeque<>();
+  private final BitSet retainedNumbers = new BitSet();
+  private @Nullable Pass pass;
+  private int classifiedCount;
 
-  RetainedRecords(RetentionRule rule) {
-    cutoffTime = rule.cutoffTime();
-    fieldIndexes =
-        IntStream.concat(
-                rule.retainedFields().stream(),
-                rule.keepsNewestRecord() ? IntStream.of(ANY_RECORD) : IntStream.empty())
-            .toArray();
-    newestOffsets = new long[KIND_COUNT * fieldIndexes.length];
-    newestTimes = new long[newestOffsets.length];
-    newestIsBackfill = new boolean[newestOffsets.length];
-  }
+  /** A search among the rows whose key's hash has {@code remainder} modulo {@code divisor}. */
+  private final class Pass {
+    private final RetainedValues values;
+    private final long divisor;
+    private final long remainder;
+    private final MergingCursor records = cursorFactory.get();
+    private final NewestRecords newest;
+    private final GroupEvaluator groups;
+    private Map<ByteBuffer, Integer> rowIndexesByKey = new HashMap<>();
+    private long groupBytes;
+    private byte[] key = new byte[0];
+    private int recordNumber;
 
-  /** Does one step of the first pass, and returns true when that is complete. */
-  boolean runSearchStep(MergingCursor records) throws IOException {
-    if (records.startNextInput()) {
+    Pass(RetainedValues values, long divisor, long remainder) {
+      this.values = values;
+      this.divisor = divisor;
+      this.remainder = remainder;
+      newest = new NewestRecords(values);
+      groups =
+          new GroupEvaluator(
+              values.groupBy().stream()
+                  .map(sql -> ExpressionCompiler.compile(sql, values.scope()))
+                  .toList());
+    }
+
+    /** Returns true once the pass has ended. */
+    boolean runStep() throws IOException {
+      if (records.startNextInput()) {
+        return false;
+      }
+      for (int i = 0; i < RECORDS_PER_STEP; i++) {
+        SortedRecords record = records.next();
+        if (record == null) {
+          newest.drainTo(retainedNumbers);
+          return true;
+        }
+        addRecord(record);
+        if (groupBytes > maxGroupBytes) {
+          pendingPasses.add(() -> new Pass(values, 2 * divisor, remainder));
+          pendingPasses.add(() -> new Pass(values, 2 * divisor, remainder + divisor));
+          return true;
+        }
+      }
       return false;
     }
-    for (int i = 0; i < RECORDS_PER_STEP; i++) {
-      SortedRecords record = records.next();
-      if (record == null) {
-        finishKey();
-        remainingOffsets.reset(retainedOffsets.getArray(), 0, retainedOffsets.getSize());
-        advanceRetainedOffset();
-        return true;
-      }
+
+    private void addRecord(SortedRecords record) {
+      recordNumber++;
       if (!record.hasKey(key, 0, key.length)) {
-        finishKey();
+        newest.drainTo(retainedNumbers);
         key = record.copyKey();
+        rowIndexesByKey = rowIndexesByKey.isEmpty() ? rowIndexesByKey : new HashMap<>();
+        groupBytes = 0;
       }
-      if (!record.isAlias()) {
-        updateNewest(record);
+      int rowIndex = record.isAlias() ? -1 : values.groupBy().isEmpty() ? 0 : findRowIndex(record);
+      if (rowIndex >= 0) {
+        newest.addRecord(rowIndex, record, recordNumber);
       }
     }
-    return false;
+
+    /** Returns -1 if the record has no group, or one of another pass. */
+    private int findRowIndex(SortedRecords record) {
+      ByteWriter rowKey = groups.findRowKey(key, 0, key.length, record);
+      if (rowKey == null
+          || Math.floorMod(EventFilter.hashBytes(rowKey.getArray(), 0, rowKey.getSize()), divisor)
+              != remainder) {
+        return -1;
+      }
+      return rowIndexesByKey.computeIfAbsent(
+          ByteBuffer.wrap(rowKey.toByteArray()),
+          _ -> {
+            groupBytes += GROUP_OVERHEAD_BYTES + rowKey.getSize() + newest.estimateRowBytes();
+            return rowIndexesByKey.size();
+          });
+    }
   }
 
-  /** Classifies the next record of the second pass. */
+  /**
+   * Each cursor of {@code cursorFactory} has all of the section's records, with the rule's retained
+   * fields.
+   */
+  RetainedRecords(RetentionRule rule, Supplier<MergingCursor> cursorFactory, long maxGroupBytes) {
+    cutoffTime = rule.cutoffTime();
+    this.cursorFactory = cursorFactory;
+    this.maxGroupBytes = maxGroupBytes;
+    rule.retainedValues().forEach(values -> pendingPasses.add(() -> new Pass(values, 1, 0)));
+  }
+
+  /** Does one step of the search, and returns true when that is complete. */
+  boolean runSearchStep() throws IOException {
+    if (pass == null) {
+      pass = pendingPasses.remove().get();
+    } else if (pass.runStep()) {
+      pass = null;
+    }
+    return pass == null && pendingPasses.isEmpty();
+  }
+
+  /** Classifies the next record of the last pass. */
   boolean isKept(SortedRecords record) {
-    if (record.getOffset() == nextRetainedOffset) {
-      advanceRetainedOffset();
-      return true;
-    }
-    return record.getTimeMillis() >= cutoffTime;
-  }
-
-  /** The order is that of {@code last}: order time, then backfilled before live, then offset. */
-  private void updateNewest(SortedRecords record) {
-    long time = record.getOrderTimeMillis();
-    boolean isCapped = record.isCapped();
-    updateNewest(record, time, isCapped ? CAPPED : UNCAPPED);
-    if (!isCapped && !record.isBackfill()) {
-      updateNewest(record, time, UNCAPPED_LIVE);
-    }
-  }
-
-  private void updateNewest(SortedRecords record, long time, int kind) {
-    for (int i = kind; i < newestOffsets.length; i += KIND_COUNT) {
-      int fieldIndex = fieldIndexes[i / KIND_COUNT];
-      boolean isNewer =
-          newestOffsets[i] == NO_OFFSET
-              || time > newestTimes[i]
-              || (time == newestTimes[i] && (newestIsBackfill[i] || !record.isBackfill()));
-      if (isNewer && (fieldIndex == ANY_RECORD || !record.isNull(fieldIndex))) {
-        newestOffsets[i] = record.getOffset();
-        newestTimes[i] = time;
-        newestIsBackfill[i] = record.isBackfill();
-      }
-    }
-  }
-
-  private void finishKey() {
-    Arrays.sort(newestOffsets);
-    long previousOffset = NO_OFFSET;
-    for (long offset : newestOffsets) {
-      if (offset != previousOffset) {
-        retainedOffsets.writeVarLong(offset);
-      }
-      previousOffset = offset;
-    }
-    Arrays.fill(newestOffsets, NO_OFFSET);
-  }
-
-  private void advanceRetainedOffset() {
-    nextRetainedOffset =
-        remainingOffsets.hasRemaining() ? remainingOffsets.readVarLong() : NO_OFFSET;
+    return retainedNumbers.get(++classifiedCount) || record.getTimeMillis() >= cutoffTime;
   }
 }

@@ -1,27 +1,38 @@
 package io.freshpipe.core.history;
 
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * What retention keeps of one stream.
  *
  * @param cutoffTime records with an earlier event time have expired
- * @param retainedFields each key's newest non-null value of these fields never expires; read-only
- * @param keepsNewestRecord whether each key's newest record stays too, for its time or its nulls
+ * @param retainedFields the fields that stay in an expired record that is kept; read-only
  */
 record RetentionRule(
-    long cutoffTime, BitSet retainedFields, boolean keepsNewestRecord, long retentionMillis) {
-  static final RetentionRule KEEP_ALL = new RetentionRule(Long.MIN_VALUE, new BitSet(), false, 0);
-  static final RetentionRule KEEP_NONE = new RetentionRule(Long.MAX_VALUE, new BitSet(), false, 0);
+    long cutoffTime,
+    List<RetainedValues> retainedValues,
+    BitSet retainedFields,
+    long retentionMillis) {
+  static final RetentionRule KEEP_ALL = new RetentionRule(Long.MIN_VALUE, List.of(), 0);
+  static final RetentionRule KEEP_NONE = new RetentionRule(Long.MAX_VALUE, List.of(), 0);
+
+  RetentionRule(long cutoffTime, List<RetainedValues> retainedValues, long retentionMillis) {
+    this(
+        cutoffTime,
+        retainedValues,
+        retainedValues.stream()
+            .flatMapToInt(RetainedValues::streamStoredFields)
+            .collect(BitSet::new, BitSet::set, BitSet::or),
+        retentionMillis);
+  }
 
   boolean keepsExpiredRecords() {
-    return keepsNewestRecord || !retainedFields.isEmpty();
+    return !retainedValues.isEmpty();
   }
 
   long hashRetainedFields() {
-    byte[] bits = retainedFields.toByteArray();
-    long hash = bits.length == 0 ? 0 : EventFilter.hashBytes(bits, 0, bits.length);
-    return keepsNewestRecord ? ~hash : hash;
+    return retainedValues.stream().mapToLong(RetainedValues::computeHash).sum();
   }
 
   /**

@@ -5,9 +5,14 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The {@link RetentionRule} of each stream, as a function of one committed catalog and of no clock.
@@ -15,14 +20,31 @@ import java.util.Map;
  * its {@code apply}. Immutable.
  */
 final class RetentionRules {
+  private static final int NO_ENTITY = -1;
+
   private final Catalog catalog;
   private final Map<Integer, RetentionRule> rulesByStreamId = new HashMap<>();
+  // Only for the entities that have a view with group_by.
+  private final Map<Long, RetentionRule> rulesBySectionId = new HashMap<>();
 
   RetentionRules(Catalog catalog) {
     this.catalog = catalog;
-    catalog
-        .streams()
-        .forEach(stream -> rulesByStreamId.put(stream.id(), createRule(catalog, stream)));
+    Set<Integer> groupedEntityIds =
+        catalog.views().stream()
+            .map(ViewEntry::definition)
+            .filter(view -> !view.groupBy().isEmpty())
+            .map(ViewDefinition::entityId)
+            .collect(Collectors.toSet());
+    for (StreamSchema stream : catalog.streams()) {
+      rulesByStreamId.put(stream.id(), createRule(catalog, stream, NO_ENTITY));
+      for (StreamSchema.KeyBinding key : stream.keys()) {
+        if (groupedEntityIds.contains(key.entityId())) {
+          rulesBySectionId.put(
+              SegmentFormat.computeSectionId(stream.id(), key.entityId()),
+              createRule(catalog, stream, key.entityId()));
+        }
+      }
+    }
   }
 
   Catalog getCatalog() {
@@ -31,7 +53,7 @@ final class RetentionRules {
 
   RetentionRule selectRule(long sectionId) {
     int streamId = SegmentFormat.getStreamId(sectionId);
-    RetentionRule rule = rulesByStreamId.get(streamId);
+    RetentionRule rule = rulesBySectionId.getOrDefault(sectionId, rulesByStreamId.get(streamId));
     if (rule != null) {
       return rule;
     }
@@ -46,14 +68,34 @@ final class RetentionRules {
         .orElse(Long.MAX_VALUE);
   }
 
-  private static RetentionRule createRule(Catalog catalog, StreamSchema stream) {
+  private static RetentionRule createRule(Catalog catalog, StreamSchema stream, int entityId) {
     if (stream.retentionHorizon() == 0) {
       return RetentionRule.KEEP_ALL;
     }
+    Map<List<String>, List<ViewDefinition>> viewsByGroupBy = new LinkedHashMap<>();
+    for (ViewEntry entry : catalog.views()) {
+      ViewDefinition view = entry.definition();
+      if (view.groupBy().isEmpty() || view.entityId() == entityId) {
+        List<String> groupBy =
+            view.groupBy().stream().map(ViewDefinition.GroupPart::expression).toList();
+        viewsByGroupBy.computeIfAbsent(groupBy, _ -> new ArrayList<>()).add(view);
+      }
+    }
+    return new RetentionRule(
+        stream.retentionHorizon(),
+        viewsByGroupBy.entrySet().stream()
+            .map(views -> collectValues(stream, views.getKey(), views.getValue()))
+            .filter(values -> !values.isEmpty())
+            .toList(),
+        stream.retentionMillis());
+  }
+
+  private static RetainedValues collectValues(
+      StreamSchema stream, List<String> groupBy, List<ViewDefinition> views) {
     BitSet retainedFields = new BitSet();
     boolean keepsNewestRecord = false;
-    for (ViewEntry view : catalog.views()) {
-      for (ViewDefinition.Feature feature : view.definition().features()) {
+    for (ViewDefinition view : views) {
+      for (ViewDefinition.Feature feature : view.features()) {
         int fieldIndex =
             feature.streamId() == stream.id()
                 ? ViewScopes.findRetainedField(feature, stream)
@@ -66,7 +108,7 @@ final class RetentionRules {
         }
       }
     }
-    return new RetentionRule(
-        stream.retentionHorizon(), retainedFields, keepsNewestRecord, stream.retentionMillis());
+    return new RetainedValues(
+        groupBy, ViewScopes.createStreamScope(stream), retainedFields, keepsNewestRecord);
   }
 }

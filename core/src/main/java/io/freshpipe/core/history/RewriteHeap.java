@@ -29,6 +29,11 @@ record RewriteHeap(long inputBytes, int fieldCount) {
     return new RewriteHeap(maxBytes, maxFieldCount);
   }
 
+  /** Returns the heap of a section's output, which the search before it may use. */
+  static long computeSearchBytes(long recordCount) {
+    return OUTPUT_BYTES + recordCount * FILTER_BYTES_PER_RECORD;
+  }
+
   RewriteHeap addInput(RewriteHeap input) {
     return new RewriteHeap(inputBytes + input.inputBytes, Math.max(fieldCount, input.fieldCount));
   }

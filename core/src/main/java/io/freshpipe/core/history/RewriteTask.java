@@ -23,7 +23,7 @@ final class RewriteTask implements SlicedTask<Segment> {
   private @Nullable SegmentWriter writer;
   private @Nullable RetentionSearch search;
 
-  private record RetentionSearch(long sectionId, RetainedRecords retained, MergingCursor records) {}
+  private record RetentionSearch(long sectionId, RetainedRecords retained) {}
 
   RewriteTask(
       SegmentDirectory directory, List<SegmentRange> ranges, RetentionRules rules, long sequence) {
@@ -54,7 +54,7 @@ final class RewriteTask implements SlicedTask<Segment> {
     if (writer == null) {
       writer = new SegmentWriter(directory, name, /* isReplacement= */ true);
     } else if (search != null) {
-      if (search.retained().runSearchStep(search.records())) {
+      if (search.retained().runSearchStep()) {
         startCopy(writer, search.sectionId(), search.retained(), Long.MIN_VALUE);
         search = null;
       }
@@ -86,14 +86,22 @@ final class RewriteTask implements SlicedTask<Segment> {
 
   private void startSection(SegmentWriter output, long sectionId) throws IOException {
     RetentionRule rule = rules.selectRule(sectionId);
-    RetainedRecords retained = new RetainedRecords(rule);
+    RetainedRecords retained =
+        new RetainedRecords(
+            rule,
+            () ->
+                new MergingCursor(
+                    createScanners(
+                        sectionId,
+                        rule.retainedFields().stream().toArray(),
+                        false,
+                        Long.MIN_VALUE)),
+            RewriteHeap.computeSearchBytes(
+                findSections(sectionId).mapToLong(SectionSummary::recordCount).sum()));
     boolean hasExpiredRecords =
         findSections(sectionId).anyMatch(section -> section.minTime() < rule.cutoffTime());
     if (hasExpiredRecords && rule.keepsExpiredRecords()) {
-      List<SegmentScanner> scanners =
-          createScanners(
-              sectionId, rule.retainedFields().stream().toArray(), false, Long.MIN_VALUE);
-      search = new RetentionSearch(sectionId, retained, new MergingCursor(scanners));
+      search = new RetentionSearch(sectionId, retained);
     } else {
       startCopy(output, sectionId, retained, rule.cutoffTime());
     }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.control.PrematureFeatures;
+import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
@@ -320,7 +321,7 @@ final class ReadQueue implements ReadHandler {
       List<RowStore> groups,
       Watermark watermark,
       long nowNanos) {
-    byte[] key = read.request().key();
+    byte[] key = RowKeys.encode(read.request().key(), read.request().arguments().group());
     AnswerComposer composer = context.getComposers().findComposer(view.id());
     boolean isPrepared = true;
     long evaluatedAt =
@@ -357,6 +358,7 @@ final class ReadQueue implements ReadHandler {
     int maxBytes = hasPermit ? WireCodec.MAX_FEATURE_BYTES : LargeAnswerBudget.SMALL_ANSWER_BYTES;
     long startNanos = context.getNowNanos();
     ByteWriter groupFeatures = context.takeScratchBuffer();
+    composer.beginAnswer(read.request().arguments());
     for (int i = 0; i < groups.size(); i++) {
       if (!groups
           .get(i)

@@ -9,6 +9,7 @@ import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
 /** Hashes what a pipeline file says about a view version. The catalog stores these hashes. */
 public final class DefinitionHashes {
@@ -46,7 +47,23 @@ public final class DefinitionHashes {
   private static long computeHash(ViewDefinition view, ObjIntConsumer<HashStream64> streamHasher) {
     return startHash(view.entity()).getAsLong()
         + view.features().stream().mapToLong(feature -> hashFeature(feature, streamHasher)).sum()
-        + view.derived().stream().mapToLong(DefinitionHashes::hashDerived).sum();
+        + view.derived().stream().mapToLong(DefinitionHashes::hashDerived).sum()
+        + view.request().stream()
+            .mapToLong(
+                field ->
+                    startHash("request")
+                        .putString(field.name())
+                        .putInt(field.type().getCode())
+                        .getAsLong())
+            .sum()
+        + IntStream.range(0, view.groupBy().size())
+            .mapToLong(
+                index ->
+                    startHash("group_by")
+                        .putString(view.groupBy().get(index).expression())
+                        .putInt(index)
+                        .getAsLong())
+            .sum();
   }
 
   private static long hashFeature(Feature feature, ObjIntConsumer<HashStream64> streamHasher) {

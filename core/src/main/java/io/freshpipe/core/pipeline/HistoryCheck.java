@@ -11,8 +11,10 @@ import io.freshpipe.protocol.catalog.StreamSchema.Field;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -156,17 +158,18 @@ final class HistoryCheck {
   private Map<String, List<Feature>> collectInputs(ViewDefinition view) {
     Map<String, List<Feature>> inputsByName = new LinkedHashMap<>();
     view.features().forEach(feature -> inputsByName.put(feature.name(), List.of(feature)));
+    List<List<Feature>> inputsByIndex = new ArrayList<>(inputsByName.values());
+    inputsByIndex.addAll(Collections.nCopies(view.request().size(), List.of()));
     List<CompiledExpression> expressions =
         ViewScopes.compileDerived(view, ViewScopes.analyzeResultTypes(view, catalog));
     for (int i = 0; i < expressions.size(); i++) {
-      List<List<Feature>> inputsByIndex = List.copyOf(inputsByName.values());
-      inputsByName.put(
-          view.derived().get(i).name(),
+      inputsByIndex.add(
           Arrays.stream(expressions.get(i).getInputIndexes())
               .mapToObj(inputsByIndex::get)
               .flatMap(List::stream)
               .distinct()
               .toList());
+      inputsByName.put(view.derived().get(i).name(), inputsByIndex.getLast());
     }
     return inputsByName;
   }

@@ -5,6 +5,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.catalog.ViewEntry;
 import java.util.Objects;
 
 /**
@@ -24,13 +25,14 @@ final class MinEventTimes {
         view.features().stream()
             .map(
                 feature ->
-                    feature.withMinEventTime(computeTime(feature, original, catalog, timeMillis)))
+                    feature.withMinEventTime(
+                        computeTime(view, feature, original, catalog, timeMillis)))
             .toList(),
         view.derived());
   }
 
   private static long computeTime(
-      Feature feature, Catalog original, Catalog catalog, long timeMillis) {
+      ViewDefinition view, Feature feature, Catalog original, Catalog catalog, long timeMillis) {
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
     Feature identity = feature.toIdentity();
     int retainedField = ViewScopes.findRetainedField(feature, stream);
@@ -41,7 +43,9 @@ final class MinEventTimes {
     long expiryTime = couldKeepExpiredEvents ? timeMillis - stream.retentionMillis() : 0;
     // Retention has kept what an existing feature needs, so an equivalent one inherits its time.
     return catalog.views().stream()
-        .flatMap(view -> view.definition().features().stream())
+        .map(ViewEntry::definition)
+        .filter(view::hasSameGrouping)
+        .flatMap(other -> other.features().stream())
         .filter(
             other -> other.streamId() == stream.id() && other.keepsNulls() == feature.keepsNulls())
         .filter(

@@ -153,6 +153,14 @@ public final class PipelineCompiler {
               + active.definition().entity()
               + "'; use another view name");
     }
+    if (active != null && !active.definition().groupBy().equals(view.groupBy())) {
+      throw value.createError(
+          "all versions of a view must have the group_by "
+              + active.definition().groupBy().stream()
+                  .map(ViewDefinition.GroupPart::expression)
+                  .toList()
+              + "; use another view name");
+    }
     String label = "view " + view.name() + " version " + view.version();
     ViewEntry existing = catalog.findView(view.name(), view.version());
     if (existing == null) {
@@ -274,6 +282,7 @@ public final class PipelineCompiler {
     Map<String, Object> features = new HashMap<>();
     view.features().forEach(feature -> features.put(feature.name(), feature.toIdentity()));
     view.derived().forEach(derived -> features.put(derived.name(), derived));
+    view.request().forEach(field -> features.put(ViewScopes.REQUEST_PREFIX + field.name(), field));
     return features;
   }
 

@@ -45,6 +45,14 @@ public final class PromotionCheck {
                 changes.add("it changes " + name + " from " + type + " to " + promotedType);
               }
             });
+    for (StreamSchema.Field field : active.request()) {
+      if (promoted.request().stream()
+          .anyMatch(
+              other ->
+                  other.name().equalsIgnoreCase(field.name()) && other.type() != field.type())) {
+        changes.add("it changes the type of the request field " + field.name());
+      }
+    }
     changes.addAll(
         new HistoryCheck(catalog, timeMillis, hasFullHistory).findLostHistory(active, promoted));
     return changes;
@@ -97,7 +105,7 @@ public final class PromotionCheck {
       String prefix = feature.function() == FeatureFunction.LAST_N ? "a list of " : "";
       typesByName.put(feature.name(), prefix + types.get(i).name().toLowerCase(Locale.ROOT));
     }
-    Scope scope = ViewScopes.createDerivedScope(view.features(), types);
+    Scope scope = ViewScopes.createDerivedScope(view.features(), types, view.request());
     for (ViewDefinition.Derived derived : view.derived()) {
       FieldType type = ExpressionCompiler.analyze(derived.expression(), scope).type();
       typesByName.put(derived.name(), type.name().toLowerCase(Locale.ROOT));

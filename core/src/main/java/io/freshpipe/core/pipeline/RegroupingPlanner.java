@@ -56,14 +56,9 @@ public final class RegroupingPlanner {
     long rangeMillis = computeRangeMillis(group);
     List<FeatureLocation> sources = listUsedLocations(group);
     ViewDefinition replacement =
-        new ViewDefinition(
-            catalog.nextViewId(),
-            definition.name(),
-            definition.version(),
-            definition.entityId(),
-            definition.entity(),
-            sources.stream().map(this::getFeature).toList(),
-            List.of());
+        definition
+            .withId(catalog.nextViewId())
+            .withFeatures(sources.stream().map(this::getFeature).toList(), List.of());
     return new Plan(
         definition.id(),
         new Regrouping(replacement, sources, false),

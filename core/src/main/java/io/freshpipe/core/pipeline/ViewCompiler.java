@@ -20,7 +20,10 @@ import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 
@@ -45,7 +48,7 @@ final class ViewCompiler {
   ViewCompiler(Catalog catalog, YamlValue view, Diagnostics diagnostics) {
     this.catalog = catalog;
     this.diagnostics = diagnostics;
-    section = view.readSection("version", "entity", "features", "derived");
+    section = view.readSection("version", "entity", "group_by", "request", "features", "derived");
   }
 
   /** Returns the definition with the next view id. It is incomplete if an error was recorded. */
@@ -56,8 +59,9 @@ final class ViewCompiler {
       throw section.getValue("features").createError("a view requires at least one feature");
     }
     entries.forEach(feature -> diagnostics.runStep(() -> addFeature(feature, entity.entity())));
+    List<StreamSchema.Field> request = compileRequest();
     // After an invalid feature, a derived feature that names it would report a second error.
-    List<Derived> derived = features.size() == entries.size() ? compileDerived() : List.of();
+    List<Derived> derived = features.size() == entries.size() ? compileDerived(request) : List.of();
     return new ViewDefinition(
         catalog.nextViewId(),
         section.value().getName(),
@@ -65,7 +69,9 @@ final class ViewCompiler {
         entity.entityId(),
         entity.entity(),
         List.copyOf(features),
-        derived);
+        derived,
+        compileGroupBy(),
+        request);
   }
 
   private KeyBinding resolveEntity(YamlValue value) {
@@ -212,9 +218,53 @@ final class ViewCompiler {
     return nulls != null && nulls.readEnum("nulls", NullPolicy.values()) == NullPolicy.KEEP;
   }
 
+  private List<ViewDefinition.GroupPart> compileGroupBy() {
+    YamlValue list = section.findValue("group_by");
+    return list == null || features.isEmpty()
+        ? List.of()
+        : list.readList(ViewDefinition.MAX_GROUP_PARTS).stream()
+            .map(this::compileGroupPart)
+            .toList();
+  }
+
+  private ViewDefinition.GroupPart compileGroupPart(YamlValue part) {
+    Map<String, FieldType> typesByStream = new TreeMap<>();
+    for (Feature feature : features) {
+      StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
+      try {
+        typesByStream.computeIfAbsent(
+            stream.name(),
+            _ -> analyzeExpression(part, ViewScopes.createStreamScope(stream)).type());
+      } catch (PipelineException e) {
+        throw new PipelineException(e.getMessage() + " (in stream " + stream.name() + ")");
+      }
+    }
+    if (Set.copyOf(typesByStream.values()).size() > 1) {
+      throw part.createError(
+          quoteText(part.readText())
+              + " has different types in the streams "
+              + typesByStream.keySet()
+              + "; convert it with CAST");
+    }
+    return new ViewDefinition.GroupPart(part.readText(), typesByStream.values().iterator().next());
+  }
+
+  private List<StreamSchema.Field> compileRequest() {
+    List<StreamSchema.Field> fields = new ArrayList<>();
+    for (YamlValue entry : section.readEntries("request", MAX_FEATURES)) {
+      if (!names.add(ViewScopes.REQUEST_PREFIX + entry.getFieldName())) {
+        throw entry.createError(
+            "the view already has a request field or a feature with this name, ignoring case");
+      }
+      fields.add(
+          new StreamSchema.Field(entry.getFieldName(), entry.readEnum("type", FieldType.values())));
+    }
+    return List.copyOf(fields);
+  }
+
   /** Stops at the first error, since each derived feature depends on the types before it. */
-  private List<Derived> compileDerived() {
-    Scope scope = ViewScopes.createDerivedScope(features, resultTypes);
+  private List<Derived> compileDerived(List<StreamSchema.Field> request) {
+    Scope scope = ViewScopes.createDerivedScope(features, resultTypes, request);
     List<Derived> derived = new ArrayList<>();
     for (YamlValue entry : section.readEntries("derived", MAX_FEATURES)) {
       String name = reserveName(entry);

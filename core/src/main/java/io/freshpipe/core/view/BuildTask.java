@@ -46,7 +46,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   // Becomes the fold once it has scanned its ranges.
   private @Nullable CombinedFold scan;
   private long scanDeadlineNanos;
-  private boolean isCombiningUseful = true;
+  private boolean isCombiningUseful;
   private @Nullable HistoryFold fold;
   private @Nullable RowSink chainSink;
   private @Nullable BaseRewriter rewriter;
@@ -80,6 +80,8 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     rows = build.getRows();
     // A fold and a rewriter each have a workspace.
     minStepBytes = BUFFER_BYTES + 2 * rows.getProgram().estimateWorkspaceBytes();
+    // Partial rows take runs of one row, which history has only for whole keys.
+    isCombiningUseful = rows.getProgram().getDefinition().groupBy().isEmpty();
     rows.raiseEvictionTime(plan.evictionTime());
     ranges = new ArrayDeque<>(plan.ranges());
     batches = plan.batches().iterator();
@@ -236,7 +238,11 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     if (fold == null) {
       fold =
           new MergedFold(
-              rows.getProgram(), ranges, Objects.requireNonNull(stepSize), rows.getEvictionTime());
+              rows.getProgram(),
+              ranges,
+              Objects.requireNonNull(stepSize),
+              rows.getEvictionTime(),
+              rows.getBase().getDirectory());
     }
     return fold;
   }

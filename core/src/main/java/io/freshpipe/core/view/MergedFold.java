@@ -7,8 +7,10 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.KeyMerger;
 import io.freshpipe.core.history.RunScanner;
 import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.RowSink;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Deque;
@@ -31,6 +33,8 @@ final class MergedFold implements HistoryFold {
   private final KeyMerger merger;
   private final BlockProjector projector;
   private final RowWorkspace workspace;
+  // Null without group_by.
+  private final @Nullable GroupSorter sorter;
   private final ByteWriter updates = new ByteWriter();
   // The work for one record of each section.
   private final int[] recordWork;
@@ -61,7 +65,8 @@ final class MergedFold implements HistoryFold {
       long maxHeapBytes,
       long evictionTime) {
     int[] streamIds = program.getStreamIds();
-    Size size = new Size(0, 0);
+    Size size =
+        new Size(0, program.getDefinition().groupBy().isEmpty() ? 0 : GroupSorter.HEAP_BYTES);
     long recordCount = 0;
     int sectionCount = 0;
     for (SegmentRange range : ranges) {
@@ -84,7 +89,17 @@ final class MergedFold implements HistoryFold {
   }
 
   /** Takes the ranges that {@link #selectSize} has selected from the head of {@code ranges}. */
-  MergedFold(ViewProgram program, Deque<SegmentRange> ranges, Size size, long evictionTime) {
+  MergedFold(
+      ViewProgram program,
+      Deque<SegmentRange> ranges,
+      Size size,
+      long evictionTime,
+      BaseDirectory directory) {
+    ViewDefinition definition = program.getDefinition();
+    sorter =
+        definition.groupBy().isEmpty()
+            ? null
+            : new GroupSorter(directory, definition.id(), GroupSorter.BUFFER_BYTES);
     int[] streamIds = program.getStreamIds();
     projector = new BlockProjector(program, evictionTime);
     workspace = program.createRewriteWorkspace();
@@ -143,11 +158,22 @@ final class MergedFold implements HistoryFold {
       return reportedSkipCount - previousCount;
     }
     int recordCount = 0;
-    for (long work = 0;
-        work < SLICE_WORK && recordCount < maxCount && (isInRow || tryBeginRow(sink)); ) {
+    for (long work = 0; work < SLICE_WORK && recordCount < maxCount; ) {
+      if (sorter != null && sorter.isMerging()) {
+        work += sorter.continueMerge(sink);
+        continue;
+      }
+      if (!isInRow && !tryBeginRow(sink)) {
+        break;
+      }
       RunScanner run = unfinishedRun == null ? merger.nextRun() : unfinishedRun;
       if (run == null) {
-        work += ROW_WORK + (long) sink.endRow() * ROW_BYTE_WORK;
+        work += ROW_WORK;
+        if (sorter == null) {
+          work += (long) sink.endRow() * ROW_BYTE_WORK;
+        } else {
+          sorter.finishKey();
+        }
         isInRow = false;
         keyRecordCount = 0;
         row = null;
@@ -173,7 +199,9 @@ final class MergedFold implements HistoryFold {
 
   @Override
   public void close() throws IOException {
-    merger.close();
+    try (GroupSorter _ = sorter) {
+      merger.close();
+    }
   }
 
   private boolean tryBeginRow(RowSink sink) throws IOException {
@@ -182,13 +210,21 @@ final class MergedFold implements HistoryFold {
       isFinished = true;
       return false;
     }
-    isInRow = sink.tryBeginRow(merger.getKey().getArray(), merger.getKey().getSize());
+    isInRow =
+        sorter != null || sink.tryBeginRow(merger.getKey().getArray(), merger.getKey().getSize());
     return isInRow;
   }
 
   /** Passes on records of {@code run} from {@code start} on, and returns their end. */
-  private int addRecords(RunScanner run, int start, RowSink sink) {
+  private int addRecords(RunScanner run, int start, RowSink sink) throws IOException {
     int end = run.getRunEnd();
+    if (sorter != null) {
+      int sortedEnd =
+          projector.encodeGroupedRecords(
+              run.getIndex(), run, start, end, merger.getKey(), sorter::addUpdate);
+      sorter.startSpillIfFull();
+      return sortedEnd;
+    }
     if (row == null && Math.max(keyRecordCount, end - start) > MAX_ENCODED_RECORD_COUNT) {
       row = sink.openRow();
     }

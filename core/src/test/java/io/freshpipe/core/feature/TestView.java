@@ -14,6 +14,7 @@ import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.record.ValueTag;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -111,6 +112,7 @@ final class TestView implements AutoCloseable {
     ByteWriter groupFeatures = new ByteWriter();
     rows.writeFeatures(key.getBytes(StandardCharsets.UTF_8), evaluatedAt, groupFeatures);
     if (groupFeatures.getSize() > 0) {
+      composer.beginAnswer(ReadArguments.NONE);
       composer.writeAnswer(groupFeatures, evaluatedAt, Integer.MAX_VALUE, output);
     }
     ByteReader input = new ByteReader(output.toByteArray());

@@ -186,6 +186,7 @@ final class ClientHistory {
         new FeatureChecker.Answer(
             result.nodeId(),
             result.key(),
+            result.group(),
             result.offset(),
             result.evaluatedAt(),
             result.features()));

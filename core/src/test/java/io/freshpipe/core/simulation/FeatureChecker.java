@@ -24,13 +24,25 @@ final class FeatureChecker {
   private final ViewHistory views;
   private final Map<ViewHistory.Version, List<Answer>> answersByVersion = new LinkedHashMap<>();
 
-  record Answer(int nodeId, String key, long offset, long evaluatedAt, Features features) {
+  record Answer(
+      int nodeId,
+      String key,
+      List<Object> group,
+      long offset,
+      long evaluatedAt,
+      Features features) {
+    private Row getRow() {
+      return new Row(key, group);
+    }
+
     Map<String, Object> values() {
       return features.getValues();
     }
   }
 
-  private record Question(String key, long offset, long windowStart) {}
+  private record Row(String key, List<Object> group) {}
+
+  private record Question(Row row, long offset, long windowStart) {}
 
   FeatureChecker(ViewHistory views) {
     this.views = views;
@@ -60,7 +72,9 @@ final class FeatureChecker {
       Answer first =
           firstAnswers.putIfAbsent(
               new Question(
-                  answer.key(), answer.offset(), feature.computeWindowStart(answer.evaluatedAt())),
+                  answer.getRow(),
+                  answer.offset(),
+                  feature.computeWindowStart(answer.evaluatedAt())),
               answer);
       if (first != null
           && !feature.areEqual(
@@ -82,12 +96,16 @@ final class FeatureChecker {
       FeatureModel feature,
       List<Answer> answers,
       Map<String, List<TrueRecord>> recordsByKey) {
-    Map<String, List<FeatureModel.Input>> inputsByKey = new HashMap<>();
+    Map<Row, List<FeatureModel.Input>> inputsByRow = new HashMap<>();
     answers.forEach(
         answer ->
-            inputsByKey.computeIfAbsent(
-                answer.key(),
-                key -> feature.selectInputs(recordsByKey.getOrDefault(key, List.of()))));
+            inputsByRow.computeIfAbsent(
+                answer.getRow(),
+                row ->
+                    feature.selectInputs(
+                        recordsByKey.getOrDefault(row.key(), List.of()).stream()
+                            .filter(record -> SimulatedPipeline.isInGroup(record, row.group()))
+                            .toList())));
     long maxCutoff =
         views.getDefinedSinceMillis(version, feature)
             - SimulatedPipeline.getRetentionMillis(feature.stream())
@@ -99,7 +117,7 @@ final class FeatureChecker {
                 - CLOCK_TOLERANCE_MILLIS
             : Long.MIN_VALUE;
     NavigableSet<Long> cutoffs = new TreeSet<>(Set.of(maxCutoff));
-    inputsByKey
+    inputsByRow
         .values()
         .forEach(inputs -> inputs.forEach(input -> cutoffs.add(Math.min(input.time(), maxCutoff))));
     // The answer that refutes one cutoff usually refutes the next, so each pass starts with it.
@@ -112,9 +130,9 @@ final class FeatureChecker {
         Answer answer = answers.get(index);
         long minTime = Math.max(cutoff, feature.computeWindowStart(answer.evaluatedAt()));
         Object expected =
-            feature.computeValue(inputsByKey.get(answer.key()), answer.offset(), minTime);
+            feature.computeValue(inputsByRow.get(answer.getRow()), answer.offset(), minTime);
         boolean isIncomplete =
-            feature.isIncomplete(inputsByKey.get(answer.key()), answer.offset(), minTime);
+            feature.isIncomplete(inputsByRow.get(answer.getRow()), answer.offset(), minTime);
         if (!answer.values().containsKey(feature.name())
             || isIncomplete != answer.features().getIncompleteFeatures().contains(feature.name())
             || !feature.areEqual(expected, answer.values().get(feature.name()))) {
@@ -144,7 +162,7 @@ final class FeatureChecker {
     return "%s for %s at offset %d and time %d on node %d"
         .formatted(
             answer.values().get(feature.name()),
-            answer.key(),
+            answer.getRow(),
             answer.offset(),
             answer.evaluatedAt(),
             answer.nodeId());

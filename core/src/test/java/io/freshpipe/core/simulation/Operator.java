@@ -3,8 +3,10 @@ package io.freshpipe.core.simulation;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -12,6 +14,7 @@ import java.util.random.RandomGenerator;
 final class Operator {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
+  private final Map<String, Integer> newestVersionsByView = new HashMap<>();
   private int versionCount = 1;
   private FeatureModel keptFeature;
   private int requestedFieldCount;
@@ -51,6 +54,17 @@ final class Operator {
       return;
     }
     String entity = keptFeature == null ? cluster.pickOne(SimulatedPipeline.ENTITIES) : "card";
+    operateView(entity);
+  }
+
+  /** Does nothing while features are replaced, since a replay would pause their regrouping. */
+  void operateGroupedView() {
+    if (keptFeature == null) {
+      operateView(SimulatedPipeline.GROUPED_VIEW);
+    }
+  }
+
+  private void operateView(String entity) {
     List<ViewEntry> inactiveVersions =
         listVersions(entity).stream().filter(view -> !view.active()).toList();
     AdminCommand command =
@@ -78,6 +92,7 @@ final class Operator {
             new ViewHistory.Version(entity, ++versionCount),
             features,
             cluster.getTimeline().getWallMillis());
+    newestVersionsByView.put(entity, versionCount);
     return new AdminCommand.Apply(
         SimulatedPipeline.createFile(entity, versionCount, features, requestedFieldCount),
         random.nextBoolean() ? 0 : random.nextInt(200, 2000),
@@ -99,7 +114,7 @@ final class Operator {
     int version = view.definition().version();
     return switch (view.state()) {
       case READY ->
-          version == versionCount || random.nextInt(3) == 0
+          version == newestVersionsByView.getOrDefault(name, 1) || random.nextInt(3) == 0
               ? new AdminCommand.Promote(name, version, /* force= */ true)
               : new AdminCommand.Drop(name, version);
       case REPLAYING ->

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadArgumentEncoder;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -11,6 +12,7 @@ import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Reads a key from every replica and index node, of which a client would ask only the fastest. */
@@ -33,7 +35,8 @@ final class ReplicaProbe {
       int partition =
           Partitioner.computePartition(view.entityId(), key, cluster.getShape().partitionCount());
       Request request =
-          new Request.Read(1, partition, view.name(), view.version(), key, 0, false, 0);
+          new Request.Read(1, partition, view.name(), view.version(), key, 0, false, 0)
+              .withArguments(ReadArgumentEncoder.encode(view, read, Map.of()));
       for (SimulatedMachine machine : cluster.getMachines()) {
         Consumer<Response> reply =
             response -> {
@@ -44,6 +47,7 @@ final class ReplicaProbe {
                     new FeatureChecker.Answer(
                         machine.getId(),
                         read.key(),
+                        read.group(),
                         context.offset(),
                         context.evaluatedAt(),
                         new Features(view, context.features())));

@@ -13,6 +13,11 @@ final class SimulatedPipeline {
   static final List<String> ENTITIES = List.of("card", "merchant");
   static final String PAYMENTS = "payments";
 
+  /** A view of cards by the remainder of {@code amount} modulo {@link #GROUP_COUNT}. */
+  static final String GROUPED_VIEW = "card_group";
+
+  static final int GROUP_COUNT = 3;
+
   /** A stream whose retention ends within a run, and which gains fields. */
   static final String PINGS = "pings";
 
@@ -43,7 +48,10 @@ final class SimulatedPipeline {
 
   private SimulatedPipeline() {}
 
-  /** Returns a pipeline file with one version of the view that is named after {@code entity}. */
+  /**
+   * Returns a pipeline file with one version of the view that is named after {@code entity}, or of
+   * {@link #GROUPED_VIEW}.
+   */
   static String createFile(String entity, int version) {
     return createFile(entity, version, listBaseFeatures(entity), 0);
   }
@@ -52,7 +60,12 @@ final class SimulatedPipeline {
       String entity, int version, List<FeatureModel> features, int addedFieldCount) {
     return formatStreams(addedFieldCount)
         + "views:\n  %s:\n    version: %d\n    entity: %s\n    features:\n"
-            .formatted(entity, version, entity)
+            .formatted(
+                entity,
+                version,
+                entity.equals(GROUPED_VIEW)
+                    ? "card\n    group_by: [amount % " + GROUP_COUNT + "]"
+                    : entity)
         + features.stream()
             .map(feature -> "      " + feature.name() + ": " + feature.formatDefinition() + "\n")
             .collect(Collectors.joining());
@@ -87,7 +100,7 @@ final class SimulatedPipeline {
                 "last_amounts", PAYMENTS, "last_n", "amount", false, HOUR_MILLIS, 60_000),
             new FeatureModel("ping_count", PINGS, "count", null, false, 2000, 50),
             new FeatureModel("last_ping", PINGS, "last", "amount", false, 0, 0));
-    return entity.equals("card") ? features : features.subList(0, 3);
+    return entity.equals("merchant") ? features.subList(0, 3) : features;
   }
 
   /** Returns the base features and some random ones. Equal names mean equal definitions. */
@@ -97,7 +110,7 @@ final class SimulatedPipeline {
     Set<FeatureModel> features = new LinkedHashSet<>(listBaseFeatures(entity));
     for (int count = random.nextInt(7); count > 0; count--) {
       features.add(
-          entity.equals("card") && random.nextInt(4) > 0
+          !entity.equals("merchant") && random.nextInt(4) > 0
               ? drawFeature(cluster, PINGS, PING_FIELDS.subList(0, 3 + addedFieldCount))
               : drawFeature(cluster, PAYMENTS, PAYMENT_FIELDS));
     }
@@ -118,6 +131,15 @@ final class SimulatedPipeline {
 
   static String getStream(TrueRecord record) {
     return isPayment(record) ? PAYMENTS : PINGS;
+  }
+
+  /**
+   * Returns whether {@code record} is in {@code group}, which is empty for all of a key's records.
+   */
+  static boolean isInGroup(TrueRecord record, List<Object> group) {
+    return group.isEmpty()
+        || (record.getValue(0) instanceof Long amount
+            && group.equals(List.of(amount % GROUP_COUNT)));
   }
 
   static boolean isPayment(TrueRecord record) {

@@ -5,6 +5,7 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
@@ -27,7 +28,8 @@ class TwoMachinesTest {
     for (int i = 0; i < 200; i++) {
       long startNanos = nodes.timeline.getNowNanos();
       Request read =
-          new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 50, 750, false);
+          new Request.Read(
+              1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 50, 750, false, ReadArguments.NONE);
       assertThat(((Response.Context) nodes.sendRequest(1 + i % 2, read)).boundNanos())
           .isLessThan(SECOND);
       assertThat(nodes.timeline.getNowNanos() - startNanos)

@@ -75,6 +75,7 @@ final class Workload {
     repeatAction(random.nextLong(300, 3000) * MILLISECOND, this::backfillEvents);
     repeatAction(random.nextLong(200, 1500) * MILLISECOND, operator::operateViews);
     repeatAction(random.nextLong(1000, 4000) * MILLISECOND, operator::addField);
+    repeatAction(random.nextLong(500, 3000) * MILLISECOND, operator::operateGroupedView);
     repeatAction(random.nextLong(100, 600) * MILLISECOND, this::backfillPings);
     repeatAction(100 * MILLISECOND, () -> probeReplicas(cluster.pickOne(listAllReads())));
   }
@@ -227,6 +228,14 @@ final class Workload {
 
   private void probeReplicas(KeyRead read) {
     ReplicaProbe.readAllReplicas(cluster, read, history.getFeatureChecker());
+    for (long group = 0;
+        read.view().equals("card") && group < SimulatedPipeline.GROUP_COUNT;
+        group++) {
+      ReplicaProbe.readAllReplicas(
+          cluster,
+          new KeyRead(SimulatedPipeline.GROUPED_VIEW, read.key()).withGroup(group),
+          history.getFeatureChecker());
+    }
   }
 
   private void backfillPings() {

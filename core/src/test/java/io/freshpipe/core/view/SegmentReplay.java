@@ -6,6 +6,7 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.BaseRewriter;
 import io.freshpipe.core.rowstore.LayeredRows;
 import io.freshpipe.core.rowstore.RowBase;
@@ -56,7 +57,9 @@ public final class SegmentReplay implements NodeClock {
       while (!ranges.isEmpty()) {
         MergedFold.Size size =
             MergedFold.selectSize(program, ranges, Long.MAX_VALUE, Long.MAX_VALUE, evictionTime);
-        try (MergedFold fold = new MergedFold(program, ranges, size, evictionTime);
+        try (MergedFold fold =
+                new MergedFold(
+                    program, ranges, size, evictionTime, BaseDirectory.forReplica(files, 0));
             BaseRewriter rewriter = rows.startRewrite(evictionTime)) {
           while (!fold.isFinished()) {
             recordCount += fold.foldSlice(rewriter, 50);

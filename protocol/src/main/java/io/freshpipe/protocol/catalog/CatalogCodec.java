@@ -13,12 +13,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog as clients receive it, and as release 0.1.0 stored it. The format is frozen, since
- * released clients decode it. It omits what only nodes need, such as groups and options.
+ * The catalog as clients receive it, and in format 1 as release 0.1.0 stored it. It omits what only
+ * nodes need, such as groups and options.
  */
 @SuppressWarnings("EnumOrdinal") // ByteReader.readEnum reads ordinals.
 public final class CatalogCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int STORED_FORMAT_VERSION = 1;
 
   /** The functions by code. Clients use only a feature's name, so any other is sent as code 0. */
   private static final List<FeatureFunction> FUNCTIONS =
@@ -54,7 +55,8 @@ public final class CatalogCodec {
   /** Reads a catalog, or throws {@link MalformedDataException}. */
   public static Catalog read(ByteReader input) {
     int formatVersion = input.readByte();
-    if (formatVersion != FORMAT_VERSION) {
+    boolean isCurrent = formatVersion == FORMAT_VERSION;
+    if (!isCurrent && formatVersion != STORED_FORMAT_VERSION) {
       throw new MalformedDataException(
           "catalog format version is " + formatVersion + "; expected " + FORMAT_VERSION);
     }
@@ -62,7 +64,7 @@ public final class CatalogCodec {
         input.readList(() -> readStream(input)).stream()
             .filter(stream -> !stream.equals(DROPPED_STREAM))
             .toList(),
-        input.readList(() -> readView(input)),
+        input.readList(() -> readView(input, isCurrent)),
         input.readVarInt());
   }
 
@@ -70,12 +72,7 @@ public final class CatalogCodec {
     output.writeVarLong(stream.id());
     output.writeString(stream.name());
     output.writeVarLong(stream.retentionMillis());
-    output.writeList(
-        stream.fields(),
-        field -> {
-          output.writeString(field.name());
-          output.writeCode(field.type());
-        });
+    writeFields(stream.fields(), output);
     output.writeList(
         stream.keys(),
         key -> {
@@ -93,12 +90,25 @@ public final class CatalogCodec {
         input.readVarInt(),
         input.readString(),
         input.readVarLong(),
-        input.readList(() -> new Field(input.readString(), input.readCode(FieldType.values()))),
+        readFields(input),
         input.readList(
             () -> new KeyBinding(input.readVarInt(), input.readString(), input.readVarInt())),
         input.readString(),
         input.readString(),
         input.readList(input::readString));
+  }
+
+  private static void writeFields(List<Field> fields, ByteWriter output) {
+    output.writeList(
+        fields,
+        field -> {
+          output.writeString(field.name());
+          output.writeCode(field.type());
+        });
+  }
+
+  private static List<Field> readFields(ByteReader input) {
+    return input.readList(() -> new Field(input.readString(), input.readCode(FieldType.values())));
   }
 
   private static void writeView(ViewEntry view, ByteWriter output) {
@@ -115,13 +125,20 @@ public final class CatalogCodec {
           output.writeString(derived.name());
           output.writeString(derived.expression());
         });
+    output.writeList(
+        definition.groupBy(),
+        part -> {
+          output.writeString(part.expression());
+          output.writeCode(part.type());
+        });
+    writeFields(definition.request(), output);
     output.writeCode(view.state());
     output.writeBoolean(view.active());
     output.writeVarLong(view.maxReplayRate());
     writeOptionalString(view.failure(), output);
   }
 
-  private static ViewEntry readView(ByteReader input) {
+  private static ViewEntry readView(ByteReader input, boolean isCurrent) {
     ViewDefinition definition =
         new ViewDefinition(
             input.readVarInt(),
@@ -130,7 +147,14 @@ public final class CatalogCodec {
             input.readVarInt(),
             input.readString(),
             input.readList(() -> readFeature(input)),
-            input.readList(() -> new Derived(input.readString(), input.readString())));
+            input.readList(() -> new Derived(input.readString(), input.readString())),
+            isCurrent
+                ? input.readList(
+                    () ->
+                        new ViewDefinition.GroupPart(
+                            input.readString(), input.readCode(FieldType.values())))
+                : List.of(),
+            isCurrent ? readFields(input) : List.of());
     return new ViewEntry(
         definition,
         input.readCode(ViewState.values()),

@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.catalog;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * One immutable version of a view. An answer lists {@code features}, then {@code derived}.
  *
  * @param id unique in the cluster and never reused, even when a dropped version is applied again
+ * @param groupBy what selects a row besides the entity's key; empty for one row for each key
+ * @param request the fields that a read can pass to {@code derived}
  */
 public record ViewDefinition(
     int id,
@@ -15,15 +18,56 @@ public record ViewDefinition(
     int entityId,
     String entity,
     List<Feature> features,
-    List<Derived> derived) {
+    List<Derived> derived,
+    List<GroupPart> groupBy,
+    List<StreamSchema.Field> request) {
   /** The {@code windowMillis} of a {@code last} that keeps its value past retention. */
   public static final long UNBOUNDED_WINDOW = 0;
 
   /** The {@code minEventTime} of a feature that uses every event. */
   public static final long NO_MIN_EVENT_TIME = 0;
 
+  public static final int MAX_GROUP_PARTS = 8;
+
+  /**
+   * The limit on the string parts of a group together. No read can name a larger group, so it has
+   * no row.
+   */
+  public static final int MAX_GROUP_STRING_BYTES = 1024;
+
+  /** Creates a view with one row for each key, and no request fields. */
+  public ViewDefinition(
+      int id,
+      String name,
+      int version,
+      int entityId,
+      String entity,
+      List<Feature> features,
+      List<Derived> derived) {
+    this(id, name, version, entityId, entity, features, derived, List.of(), List.of());
+  }
+
+  public ViewDefinition withId(int newId) {
+    return new ViewDefinition(
+        newId, name, version, entityId, entity, features, derived, groupBy, request);
+  }
+
+  /** Returns whether retention keeps the newest values of the same rows for both views. */
+  public boolean hasSameGrouping(ViewDefinition other) {
+    return groupBy.equals(other.groupBy) && (groupBy.isEmpty() || entityId == other.entityId);
+  }
+
+  /** Returns the names of an answer's values, in order. */
+  public List<String> listAnswerNames() {
+    List<String> names = new ArrayList<>(features.size() + derived.size());
+    features.forEach(feature -> names.add(feature.name()));
+    derived.forEach(feature -> names.add(feature.name()));
+    return names;
+  }
+
   public ViewDefinition withFeatures(List<Feature> newFeatures, List<Derived> newDerived) {
-    return new ViewDefinition(id, name, version, entityId, entity, newFeatures, newDerived);
+    return new ViewDefinition(
+        id, name, version, entityId, entity, newFeatures, newDerived, groupBy, request);
   }
 
   /**
@@ -101,4 +145,7 @@ public record ViewDefinition(
 
   /** A SQL expression over features, evaluated at read time. */
   public record Derived(String name, String expression) {}
+
+  /** A SQL expression over an event, which has {@code type} in each of the view's streams. */
+  public record GroupPart(String expression, FieldType type) {}
 }

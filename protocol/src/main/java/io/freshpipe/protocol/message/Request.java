@@ -157,7 +157,8 @@ public sealed interface Request {
       boolean latest,
       int waitMillis,
       int clockCheckMillis,
-      boolean checksClockLimits)
+      boolean checksClockLimits,
+      ReadArguments arguments)
       implements Request {
 
     public Read(
@@ -169,7 +170,18 @@ public sealed interface Request {
         long minOffset,
         boolean latest,
         int waitMillis) {
-      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, 0, false);
+      this(
+          requestId,
+          partition,
+          view,
+          version,
+          key,
+          minOffset,
+          latest,
+          waitMillis,
+          0,
+          false,
+          ReadArguments.NONE);
     }
 
     /** Returns a read that waits for {@code offset} in place of the latest writes. */
@@ -184,7 +196,23 @@ public sealed interface Request {
           false,
           waitMillis,
           clockCheckMillis,
-          checksClockLimits);
+          checksClockLimits,
+          arguments);
+    }
+
+    public Read withArguments(ReadArguments newArguments) {
+      return new Read(
+          requestId,
+          partition,
+          view,
+          version,
+          key,
+          minOffset,
+          latest,
+          waitMillis,
+          clockCheckMillis,
+          checksClockLimits,
+          newArguments);
     }
   }
 

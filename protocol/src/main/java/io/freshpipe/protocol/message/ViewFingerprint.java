@@ -28,6 +28,13 @@ public final class ViewFingerprint {
     for (ViewDefinition.Derived derived : view.derived()) {
       hash = hash * MULTIPLIER + derived.name().hashCode();
     }
+    for (ViewDefinition.GroupPart part : view.groupBy()) {
+      hash = hash * MULTIPLIER + part.type().getCode();
+    }
+    for (StreamSchema.Field field : view.request()) {
+      hash = hash * MULTIPLIER + field.name().hashCode();
+      hash = hash * MULTIPLIER + field.type().getCode();
+    }
     return hash;
   }
 

@@ -77,6 +77,7 @@ public final class WireCodec {
   private static void writeRequestBody(Request request, ByteWriter writer) {
     if (request instanceof Request.Read read) {
       writeHeader(READ, read.requestId(), writer);
+      read.arguments().writeTo(writer);
       writer.writeVarLong(read.partition());
       writer.writeString(read.view());
       writer.writeVarLong(read.version());
@@ -159,18 +160,21 @@ public final class WireCodec {
     int type = reader.readByte();
     long requestId = reader.readVarLong();
     return switch (type) {
-      case READ ->
-          new Request.Read(
-              requestId,
-              reader.readVarInt(),
-              reader.readString(),
-              reader.readVarInt(),
-              reader.readBytes(),
-              reader.readVarLong(),
-              reader.readBoolean(),
-              reader.readVarInt(),
-              seekField.test(READ_CLOCK_CHECK_TAG) ? reader.readVarInt() : 0,
-              seekField.test(READ_CHECKS_CLOCK_LIMITS_TAG));
+      case READ -> {
+        ReadArguments arguments = ReadArguments.readFrom(reader);
+        yield new Request.Read(
+            requestId,
+            reader.readVarInt(),
+            reader.readString(),
+            reader.readVarInt(),
+            reader.readBytes(),
+            reader.readVarLong(),
+            reader.readBoolean(),
+            reader.readVarInt(),
+            seekField.test(READ_CLOCK_CHECK_TAG) ? reader.readVarInt() : 0,
+            seekField.test(READ_CHECKS_CLOCK_LIMITS_TAG),
+            arguments);
+      }
       case READ_CLOCK -> new Request.ReadClock(requestId);
       case WRITE ->
           new Request.Write(

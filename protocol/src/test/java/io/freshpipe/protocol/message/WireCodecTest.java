@@ -9,6 +9,7 @@ import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,18 @@ class WireCodecTest {
             new Request.GetRouting(1, 4, new HistoryId(3, -9)),
             new Request.Write(2, 3, 4, new HistoryId(3, -9), false, new byte[] {5}, true, true),
             new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11),
-            new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11, 13, true),
+            new Request.Read(
+                6,
+                7,
+                "view",
+                8,
+                new byte[] {9},
+                10,
+                true,
+                11,
+                13,
+                true,
+                new ReadArguments(List.of("m", 1L, 1.5), Map.of("flag", true), List.of("count"))),
             new Request.Inspect(12, 13))
         .forEach(request -> checkCodec(request, WireCodec::writeRequest, WireCodec::readRequest));
   }

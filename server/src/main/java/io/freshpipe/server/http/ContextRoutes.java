@@ -13,6 +13,8 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.ReadArguments;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
@@ -34,8 +36,14 @@ import tools.jackson.core.JsonGenerator;
 final class ContextRoutes {
   private static final List<String> REQUEST_PROPERTIES =
       List.of(
-          "reads", "max_staleness_ms", "on_stale", "timeout_ms", "consistency", "session_token");
-  private static final List<String> READ_PROPERTIES = List.of("view", "key", "version");
+          "reads",
+          "request",
+          "max_staleness_ms",
+          "on_stale",
+          "timeout_ms",
+          "consistency",
+          "session_token");
+  private static final List<String> READ_PROPERTIES = List.of("view", "key", "version", "features");
   private static final int MAX_TIMEOUT_MILLIS = 120_000;
 
   /** The usual heap of an answer's decoded values, for each byte of its encoded features. */
@@ -144,8 +152,15 @@ final class ContextRoutes {
         read.hasProperty("version")
             ? read.getInt("version", 1, Integer.MAX_VALUE)
             : Catalog.ACTIVE_VERSION;
+    List<@Nullable Object> parts = read.getKeyParts("key", 1 + ViewDefinition.MAX_GROUP_PARTS);
+    List<String> features =
+        read.hasProperty("features")
+            ? read.getStrings("features", ReadArguments.MAX_ELEMENTS)
+            : List.of();
     try {
-      return new KeyRead(read.getString("view"), version, read.getKey("key"));
+      return new KeyRead(
+              read.getString("view"), version, (String) parts.getFirst(), List.of(), features)
+          .withGroup(parts.subList(1, parts.size()).toArray());
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
@@ -157,6 +172,9 @@ final class ContextRoutes {
             body.hasProperty("consistency")
                 ? body.getEnum("consistency", Consistency.class)
                 : defaultConsistency);
+    if (body.hasProperty("request")) {
+      options = options.withRequest(body.getMap("request"));
+    }
     if (body.hasProperty("max_staleness_ms")) {
       options =
           options.withMaxStaleness(
@@ -214,10 +232,17 @@ final class ContextRoutes {
     if (result.version() != Catalog.ACTIVE_VERSION) {
       json.writeNumberProperty("version", result.version());
     }
-    json.writeStringProperty("key", result.key());
+    if (result.group().isEmpty()) {
+      json.writeStringProperty("key", result.key());
+    } else {
+      json.writeArrayPropertyStart("key");
+      json.writeString(result.key());
+      result.group().forEach(json::writePOJO);
+      json.writeEndArray();
+    }
     json.writeStringProperty("status", result.status().name());
     writeBound(json, result.stalenessBoundMillis());
-    if (result.status() != ReadStatus.REFUSED) {
+    if (result.status() == ReadStatus.FRESH || result.status() == ReadStatus.STALE) {
       json.writeNumberProperty("evaluated_at", result.evaluatedAt());
       json.writeNumberProperty("offset", result.offset());
       json.writePOJOProperty("features", result.features().getValues());

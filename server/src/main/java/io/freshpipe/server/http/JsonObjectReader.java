@@ -2,8 +2,11 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.InputTimes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -64,14 +67,58 @@ final class JsonObjectReader {
     return object.hasNonNull(name);
   }
 
-  /** Returns a string, or the decimal text of an integer, by which a long key is read. */
-  String getKey(String name) {
+  /** Returns whether the property is present, even as null. */
+  boolean namesProperty(String name) {
+    return object.has(name);
+  }
+
+  /**
+   * Returns the parts of a key that is one value or an array. The first is null or a string; an
+   * integer there gives its decimal text, by which a long key is read.
+   */
+  List<@Nullable Object> getKeyParts(String name, int maxCount) {
+    JsonNode value = namesProperty(name) ? object.get(name) : getValue(name);
+    List<@Nullable Object> parts = new ArrayList<>();
+    for (JsonNode part : value.isArray() ? getArray(name, maxCount) : List.of(value)) {
+      String path = value.isArray() ? name + "[" + parts.size() + "]" : name;
+      if (part.isNull()) {
+        parts.add(null);
+      } else if (parts.isEmpty() && part.isIntegralNumber()) {
+        parts.add(part.asString());
+      } else if (!parts.isEmpty() && (part.isNumber() || part.isBoolean())) {
+        parts.add(part.isNumber() ? part.numberValue() : part.booleanValue());
+      } else {
+        parts.add(convertToString(path, part));
+      }
+    }
+    return parts;
+  }
+
+  /** Returns an object with any properties. */
+  Map<String, @Nullable Object> getMap(String name) {
     JsonNode value = getValue(name);
-    return value.isIntegralNumber() ? value.asString() : getString(name);
+    if (!value.isObject()) {
+      throw describeMismatch(name, "an object", value);
+    }
+    Map<String, @Nullable Object> members = new HashMap<>();
+    value.forEachEntry(
+        (key, member) -> members.put(key, Json.MAPPER.treeToValue(member, Object.class)));
+    return members;
+  }
+
+  List<String> getStrings(String name, int maxCount) {
+    List<String> values = new ArrayList<>();
+    for (JsonNode element : getArray(name, maxCount)) {
+      values.add(convertToString(name + "[" + values.size() + "]", element));
+    }
+    return values;
   }
 
   String getString(String name) {
-    JsonNode value = getValue(name);
+    return convertToString(name, getValue(name));
+  }
+
+  private String convertToString(String name, JsonNode value) {
     if (!value.isString()) {
       throw describeMismatch(name, "a string", value);
     }

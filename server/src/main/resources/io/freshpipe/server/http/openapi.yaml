@@ -537,15 +537,24 @@ components:
             additionalProperties: false
             properties:
               view: {type: string}
-              key: {type: [string, integer], description: An integer means its decimal text.}
+              key:
+                description: >-
+                  An integer means its decimal text. For a view with group_by, an array of the entity's key and each
+                  part. A null key or part gives a SKIPPED result.
+                type: [string, integer, array, "null"]
+                minItems: 1
+                maxItems: 9
+                items: {type: [string, integer, number, boolean, "null"]}
+              features: {type: array, minItems: 1, maxItems: 2048, items: {type: string}, description: The default is all features.}
               version: {type: integer, minimum: 1, description: The default is the active version.}
+        request: {type: object, additionalProperties: true, description: "The views' request fields. A missing one is null."}
         max_staleness_ms: {type: integer, minimum: 0, maximum: 2000, default: 2000}
         on_stale: {type: string, enum: [refuse, mark], default: refuse}
         timeout_ms: {type: integer, minimum: 1, maximum: 120000, default: 1000}
         consistency: {type: string, enum: [latest, session], description: "The default is session with a token, and latest without."}
         session_token: {type: string}
 
-    ReadStatus: {type: string, enum: [FRESH, STALE, REFUSED]}
+    ReadStatus: {type: string, enum: [FRESH, STALE, REFUSED, SKIPPED], description: Only a result can be SKIPPED.}
 
     ContextAnswer:
       type: object
@@ -564,7 +573,7 @@ components:
       properties:
         view: {type: string}
         version: {type: integer}
-        key: {type: string}
+        key: {type: [string, array, "null"], items: {type: [string, integer, number, boolean, "null"]}}
         status: {$ref: "#/components/schemas/ReadStatus"}
         staleness_bound_ms: {type: integer, format: int64, description: Absent if no replica answered.}
         evaluated_at: {type: integer, format: int64}

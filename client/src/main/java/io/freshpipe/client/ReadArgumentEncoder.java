@@ -1,0 +1,90 @@
+package io.freshpipe.client;
+
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.ReadArguments;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts a read's group and request fields to the types of a view version, by the rules for
+ * events.
+ */
+public final class ReadArgumentEncoder {
+  private ReadArgumentEncoder() {}
+
+  /** Throws {@link IllegalArgumentException} if a value does not fit {@code view}. */
+  public static ReadArguments encode(
+      ViewDefinition view, KeyRead read, Map<String, @Nullable Object> request) {
+    return new ReadArguments(
+        convertGroup(view, read.group()), convertRequest(view, request), read.features());
+  }
+
+  private static List<Object> convertGroup(ViewDefinition view, List<@Nullable Object> parts) {
+    if (parts.size() != view.groupBy().size()) {
+      List<String> names =
+          Stream.concat(
+                  Stream.of(view.entity()),
+                  view.groupBy().stream().map(ViewDefinition.GroupPart::expression))
+              .toList();
+      throw new InvalidInputException(
+          "the key must have the parts %s, but has %d".formatted(names, parts.size() + 1));
+    }
+    List<Object> group = new ArrayList<>(parts.size());
+    for (ViewDefinition.GroupPart part : view.groupBy()) {
+      String name = "key part " + part.expression();
+      Object input = parts.get(group.size());
+      // A key may be text, as on a command line.
+      if (part.type() == FieldType.BOOLEAN
+          && input instanceof String text
+          && text.matches("true|false")) {
+        input = Boolean.valueOf(text);
+      }
+      group.add(
+          Objects.requireNonNull(
+              new InputProperty(0, name, part.type(), InputProperty.Role.VALUE)
+                  .convertValue(input)));
+    }
+    checkStrings("the text of the key's group", group, ViewDefinition.MAX_GROUP_STRING_BYTES);
+    return group;
+  }
+
+  /** Returns the request fields of {@code view} that {@code request} names. */
+  public static Map<String, @Nullable Object> convertRequest(
+      ViewDefinition view, Map<String, @Nullable Object> request) {
+    if (view.request().isEmpty() || request.isEmpty()) {
+      return ReadArguments.NONE.request();
+    }
+    InputMapping mapping =
+        new InputMapping(
+            new StreamSchema(
+                0, view.name(), 0, view.request(), List.of(), "event_id", "event_time", List.of()));
+    @Nullable Object[] inputs = mapping.matchNames(request).values();
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    for (InputProperty field : mapping.getProperties().subList(0, view.request().size())) {
+      if (inputs[field.index()] != null || request.containsKey(field.name())) {
+        values.put(field.name(), field.convertValue(inputs[field.index()]));
+      }
+    }
+    checkStrings(
+        "the text of the request fields", values.values(), Limits.MAX_REQUEST_STRING_BYTES);
+    return values;
+  }
+
+  private static void checkStrings(
+      String name, Iterable<? extends @Nullable Object> values, int maxBytes) {
+    int byteCount = 0;
+    for (Object value : values) {
+      byteCount += value instanceof String text ? Limits.checkText(name, text, maxBytes) : 0;
+    }
+    if (byteCount > maxBytes) {
+      throw new InvalidInputException(name + " exceeds the limit of " + maxBytes + " bytes");
+    }
+  }
+}

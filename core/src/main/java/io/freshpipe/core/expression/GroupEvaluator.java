@@ -1,0 +1,51 @@
+package io.freshpipe.core.expression;
+
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.record.FieldValues;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates a view's {@code group_by} on the events of one stream. Used by one thread at a time.
+ */
+public final class GroupEvaluator {
+  private final List<CompiledExpression> parts;
+  private final Value value = new Value();
+  private final ByteWriter rowKey = new ByteWriter(0);
+  private long failedEventCount;
+
+  public GroupEvaluator(List<CompiledExpression> parts) {
+    this.parts = parts;
+  }
+
+  /**
+   * Returns the {@linkplain RowKeys key} of the event's row, which is valid until the next call.
+   * Returns null if a part is null or an error, or the strings are too long.
+   */
+  public @Nullable ByteWriter findRowKey(
+      byte[] keyArray, int keyStart, int keyLength, FieldValues event) {
+    rowKey.truncate(0);
+    RowKeys.writePrefix(keyArray, keyStart, keyLength, rowKey);
+    int stringBytes = 0;
+    for (CompiledExpression part : parts) {
+      part.evaluate(event, value);
+      if (value.isNull()) {
+        return null;
+      }
+      stringBytes += part.getType() == FieldType.STRING ? value.getStringLength() : 0;
+      if (value.isError() || stringBytes > ViewDefinition.MAX_GROUP_STRING_BYTES) {
+        failedEventCount++;
+        return null;
+      }
+      RowKeys.writePart(part.getType(), value, rowKey);
+    }
+    return rowKey;
+  }
+
+  /** Returns the number of events that had no group for a reason other than a null part. */
+  public long getFailedEventCount() {
+    return failedEventCount;
+  }
+}

@@ -1,0 +1,44 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.expression.ExpressionCompiler;
+import io.freshpipe.core.expression.Scope;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What the windowless {@code last} features with one {@code group_by} keep of each row.
+ *
+ * @param groupBy SQL expressions in {@code scope}; empty for one row for each key
+ * @param fields the row's newest non-null value of these fields never expires; read-only
+ * @param keepsNewestRecord whether the row's newest record stays too, for its time or its nulls
+ */
+record RetainedValues(List<String> groupBy, Scope scope, BitSet fields, boolean keepsNewestRecord) {
+  boolean isEmpty() {
+    return !keepsNewestRecord && fields.isEmpty();
+  }
+
+  /**
+   * Returns the fields that a kept record needs: its values, and those that determine its group.
+   */
+  IntStream streamStoredFields() {
+    return IntStream.concat(
+        fields.stream(),
+        groupBy.stream()
+            .flatMap(sql -> ExpressionCompiler.analyze(sql, scope).inputIndexes().stream())
+            .mapToInt(Integer::intValue));
+  }
+
+  /** Segments store the sum of these hashes. */
+  long computeHash() {
+    byte[] bits = fields.toByteArray();
+    long hash = bits.length == 0 ? 0 : EventFilter.hashBytes(bits, 0, bits.length);
+    hash = keepsNewestRecord ? ~hash : hash;
+    for (String sql : groupBy) {
+      byte[] text = (hash + " " + sql).getBytes(StandardCharsets.UTF_8);
+      hash = EventFilter.hashBytes(text, 0, text.length);
+    }
+    return hash;
+  }
+}

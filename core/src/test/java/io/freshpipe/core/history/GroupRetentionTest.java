@@ -1,0 +1,78 @@
+package io.freshpipe.core.history;
+
+import static io.freshpipe.core.history.TestLog.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.pipeline.ApplyOptions;
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.protocol.catalog.Catalog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class GroupRetentionTest {
+  private static final long DAY_MILLIS = 86_400_000;
+  private static final String PIPELINE =
+      """
+      streams:
+        payments: {retention: 1h, fields: {status: string, merchant: long, note: string, card: string}, keys: {card: card}}
+      views:
+        cards: {version: 1, entity: card, features: {status: {stream: payments, function: last, value: status}}}
+      """;
+  private static final String GROUPED_VIEW =
+      """
+      views:
+        pairs: {version: 1, entity: card, group_by: [merchant], features: {status: {stream: payments, function: last, value: status}}}
+      """;
+
+  private final Catalog ungroupedCatalog =
+      PipelineCompiler.apply(Catalog.EMPTY, PIPELINE, 0).catalog();
+  private final TestLog log = new TestLog();
+  private final TestReplica replica = new TestReplica();
+
+  @Test
+  void keepsEachGroupsNewestValueUntilItsViewIsDropped() throws IOException {
+    // One key has more groups than a single pass of the search may hold.
+    int groupCount = 70_000;
+    List<TestEvent> events = new ArrayList<>();
+    for (long i = 0; i < groupCount + 5000; i++) {
+      events.add(TestEvent.create("a", "e" + i, START_MILLIS - 1, "open", i % groupCount, "note"));
+    }
+    events.add(TestEvent.create("b", "newer", START_MILLIS - 1, "open", 7L, "note"));
+    events.add(TestEvent.create("b", "older", START_MILLIS - 2, "open", 7L));
+    events.add(TestEvent.create("b", "no group", START_MILLIS - 2, "open"));
+    log.appendBatch(START_MILLIS, false, events);
+    replica.sealBatches(log.batches);
+
+    List<TestLog.Row> rows =
+        purgeRecords(PipelineCompiler.apply(ungroupedCatalog, GROUPED_VIEW, 0).catalog());
+
+    assertThat(rows.stream().map(TestLog.Row::offset).toList())
+        .isEqualTo(LongStream.rangeClosed(5001, groupCount + 5001).boxed().toList());
+    assertThat(rows.getLast().fields()).containsExactly("open", 7L, null);
+    assertThat(purgeRecords(ungroupedCatalog))
+        .map(TestLog.Row::offset)
+        .containsExactly(groupCount + 5000L, groupCount + 5001L);
+  }
+
+  @Test
+  void groupedFeatureDoesNotInheritTheExpiredValuesOfAnUngroupedOne() {
+    Catalog catalog =
+        PipelineCompiler.apply(
+                ungroupedCatalog, GROUPED_VIEW, new ApplyOptions(0, false, START_MILLIS))
+            .catalog();
+
+    assertThat(catalog.findView("pairs", 1).definition().features().getFirst().minEventTime())
+        .isEqualTo(START_MILLIS - 3_600_000);
+  }
+
+  private List<TestLog.Row> purgeRecords(Catalog catalog) throws IOException {
+    replica.catalog =
+        catalog.withStreams(
+            List.of(catalog.findStream(1).withRetentionHorizon(START_MILLIS + DAY_MILLIS)));
+    replica.runTicks(3, log.getLastOffset(), START_MILLIS + 100 * DAY_MILLIS);
+    return replica.scanRows(log.getLastOffset(), 0, 1, 2);
+  }
+}

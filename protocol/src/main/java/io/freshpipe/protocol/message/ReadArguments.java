@@ -1,0 +1,106 @@
+package io.freshpipe.protocol.message;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.ScalarValues;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a read passes to its view, besides the entity's key. A value is a String, Long, Double or
+ * Boolean.
+ *
+ * @param group one value for each part of the view's {@code group_by}
+ * @param request the view's request fields by name; a missing one is null
+ * @param features the names of the selected features, or empty for all. The answer has a null in
+ *     place of each other feature.
+ */
+public record ReadArguments(
+    List<Object> group, Map<String, @Nullable Object> request, List<String> features) {
+  public static final ReadArguments NONE =
+      new ReadArguments(List.of(), Collections.emptyMap(), List.of());
+
+  /** The limit on the length of each collection. */
+  public static final int MAX_ELEMENTS = 2048;
+
+  /**
+   * Fills each request field of {@code view} that {@link #request} does not name from the field of
+   * {@code event} with that name, or from its time.
+   */
+  public ReadArguments withEventFields(
+      ViewDefinition view, StreamSchema stream, FieldValues event) {
+    if (view.request().isEmpty()) {
+      return this;
+    }
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    for (StreamSchema.Field field : view.request()) {
+      values.put(
+          field.name(),
+          request.containsKey(field.name())
+              ? request.get(field.name())
+              : findEventValue(field.name(), stream, event));
+    }
+    return new ReadArguments(group, values, features);
+  }
+
+  public void writeTo(ByteWriter output) {
+    output.writeList(group, part -> ScalarValues.writeValue(part, output));
+    output.writeList(
+        request.entrySet(),
+        field -> {
+          output.writeString(field.getKey());
+          ScalarValues.writeValue(field.getValue(), output);
+        });
+    output.writeList(features, output::writeString);
+  }
+
+  /** Reads what {@link #writeTo} wrote, or throws {@link MalformedDataException}. */
+  public static ReadArguments readFrom(ByteReader input) {
+    List<Object> group = new ArrayList<>();
+    for (int remainingCount = readCount(input); remainingCount > 0; remainingCount--) {
+      Object part = ScalarValues.readValue(input.readByte(), input);
+      if (part == null) {
+        throw new MalformedDataException("part " + group.size() + " of a read's group is null");
+      }
+      group.add(part);
+    }
+    Map<String, @Nullable Object> request = new LinkedHashMap<>();
+    for (int remainingCount = readCount(input); remainingCount > 0; remainingCount--) {
+      request.put(input.readString(), ScalarValues.readValue(input.readByte(), input));
+    }
+    List<String> features = new ArrayList<>();
+    for (int remainingCount = readCount(input); remainingCount > 0; remainingCount--) {
+      features.add(input.readString());
+    }
+    return new ReadArguments(group, request, features);
+  }
+
+  private static int readCount(ByteReader input) {
+    int count = input.readVarInt();
+    if (count > MAX_ELEMENTS) {
+      throw new MalformedDataException(
+          "a read's argument has " + count + " elements; the limit is " + MAX_ELEMENTS);
+    }
+    return count;
+  }
+
+  private static @Nullable Object findEventValue(
+      String name, StreamSchema stream, FieldValues event) {
+    for (int i = 0; i < stream.fields().size(); i++) {
+      if (stream.fields().get(i).name().equalsIgnoreCase(name)) {
+        return ScalarValues.getField(event, i, stream.fields().get(i).type());
+      }
+    }
+    return name.equalsIgnoreCase(stream.eventTimeField()) || name.equalsIgnoreCase("event_time")
+        ? event.getTimeMillis()
+        : null;
+  }
+}
