@@ -1,12 +1,15 @@
 """Client for the freshpipe HTTP API."""
 
+from .async_client import AsyncClient
 from .client import Client
-from .results import Context, KeyRead, ReadResult, ReadStatus, WriteResult, WriteStatus
+from .results import Context, EventWrite, KeyRead, ReadResult, ReadStatus, WriteResult, WriteStatus
 from .transport import RequestError
 
 __all__ = [
+    "AsyncClient",
     "Client",
     "Context",
+    "EventWrite",
     "KeyRead",
     "ReadResult",
     "ReadStatus",

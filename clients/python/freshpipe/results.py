@@ -1,6 +1,6 @@
 """The arguments and results of reads and writes."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from typing import Any
@@ -14,9 +14,15 @@ class WriteStatus(Enum):
 
 
 class ReadStatus(Enum):
+    """From best to worst. SKIPPED is the result of a null key."""
+
+    SKIPPED = "SKIPPED"
     FRESH = "FRESH"
     STALE = "STALE"
     REFUSED = "REFUSED"
+
+
+STATUS_RANKS = {status: rank for rank, status in enumerate(ReadStatus)}
 
 
 @dataclass(frozen=True)
@@ -37,13 +43,30 @@ class WriteResult:
         return self.status in (WriteStatus.ACCEPTED, WriteStatus.DUPLICATE)
 
 
+class KeySource(Enum):
+    EVENT = "EVENT"
+
+
 @dataclass(frozen=True)
 class KeyRead:
-    """One key of one view. `version=None` selects the active version."""
+    """One key of one view. `version=None` selects the active version.
+
+    The key of a view with `group_by` is a list. An omitted key comes from the written event.
+    """
 
     view: str
-    key: str
+    key: str | int | Sequence[object] | KeySource | None = KeySource.EVENT
     version: int | None = None
+    features: Sequence[str] | None = None
+
+
+@dataclass(frozen=True)
+class EventWrite:
+    """The event of a decision. `retry` asks for the context of an earlier call with this event."""
+
+    stream: str
+    event: Mapping[str, object]
+    retry: bool = False
 
 
 @dataclass(frozen=True)
@@ -51,7 +74,7 @@ class ReadResult:
     """The answer for one key. A REFUSED result has an `error` and no features."""
 
     view: str
-    key: str
+    key: Any
     status: ReadStatus
     staleness_bound_ms: int | None = None
     version: int | None = None
@@ -61,6 +84,7 @@ class ReadResult:
     feature_errors: Mapping[str, str] = field(default_factory=dict)
     error: str | None = None
     incomplete_features: tuple[str, ...] = ()
+    before_write: bool = False
 
 
 @dataclass(frozen=True)
@@ -68,14 +92,16 @@ class Context:
     """One decision's results, in the order of its reads."""
 
     results: tuple[ReadResult, ...]
+    write: WriteResult | None = None
 
     @property
     def status(self) -> ReadStatus:
-        """The worst status of the results."""
-        return max((result.status for result in self.results), key=list(ReadStatus).index)
+        """The worst status of the results that are not SKIPPED."""
+        statuses = [ReadStatus.FRESH, *(result.status for result in self.results)]
+        return max(statuses, key=STATUS_RANKS.__getitem__)
 
     @property
     def staleness_bound_ms(self) -> int | None:
-        """The greatest bound of the results, or None if one has no bound."""
-        bounds = [r.staleness_bound_ms for r in self.results if r.staleness_bound_ms is not None]
-        return max(bounds) if len(bounds) == len(self.results) else None
+        """The greatest bound of the results that are not SKIPPED, or None if one has no bound."""
+        bounds = [r.staleness_bound_ms for r in self.results if r.status is not ReadStatus.SKIPPED]
+        return None if None in bounds else max(filter(None, bounds), default=0)

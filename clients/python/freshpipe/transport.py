@@ -1,21 +1,20 @@
-"""JSON over one persistent HTTP connection."""
+"""JSON over a pool of persistent HTTP/1.1 connections.
 
-import http.client
+The standard library has no asynchronous HTTP client, and this package has no dependencies.
+"""
+
+import asyncio
 import ipaddress
 import json
-import os
 import re
-import selectors
 import ssl
-import threading
-from concurrent.futures import Future
-from functools import partial
 from typing import Any
 from urllib.parse import urlsplit
 
 Reply = dict[str, Any]
+_Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
-_CLOSED_CONNECTION_ERRORS = (ConnectionError, ssl.SSLEOFError, ssl.SSLZeroReturnError)
+_RESPONSE_ERRORS = (OSError, EOFError, ValueError, asyncio.LimitOverrunError)
 
 
 class RequestError(Exception):
@@ -30,8 +29,12 @@ class NodeError(Exception):
     """A node gave no results. The request may have been applied."""
 
 
-class NodeConnection:
-    """Connects to the node at `url` on first use, and again after a failure."""
+class ConnectError(NodeError):
+    """No connection was established, so the request was not sent."""
+
+
+class NodeConnections:
+    """Opens a connection to the node at `url` for each concurrent request, and reuses it."""
 
     def __init__(
         self, url: str, auth_token: str | None, ssl_context: ssl.SSLContext | None
@@ -39,110 +42,100 @@ class NodeConnection:
         parts = urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.hostname:
             raise ValueError(f"url is {url!r}, expected http://host:port or https://host:port")
-        self._url = url
+        is_tls = parts.scheme == "https"
+        self.url = url
+        self._address = parts.hostname, parts.port or (443 if is_tls else 80)
+        self._ssl_context = (ssl_context or ssl.create_default_context()) if is_tls else None
         self._path_prefix = parts.path.rstrip("/")
-        self._headers = {"Content-Type": "application/json"}
+        host = parts.netloc.rpartition("@")[2]
+        self._headers = f"Host: {host}\r\nContent-Type: application/json\r\n"
         if auth_token is not None:
-            # http.client would quote an invalid header value in its error message.
             if not re.fullmatch("[!-~]+", auth_token):
                 raise ValueError("auth_token must be printable ASCII, without spaces or newlines")
-            if parts.scheme == "http" and not _is_loopback(parts.hostname):
+            if not is_tls and not _is_loopback(parts.hostname):
                 raise ValueError(f"refusing to send auth_token to {url!r} without TLS; use https://")
-            self._headers["Authorization"] = f"Bearer {auth_token}"
-        self._create_connection = (
-            partial(
-                http.client.HTTPSConnection, parts.hostname, parts.port or 443, context=ssl_context
-            )
-            if parts.scheme == "https"
-            else partial(http.client.HTTPConnection, parts.hostname, parts.port or 80)
-        )
-        self._reset_connection()
+            self._headers += f"Authorization: Bearer {auth_token}\r\n"
+        self._idle_connections: list[_Connection] = []
 
-    def _reset_connection(self) -> None:
-        self._connection: http.client.HTTPConnection = self._create_connection()
-        self._connection_lock = threading.Lock()
-        self._process_id = os.getpid()
-
-    def start_post(
-        self, path: str, body: bytes, result_count: int, timeout_s: float, *, is_write: bool = False
-    ) -> Future[Reply]:
-        """Posts on a thread, so that the caller can try another node meanwhile.
-
-        The future has a reply with `result_count` results, or a NodeError or RequestError.
-        """
-        if self._process_id != os.getpid():
-            # Processes that share an inherited socket would read each other's replies.
-            self._reset_connection()
-        future: Future[Reply] = Future()
-
-        def run_request() -> None:
-            try:
-                with self._connection_lock:
-                    if not future.set_running_or_notify_cancel():
-                        return
-                    reply = self._post_json(path, body, result_count, timeout_s, is_write)
-            except Exception as error:  # noqa: BLE001 (the future passes it to the caller)
-                future.set_exception(error)
-            else:
-                future.set_result(reply)
-
-        threading.Thread(target=run_request, name="freshpipe-request", daemon=True).start()
-        return future
-
-    def check_liveness(self, timeout_s: float) -> None:
-        """Raises NodeError unless the node answers on a second connection within `timeout_s`."""
-        connection = self._create_connection(timeout=timeout_s)
-        try:
-            connection.request("GET", self._path_prefix + "/healthz")
-            connection.getresponse().read()
-        except (OSError, http.client.HTTPException) as error:
-            raise NodeError(f"{self._url}: /healthz: {error}") from error
-        finally:
-            connection.close()
-
-    def close(self) -> None:
-        """Closes the connection, unless an abandoned request still waits on it."""
-        if self._connection_lock.acquire(blocking=False):
-            self._connection.close()
-            self._connection_lock.release()
-
-    def _discard_closed_connection(self) -> None:
-        """An idle connection is readable only if the node has closed it."""
-        if self._connection.sock is not None:
-            with selectors.DefaultSelector() as selector:
-                selector.register(self._connection.sock, selectors.EVENT_READ)
-                if selector.select(timeout=0):
-                    self._connection.close()
-
-    def _post_json(
-        self, path: str, body: bytes, result_count: int, timeout_s: float, is_write: bool
+    async def post_json(
+        self, path: str, body: bytes, result_count: int, *, is_write: bool
     ) -> Reply:
-        self._discard_closed_connection()
-        is_reused = self._connection.sock is not None
-        try:
-            status_code, content = self._send_request(path, body, timeout_s)
-        except (OSError, http.client.HTTPException) as error:
-            self._connection.close()
-            # A write may be applied already, which the caller must know before it resends.
-            if is_reused and not is_write and isinstance(error, _CLOSED_CONNECTION_ERRORS):
-                return self._post_json(path, body, result_count, timeout_s, is_write)
-            raise NodeError(f"{self._url}: {error}") from error
+        """Returns a reply with `result_count` results, or raises NodeError or RequestError."""
+        status_code, content = await self._send_request("POST", path, body, is_write)
         reply = _parse_object(content)
         message = str(reply.get("error", "the reply is not a freshpipe result"))
         if 400 <= status_code < 500 and status_code not in (408, 429):
             raise RequestError(status_code, message)
         results = reply.get("results")
         if not isinstance(results, list) or len(results) != result_count:
-            raise NodeError(f"{self._url}: HTTP {status_code}: {message}")
+            raise NodeError(f"{self.url}: HTTP {status_code}: {message}")
         return reply
 
-    def _send_request(self, path: str, body: bytes, timeout_s: float) -> tuple[int, bytes]:
-        self._connection.timeout = timeout_s
-        if self._connection.sock is not None:
-            self._connection.sock.settimeout(timeout_s)
-        self._connection.request("POST", self._path_prefix + path, body, self._headers)
-        response = self._connection.getresponse()
-        return response.status, response.read()
+    async def check_liveness(self, timeout_s: float) -> None:
+        """Raises NodeError unless the node answers within `timeout_s`."""
+        try:
+            await asyncio.wait_for(self._send_request("GET", "/healthz", b"", False), timeout_s)
+        except asyncio.TimeoutError as error:
+            raise NodeError(f"{self.url}: /healthz did not answer within {timeout_s} s") from error
+
+    def close(self) -> None:
+        while self._idle_connections:
+            _, writer = self._idle_connections.pop()
+            writer.transport.abort()
+
+    async def _acquire_connection(self) -> tuple[_Connection, bool]:
+        """Returns a connection, and whether it was used before."""
+        while self._idle_connections:
+            reader, writer = self._idle_connections.pop()
+            if not reader.at_eof() and not writer.is_closing():
+                return (reader, writer), True
+            writer.transport.abort()
+        try:
+            return await asyncio.open_connection(*self._address, ssl=self._ssl_context), False
+        except OSError as error:
+            raise ConnectError(f"{self.url}: {error}") from error
+
+    async def _send_request(
+        self, method: str, path: str, body: bytes, is_write: bool
+    ) -> tuple[int, bytes]:
+        head = f"{method} {self._path_prefix}{path} HTTP/1.1\r\n{self._headers}"
+        request = f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+        while True:
+            (reader, writer), is_reused = await self._acquire_connection()
+            is_reusable = False
+            try:
+                writer.write(request)
+                status_code, content, is_reusable = await _read_response(reader)
+                return status_code, content
+            except _RESPONSE_ERRORS as error:
+                # A write may be applied already, which the caller must know before it resends.
+                if is_write or not is_reused:
+                    raise NodeError(f"{self.url}: no complete response: {error}") from error
+            finally:
+                if is_reusable:
+                    self._idle_connections.append((reader, writer))
+                else:
+                    writer.transport.abort()
+
+
+async def _read_response(reader: asyncio.StreamReader) -> tuple[int, bytes, bool]:
+    """Returns the status code, the body, and whether the connection stays open."""
+    head = (await reader.readuntil(b"\r\n\r\n")).decode("latin-1").lower()
+    status_line, *lines = head.split("\r\n")
+    version, status_text, *_ = status_line.split(" ")
+    headers = {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
+    if headers.get("transfer-encoding") == "chunked":
+        chunks = []
+        while size := int((await reader.readline()).partition(b";")[0], 16):
+            chunks.append((await reader.readexactly(size + 2))[:-2])
+        while (await reader.readline()).strip():
+            pass
+        content = b"".join(chunks)
+    elif "content-length" in headers:
+        content = await reader.readexactly(int(headers["content-length"]))
+    else:
+        content = await reader.read()
+    return int(status_text), content, version == "http/1.1" and headers.get("connection") != "close"
 
 
 def _is_loopback(host: str) -> bool:

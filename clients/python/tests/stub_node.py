@@ -16,13 +16,15 @@ class Reply:
     status_code: int = 200
     delay_s: float = 0
     closes_connection: bool = False
+    is_chunked: bool = False
 
 
 class StubNode:
     def __init__(self, *replies: Reply) -> None:
         pending = list(replies)
         self.requests: list[tuple[str, Any]] = []
-        requests = self.requests
+        self.client_ports: set[int] = set()
+        requests, client_ports = self.requests, self.client_ports
 
         class Handler(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
@@ -30,6 +32,7 @@ class StubNode:
             def do_POST(self) -> None:
                 body = self.rfile.read(int(self.headers["Content-Length"]))
                 requests.append((self.path, json.loads(body)))
+                client_ports.add(self.client_address[1])
                 # The last reply repeats.
                 reply = pending.pop(0) if len(pending) > 1 else pending[0]
                 time.sleep(reply.delay_s)
@@ -37,7 +40,12 @@ class StubNode:
                 if reply.body is not None:
                     content = json.dumps(reply.body).encode()
                     self.send_response(reply.status_code)
-                    self.send_header("Content-Length", str(len(content)))
+                    if reply.is_chunked:
+                        self.send_header("Transfer-Encoding", "chunked")
+                        chunks = content[:20], content[20:], b""
+                        content = b"".join(b"%x\r\n%s\r\n" % (len(c), c) for c in chunks)
+                    else:
+                        self.send_header("Content-Length", str(len(content)))
                     self.end_headers()
                     self.wfile.write(content)
 

@@ -1,14 +1,13 @@
-import http.client
-import itertools
+import asyncio
+import multiprocessing
 import socket
 import ssl
+import time
 import unittest
-import warnings
-from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 from unittest import mock
 
-from freshpipe import Client, KeyRead, ReadStatus, RequestError, WriteStatus
+from freshpipe import AsyncClient, Client, EventWrite, KeyRead, ReadStatus, RequestError, WriteStatus
 
 from .stub_node import Reply, StubNode
 
@@ -110,7 +109,7 @@ class ClientTest(unittest.TestCase):
     def test_raises_a_certificate_failure_of_every_node_without_retry(self) -> None:
         client = Client(["https://127.0.0.1:1", "https://127.0.0.1:2"])
         failure = ssl.SSLCertVerificationError("certificate verify failed")
-        with mock.patch("http.client.HTTPSConnection.connect", side_effect=failure) as connect:
+        with mock.patch("asyncio.open_connection", side_effect=failure) as connect:
             self.assertRaises(ssl.SSLCertVerificationError, client.write_events, "payments", [{}])
             self.assertRaises(ssl.SSLCertVerificationError, client.read_context, READS)
         self.assertEqual(connect.call_count, 4)
@@ -143,34 +142,33 @@ class ClientTest(unittest.TestCase):
         for _ in range(2):
             self.assertEqual(client.read_context(READS).status, ReadStatus.FRESH)
 
-    def test_reconnects_after_an_idle_tls_connection_was_closed(self) -> None:
-        client = self.create_client(StubNode(Reply(create_answer(5))))
-        client.read_context(READS, timeout_ms=20_000)
-        errors = [ssl.SSLEOFError()]
-        send = http.client.HTTPConnection.send
+    def test_repeats_a_read_whose_reused_connection_fails(self) -> None:
+        client = self.create_client(
+            StubNode(Reply(create_answer(5)), NO_RESPONSE, Reply(create_answer(5)))
+        )
+        for _ in range(2):
+            self.assertEqual(client.read_context(READS, timeout_ms=20_000).status, ReadStatus.FRESH)
 
-        def send_or_raise(connection: http.client.HTTPConnection, data: bytes) -> None:
-            if errors:
-                raise errors.pop()
-            send(connection, data)
-
-        with mock.patch("http.client.HTTPConnection.send", send_or_raise):
+    def test_reads_the_chunked_response_of_a_proxy(self) -> None:
+        client = self.create_client(StubNode(Reply(create_answer(5), is_chunked=True)))
+        for _ in range(2):
             self.assertEqual(client.read_context(READS, timeout_ms=20_000).status, ReadStatus.FRESH)
 
     def test_takes_the_token_of_a_refusal_beside_an_unreachable_node(self) -> None:
         result = {"view": "card_risk", "key": "c-1", "status": "REFUSED"}
         restored = StubNode(Reply({"session_token": "restored", "results": [result]}, 503))
         client = self.create_client(StubNode(NO_RESPONSE), restored)
-        with mock.patch("freshpipe.client._MAX_HEDGE_DELAY_S", 10):
+        with mock.patch("freshpipe.async_client._MAX_HEDGE_DELAY_S", 10):
             client.read_context(READS, timeout_ms=20_000)
         self.assertEqual(client.session_token, "restored")
 
     def test_does_not_add_the_time_that_the_node_waited(self) -> None:
         result = {"view": "card_risk", "key": "c-1", "status": "FRESH", "staleness_bound_ms": 1350}
         client = self.create_client(StubNode(Reply({"waited_ms": 1350, "results": [result]})))
-        with mock.patch("freshpipe.client.time") as clock:
-            # The first two readings give the deadline and the send time.
-            clock.monotonic.side_effect = itertools.chain([0, 0], itertools.repeat(1.5))
+        with (
+            mock.patch("freshpipe.async_client.time", monotonic=lambda: 0),
+            mock.patch("freshpipe.answers.time", monotonic=lambda: 1.5),
+        ):
             context = client.read_context(READS, timeout_ms=20_000)
         self.assertEqual((context.status, context.staleness_bound_ms), (ReadStatus.FRESH, 1500))
 
@@ -208,38 +206,69 @@ class ClientTest(unittest.TestCase):
         rejection = Reply(create_write_reply("REJECTED").body, closes_connection=True)
         client = self.create_client(StubNode(rejection))
         client.write_events("payments", [{}])
-        # This blocks until the end of the stream has arrived.
-        self.assertEqual(client._nodes[0]._connection.sock.recv(1, socket.MSG_PEEK), b"")
+        ((reader, _),) = client._get_client()._nodes[0]._idle_connections
+        while not reader.at_eof():
+            time.sleep(0.001)
         self.assertEqual(client.write_events("payments", [{}])[0].status, WriteStatus.REJECTED)
 
-    def test_forked_process_opens_its_own_connection(self) -> None:
-        with mock.patch("socket.create_connection", wraps=socket.create_connection) as connect:
-            client = self.create_client(StubNode(Reply(create_answer(5))))
-            client.read_context(READS, timeout_ms=20_000)
-            with mock.patch("os.getpid", return_value=-1), warnings.catch_warnings():
-                warnings.simplefilter("ignore", ResourceWarning)
-                for _ in range(2):
-                    client.read_context(READS, timeout_ms=20_000)
-        self.assertEqual(connect.call_count, 2)
+    def test_forked_process_continues_the_session_on_its_own_connection(self) -> None:
+        node = StubNode(Reply(create_answer(5)))
+        client = self.create_client(node)
+        client.read_context(READS, timeout_ms=20_000)
+        child = multiprocessing.get_context("fork").Process(
+            target=lambda: client.read_context(READS, timeout_ms=20_000), daemon=True
+        )
+        child.start()
+        child.join(30)
+        client.read_context(READS, timeout_ms=20_000)
+        self.assertEqual((child.exitcode, len(node.requests), len(node.client_ports)), (0, 3, 2))
+        self.assertEqual(node.requests[1][1]["session_token"], "read")
 
-    def test_forked_process_does_not_wait_for_a_call_of_its_parent(self) -> None:
-        client = self.create_client(StubNode(Reply(create_answer(5))))
-        with ThreadPoolExecutor() as executor, client._get_lock():
-            with mock.patch("os.getpid", return_value=-1):
-                context = executor.submit(client.read_context, READS, timeout_ms=20_000).result(30)
-            self.assertEqual(len(context.results), 1)
+    def test_token_of_overlapping_calls_requires_latest_reads(self) -> None:
+        node = StubNode(*(create_write_reply("ACCEPTED", token=token) for token in "ab"))
+        self.addCleanup(node.close)
+
+        async def write_concurrently() -> str | None:
+            async with AsyncClient(node.url) as client:
+                await asyncio.gather(*(client.write_events("payments", [{}]) for _ in range(2)))
+                return client.session_token
+
+        self.assertIn(asyncio.run(write_concurrently()), ("a~", "b~"))
+
+    def test_resends_a_decision_as_a_retry(self) -> None:
+        result = {"view": "v", "status": "FRESH", "staleness_bound_ms": 5, "before_write": True}
+        skipped = {"view": "w", "key": None, "status": "SKIPPED"}
+        first = StubNode(NO_RESPONSE)
+        second = StubNode(Reply({"results": [result, skipped], "write": {"status": "DUPLICATE"}}))
+        context = self.create_client(first, second).read_context(
+            [KeyRead("v"), KeyRead("w", None)], write=EventWrite("payments", {}), timeout_ms=20_000
+        )
+        self.assertEqual((context.status, context.results[0].before_write), (ReadStatus.FRESH, True))
+        self.assertEqual(context.staleness_bound_ms, context.results[0].staleness_bound_ms)
+        resent = second.requests[0][1]
+        self.assertEqual(resent["write"], {"stream": "payments", "event": {}, "retry": True})
+        self.assertEqual(resent["reads"], [{"view": "v"}, {"view": "w", "key": None}])
+
+    def test_sends_no_batch_after_one_that_stays_unknown(self) -> None:
+        node = StubNode(create_write_reply("ACCEPTED"), create_write_reply("UNKNOWN"))
+        events = [{"event_id": name, "note": "x" * 200_000} for name in "abc"]
+        results = self.create_client(node).write_events("payments", events, timeout_ms=2000)
+        self.assertEqual([r.status.name for r in results], ["ACCEPTED", "UNKNOWN", "UNKNOWN"])
+        self.assertEqual({body[0]["event_id"] for _, body in node.requests}, {"a", "b"})
 
     def test_reports_unknown_at_the_timeout(self) -> None:
         client = self.create_client(StubNode(create_write_reply("UNKNOWN")))
         (result,) = client.write_events("payments", [{}], timeout_ms=200)
         self.assertEqual(result.status, WriteStatus.UNKNOWN)
 
-    def test_encodes_only_datetimes_with_a_time_zone(self) -> None:
+    def test_rejects_only_the_events_that_cannot_be_encoded(self) -> None:
         node = StubNode(create_write_reply("ACCEPTED"))
-        client = self.create_client(node)
-        client.write_events("payments", [{"event_time": datetime(2027, 1, 7, tzinfo=timezone.utc)}])
-        with self.assertRaisesRegex(TypeError, "time zone"):
-            client.write_events("payments", [{"event_time": datetime(2027, 1, 7)}])  # noqa: DTZ001
-        self.assertEqual(
-            [body for _, body in node.requests], [[{"event_time": "2027-01-07T00:00:00.000+00:00"}]]
-        )
+        events = [
+            {"event_time": datetime(2027, 1, 7)},  # noqa: DTZ001
+            {"event_time": datetime(2027, 1, 7, tzinfo=timezone.utc)},
+            {"amount": float("nan")},
+        ]
+        results = self.create_client(node).write_events("payments", events)
+        self.assertEqual([r.status.name for r in results], ["REJECTED", "ACCEPTED", "REJECTED"])
+        self.assertRegex(results[0].error or "", "event_time.*time zone")
+        self.assertEqual(node.requests[0][1], [{"event_time": "2027-01-07T00:00:00.000+00:00"}])

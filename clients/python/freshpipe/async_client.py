@@ -1,0 +1,316 @@
+"""Reads and writes with a session, failover and resends."""
+
+import asyncio
+import math
+import os
+import ssl
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
+from typing import Any, Literal
+from urllib.parse import quote, urlencode
+
+from .answers import Answer, classify_resend, create_refusal, parse_write_result
+from .encoding import encode_event, encode_json, list_events
+from .results import Context, EventWrite, KeyRead, KeySource, ReadStatus, WriteResult, WriteStatus
+from .transport import ConnectError, NodeConnections, NodeError, Reply, RequestError
+
+STALENESS_BUDGET_MS = 2000
+
+_MAX_READ_ATTEMPTS = 3
+_MAX_HEDGE_DELAY_S = 0.05
+_LIVENESS_TIMEOUT_S = 0.5
+# The rest of an attempt's time is for the round trip, so that a refusal arrives with its cause.
+_NODE_TIMEOUT_FRACTION = 0.9
+# A node reports UNKNOWN after 5 s.
+_WRITE_ATTEMPT_TIMEOUT_S = 7.0
+_MIN_BACKOFF_S = 0.02
+_MAX_BACKOFF_S = 1.0
+_MAX_BATCH_BYTES = 256 * 1024
+# Concurrent decisions run between the slices of a large write.
+_EVENTS_PER_SLICE = 256
+
+
+class AsyncClient:
+    """One session with a cluster, for the tasks of one event loop. Calls run concurrently."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        session_token: str | None = None,
+        auth_token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+    ) -> None:
+        url_list = [urls] if isinstance(urls, str) else urls
+        if not url_list:
+            raise ValueError("urls is empty, expected at least one node's URL")
+        if ca_file is not None:
+            if ssl_context is not None:
+                raise ValueError("ca_file and ssl_context are both set, expected at most one")
+            ssl_context = ssl.create_default_context(cafile=os.fspath(ca_file))
+        self._nodes = [NodeConnections(url, auth_token, ssl_context) for url in url_list]
+        self._session_token = session_token
+
+    async def __aenter__(self) -> "AsyncClient":  # noqa: PYI034 (typing.Self needs Python 3.11)
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    @property
+    def session_token(self) -> str | None:
+        """Covers every write and read of this client so far."""
+        return self._session_token
+
+    async def close(self) -> None:
+        for node in self._nodes:
+            node.close()
+
+    async def write_events(
+        self, stream: str, events: Iterable[Any], *, timeout_ms: int = 30_000
+    ) -> list[WriteResult]:
+        """Writes `events`, which are mappings or a DataFrame's rows, in order.
+
+        It resends those that are UNKNOWN, for `timeout_ms` for each batch.
+        """
+        _check_timeout(timeout_ms)
+        results: dict[int, WriteResult] = {}
+        encoded_events: dict[int, str] = {}
+        unsent = WriteResult(WriteStatus.UNKNOWN, error="not sent, since an earlier event is UNKNOWN")
+        for index, event in enumerate(list_events(events)):
+            try:
+                encoded_events[index] = encode_event(event)
+                results[index] = unsent
+            except ValueError as error:
+                results[index] = WriteResult(WriteStatus.REJECTED, error=str(error))
+            if index % _EVENTS_PER_SLICE == _EVENTS_PER_SLICE - 1:
+                await asyncio.sleep(0)
+        for batch_index, batch in enumerate(_split_batches(encoded_events)):
+            try:
+                results |= await self._write_batch(stream, batch, timeout_ms / 1000)
+            except RequestError as error:
+                if batch_index == 0:
+                    raise
+                results |= dict.fromkeys(batch, WriteResult(WriteStatus.REJECTED, error=str(error)))
+            if any(results[index].status is WriteStatus.UNKNOWN for index in batch):
+                break
+        return list(results.values())
+
+    async def read_context(
+        self,
+        reads: Sequence[KeyRead],
+        *,
+        write: EventWrite | None = None,
+        request: Mapping[str, object] | None = None,
+        max_staleness_ms: int = STALENESS_BUDGET_MS,
+        on_stale: Literal["refuse", "mark"] = "refuse",
+        consistency: Literal["latest", "session"] | None = None,
+        timeout_ms: int = 1000,
+    ) -> Context:
+        """Reads one decision's context, with `write` the one just before that event.
+
+        If a node is slow or its answer is not fresh, up to two more nodes are asked within
+        `timeout_ms`. A cluster failure gives REFUSED results; a bad request raises RequestError.
+        """
+        _check_timeout(timeout_ms)
+        if not reads:
+            raise ValueError("reads is empty, expected at least one KeyRead")
+        body = {
+            "write": None if write is None else {**vars(write), "event": dict(write.event)},
+            "reads": [_describe_read(read) for read in reads],
+            "request": request,
+            "max_staleness_ms": max_staleness_ms,
+            "on_stale": on_stale,
+            "consistency": consistency,
+            "session_token": self._session_token,
+        }
+        nodes = self._nodes[:_MAX_READ_ATTEMPTS]
+        answer, context = await _hedge_request(nodes, _omit_none(body), timeout_ms / 1000)
+        self._update_token(answer.request.get("session_token"), answer.reply)
+        self._nodes.sort(key=lambda node: node is not answer.node)
+        if context.status is not ReadStatus.FRESH:
+            self._nodes.sort(key=lambda node: node in nodes)
+        return context
+
+    def _update_token(self, sent_token: str | None, reply: Reply) -> None:
+        token = reply.get("session_token")
+        if token and token != sent_token:
+            # Tokens cannot be merged. After overlapping calls, the suffix makes each partition's
+            # next read a latest one, which covers both.
+            is_complete = self._session_token in (sent_token, token)
+            self._session_token = token if is_complete else token + "~"
+
+    async def _write_batch(
+        self, stream: str, events: dict[int, str], timeout_s: float
+    ) -> dict[int, WriteResult]:
+        results: dict[int, WriteResult] = {}
+        errors: dict[NodeConnections, NodeError] = {}
+        backoff_s = _MIN_BACKOFF_S
+        has_ambiguous_attempt = False
+        deadline = time.monotonic() + timeout_s
+        remaining_s = timeout_s
+        while events and remaining_s > 0:
+            node = self._nodes[0]
+            is_sent = True
+            try:
+                attempt = await self._send_events(node, stream, list(events.values()), remaining_s)
+            except NodeError as error:
+                errors[node] = error
+                _check_certificates(errors.values(), len(self._nodes))
+                attempt = [WriteResult(WriteStatus.UNKNOWN, error=str(error))] * len(events)
+                is_sent = not isinstance(error, ConnectError)
+            except RequestError as error:
+                if not has_ambiguous_attempt:
+                    raise
+                attempt = [WriteResult(WriteStatus.REJECTED, error=str(error))] * len(events)
+            for index, result in zip(list(events), attempt, strict=True):
+                results[index] = classify_resend(result) if has_ambiguous_attempt else result
+                if result.status is not WriteStatus.UNKNOWN:
+                    del events[index]
+            has_ambiguous_attempt |= is_sent
+            if events:
+                self._nodes.remove(node)
+                self._nodes.append(node)
+                await asyncio.sleep(min(backoff_s, deadline - time.monotonic()))
+                backoff_s = min(backoff_s * 2, _MAX_BACKOFF_S)
+            remaining_s = deadline - time.monotonic()
+        return results
+
+    async def _send_events(
+        self, node: NodeConnections, stream: str, events: list[str], remaining_s: float
+    ) -> list[WriteResult]:
+        path = f"/v1/streams/{quote(stream, safe='')}/events"
+        sent_token = self._session_token
+        if sent_token:
+            path += "?" + urlencode({"session_token": sent_token})
+        timeout_s = min(remaining_s, _WRITE_ATTEMPT_TIMEOUT_S)
+        deadline = time.monotonic() + timeout_s
+        body = f"[{','.join(events)}]".encode()
+        task = asyncio.create_task(node.post_json(path, body, len(events), is_write=True))
+        try:
+            while True:
+                wait_s = min(_LIVENESS_TIMEOUT_S, deadline - time.monotonic())
+                await asyncio.wait([task], timeout=wait_s)
+                if task.done():
+                    break
+                if time.monotonic() >= deadline:
+                    raise NodeError(f"{node.url}: no answer within {timeout_s * 1000:.0f} ms")
+                # Hedging a slow write would add to an overload, so only an unresponsive node is left.
+                if len(self._nodes) > 1:
+                    await node.check_liveness(_LIVENESS_TIMEOUT_S)
+            reply = task.result()
+        finally:
+            task.cancel()
+        self._update_token(sent_token, reply)
+        return [parse_write_result(result) for result in reply["results"]]
+
+
+async def _hedge_request(
+    nodes: Sequence[NodeConnections], request: Mapping[str, Any], timeout_s: float
+) -> tuple[Answer, Context]:
+    """Asks `nodes` in turn until an answer is final. Every attempt may last until the deadline."""
+    deadline = time.monotonic() + timeout_s
+    untried_nodes = list(nodes)
+    hedge_delay_s = min(_MAX_HEDGE_DELAY_S, timeout_s / len(nodes))
+    attempts: dict[asyncio.Task[Reply], tuple[NodeConnections, float]] = {}
+    answers: list[Answer] = []
+    errors: list[NodeError] = []
+    sent_count = 0
+    remaining_s = timeout_s
+    try:
+        while (untried_nodes or attempts) and remaining_s > 0:
+            if untried_nodes:
+                node = untried_nodes.pop(0)
+                post = _post_request(node, request, remaining_s, is_retry=sent_count > 0)
+                attempts[asyncio.create_task(post)] = node, time.monotonic()
+                sent_count += 1
+            wait_s = min(hedge_delay_s, remaining_s) if untried_nodes else remaining_s
+            done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when="FIRST_COMPLETED")
+            for task in done:
+                try:
+                    reply = task.result()
+                except NodeError as error:
+                    errors.append(error)
+                    sent_count -= isinstance(error, ConnectError)
+                    reply = create_refusal(request, str(error))
+                except RequestError as error:
+                    # The exception means that nothing was applied, which another attempt may be.
+                    if "write" not in request or sent_count == 1:
+                        raise
+                    sent_count -= 1
+                    reply = create_refusal(request, str(error))
+                answers.append(Answer(request, *attempts.pop(task), reply))
+                context = answers[-1].create_context()
+                if _is_final(context, sent_count, len(attempts)):
+                    return answers[-1], context
+            remaining_s = deadline - time.monotonic()
+    finally:
+        for task in attempts:
+            task.cancel()
+    _check_certificates(errors, len(answers) + len(attempts))
+    refusal = create_refusal(request, f"no node answered within {timeout_s * 1000:.0f} ms")
+    answers += [Answer(request, *attempt, refusal) for attempt in attempts.values()]
+    best = min(answers, key=Answer.compute_rank)
+    context = best.create_context()
+    if context.write is not None and sent_count > 1:
+        context = replace(context, write=classify_resend(context.write))
+    return best, context
+
+
+async def _post_request(
+    node: NodeConnections, request: Mapping[str, Any], timeout_s: float, *, is_retry: bool
+) -> Reply:
+    body = {**request, "timeout_ms": math.ceil(timeout_s * 1000 * _NODE_TIMEOUT_FRACTION)}
+    is_write = "write" in request
+    if is_write and is_retry:
+        body["write"] = {**request["write"], "retry": True}
+    content = encode_json(body).encode()
+    return await node.post_json("/v1/context", content, len(request["reads"]), is_write=is_write)
+
+
+def _is_final(context: Context, sent_count: int, pending_count: int) -> bool:
+    """Returns whether no other attempt can give a better answer."""
+    if context.status is not ReadStatus.FRESH:
+        return False
+    if context.write is None or context.write.status is WriteStatus.ACCEPTED:
+        return True
+    if context.write.status is WriteStatus.DUPLICATE:
+        # A hedge that overtook the first attempt has the event's position.
+        return pending_count == 0 or any(result.before_write for result in context.results)
+    return context.write.status is WriteStatus.REJECTED and sent_count == 1
+
+
+def _split_batches(events: Mapping[int, str]) -> Iterator[dict[int, str]]:
+    batch: dict[int, str] = {}
+    byte_count = 0
+    for index, event in events.items():
+        if batch and byte_count + len(event) > _MAX_BATCH_BYTES:
+            yield batch
+            batch, byte_count = {}, 0
+        batch[index] = event
+        byte_count += len(event) + 1
+    if batch:
+        yield batch
+
+
+def _describe_read(read: KeyRead) -> dict[str, object]:
+    properties = _omit_none({"view": read.view, "version": read.version, "features": read.features})
+    return properties if read.key is KeySource.EVENT else {**properties, "key": read.key}
+
+
+def _check_certificates(errors: Iterable[NodeError], node_count: int) -> None:
+    """Raises the verification error if all `node_count` nodes had one, since no retry can help."""
+    causes = [e.__cause__ for e in errors if isinstance(e.__cause__, ssl.SSLCertVerificationError)]
+    if len(causes) == node_count:
+        raise causes[0]
+
+
+def _check_timeout(timeout_ms: int) -> None:
+    if timeout_ms <= 0:
+        raise ValueError(f"timeout_ms is {timeout_ms}, expected a positive value")
+
+
+def _omit_none(properties: Mapping[str, object]) -> dict[str, object]:
+    return {name: value for name, value in properties.items() if value is not None}

@@ -1,0 +1,65 @@
+"""Encodes events and requests as JSON. It accepts NumPy and pandas values without importing them."""
+
+import json
+import sys
+from collections.abc import Iterable, Mapping
+from datetime import datetime
+from decimal import Decimal
+from typing import Any
+from uuid import UUID
+
+
+def list_events(events: Any) -> Iterable[Mapping[str, object]]:
+    """Returns `events`, or the rows of a DataFrame with None for each missing value."""
+    pandas = sys.modules.get("pandas")
+    if pandas is None or not isinstance(events, pandas.DataFrame):
+        if isinstance(events, Mapping):
+            raise TypeError("events is one mapping, expected a list of them or a DataFrame")
+        return [dict(event) for event in events]
+    index_names = [name for name in events.index.names if name is not None and name not in events]
+    frame = events.reset_index(index_names) if index_names else events
+    if frame.columns.has_duplicates:
+        repeated_names = list(frame.columns[frame.columns.duplicated()])
+        raise ValueError(f"events repeats the columns {repeated_names}, expected distinct names")
+    rows = frame.astype(object).where(frame.notna(), None).to_numpy().tolist()
+    names = list(frame.columns)
+    return [dict(zip(names, row, strict=True)) for row in rows]
+
+
+def _convert_value(value: object) -> object:
+    pandas, numpy = sys.modules.get("pandas"), sys.modules.get("numpy")
+    if pandas is not None and (value is pandas.NA or value is pandas.NaT):
+        return None
+    if numpy is not None and isinstance(value, numpy.generic) and value.dtype.kind in "biuf":
+        return value.item()
+    if isinstance(value, datetime) and value.utcoffset() is not None:
+        return value.isoformat(timespec="milliseconds")
+    if isinstance(value, Decimal) and value.is_finite():
+        # A node parses a number in a string, so no digit is lost on the way.
+        is_long = value == value.to_integral_value() and abs(value) <= 2**63
+        return int(value) if is_long else str(value)
+    if isinstance(value, UUID):
+        return str(value)
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(
+        f"cannot encode {value!r}; expected a JSON value, a number or a datetime with a time zone"
+    )
+
+
+encode_json = json.JSONEncoder(
+    allow_nan=False, default=_convert_value, separators=(",", ":")
+).encode
+
+
+def encode_event(event: Mapping[str, object]) -> str:
+    """Raises ValueError, with the property's name, for a value that JSON cannot hold."""
+    try:
+        return encode_json(event)
+    except (TypeError, ValueError):
+        for name, value in event.items():
+            try:
+                encode_json({name: value})
+            except (TypeError, ValueError) as error:
+                raise ValueError(f"property {name!r}: {error}") from None
+        raise

@@ -1,0 +1,41 @@
+import importlib.util
+import json
+import unittest
+from decimal import Decimal
+
+from freshpipe.encoding import encode_event, list_events
+
+
+class DecimalTest(unittest.TestCase):
+    def test_keeps_every_digit(self) -> None:
+        event = {"amount": Decimal("9007199254740993.000"), "rate": Decimal("0.10")}
+        self.assertEqual(encode_event(event), '{"amount":9007199254740993,"rate":"0.10"}')
+
+
+@unittest.skipUnless(importlib.util.find_spec("pandas"), "needs pandas, which .ci/run installs")
+class DataFrameTest(unittest.TestCase):
+    def test_missing_values_are_null_and_integers_stay_exact(self) -> None:
+        import pandas
+
+        frame = pandas.DataFrame(
+            {
+                "event_id": ["a", "b"],
+                "card_id": [2**53 + 1, 7],
+                "amount": pandas.array([5, None], dtype="Int64"),
+                "rate": [0.5, float("nan")],
+                "time": pandas.to_datetime(["2027-01-07T12:00:00Z", None]),
+            }
+        ).set_index("event_id")
+        rows = [list(json.loads(encode_event(event)).values()) for event in list_events(frame)]
+        self.assertEqual(
+            rows,
+            [["a", 2**53 + 1, 5, 0.5, "2027-01-07T12:00:00.000+00:00"], ["b", 7, None, None, None]],
+        )
+
+    def test_numpy_numbers_are_encoded_and_its_zoneless_times_are_not(self) -> None:
+        import numpy
+
+        event = {"a": numpy.int64(5), "b": numpy.bool_(True), "c": numpy.float32(0.5)}
+        self.assertEqual(encode_event(event), '{"a":5,"b":true,"c":0.5}')
+        with self.assertRaisesRegex(ValueError, "event_time.*time zone"):
+            encode_event({"event_time": numpy.datetime64("2027-01-07T12:00:00", "ns")})
