@@ -196,8 +196,6 @@ tests:
     input_series:
       - {series: 'freshpipe_rejected_records{stream="s"}', values: 3x30}
       - {series: 'freshpipe_rejected_records{stream="t"}', values: 0x30}
-      - {series: 'freshpipe_rejected_store_used_ratio{stream="s"}', values: 0.6x30}
-      - {series: 'freshpipe_rejected_store_used_ratio{stream="t"}', values: 0.4x30}
       - {series: 'freshpipe_kafka_failed_batches_total{error="INVALID_RECORD"}', values: 0x20 1x9}
       - {series: 'freshpipe_kafka_failed_batches_total{error="NOT_ENOUGH_REPLICAS"}', values: 0+1x30}
     alert_rule_test:
@@ -206,11 +204,6 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, stream: s}
             exp_annotations: {summary: "Stream s has 3 invalid Kafka records."}
-      - eval_time: 25m
-        alertname: FreshpipeRejectedStoreFilling
-        exp_alerts:
-          - exp_labels: {severity: critical, stream: s}
-            exp_annotations: {summary: "The rejected-record store of s is over half full."}
       - eval_time: 25m
         alertname: FreshpipeKafkaBatchesFailed
         exp_alerts:

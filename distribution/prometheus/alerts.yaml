@@ -59,16 +59,10 @@ groups:
           summary: "Events of {{ $labels.stream }} reuse an id with other fields, and are discarded."
 
       - alert: FreshpipeRecordsRejected
-        expr: max by (job, stream) (freshpipe_rejected_records) > 0
+        expr: sum by (job, stream) (freshpipe_rejected_records) > 0
         labels: {severity: warning}
         annotations:
           summary: "Stream {{ $labels.stream }} has {{ $value }} invalid Kafka records."
-
-      - alert: FreshpipeRejectedStoreFilling
-        expr: max by (job, stream) (freshpipe_rejected_store_used_ratio) > 0.5
-        labels: {severity: critical}
-        annotations:
-          summary: "The rejected-record store of {{ $labels.stream }} is over half full."
 
       - alert: FreshpipeKafkaBatchesFailed
         expr: |

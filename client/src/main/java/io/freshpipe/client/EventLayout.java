@@ -5,6 +5,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ScalarValues;
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HashMap;
@@ -76,6 +77,9 @@ final class EventLayout {
     RecordCursor cursor = new RecordCursor();
     cursor.reset(record, 0, record.length);
     cursor.next();
+    if (cursor.getEntityId() == RejectedFormat.ENTITY_ID) {
+      return null;
+    }
     return createInput(
         decodeText(record, cursor.getEventIdStart(), cursor.getEventIdLength()),
         cursor.getTimeMillis(),

@@ -16,6 +16,7 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.protocol.message.SourceProgress;
+import io.freshpipe.protocol.rejected.RejectedQuery;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -334,6 +335,22 @@ public final class FreshpipeClient implements AutoCloseable {
                   started.awaitFirstResult(() -> future.complete(started));
                 }));
     return new DeclaredSource(this, stream, tracker, reporter);
+  }
+
+  /** For a node that stores invalid Kafka records. */
+  public RejectedRecordEncoder createRejectedRecordEncoder(
+      StreamSchema schema, long partitionHash) {
+    return new RejectedRecordEncoder(core.getEncoder(), schema, partitionHash);
+  }
+
+  /**
+   * The result is {@link Response.RejectedRecords}, or a {@link Response.Failure} after at most 8
+   * s.
+   */
+  public CompletableFuture<Response> listRejectedRecords(int partition, RejectedQuery query) {
+    return driver.submit(
+        future ->
+            core.listRejectedRecords(partition, query, Duration.ofSeconds(8), future::complete));
   }
 
   /** Fetches a barrier for {@link #reportSource(int, String, SourceProgress)}, with its result. */

@@ -43,7 +43,8 @@ public final class RejectedRecordsCommand implements Runnable {
       } while (page.path("has_more").asBoolean());
       options.printResult(page.set("records", records), () -> formatRecords(records));
       if (shouldClear) {
-        api.callRoute("DELETE", path + "?through_id=" + getLastId(records));
+        api.callRoute(
+            "DELETE", path + "?through_id=" + getLastId(records) + "&max_count=" + records.size());
         options
             .getErr()
             .println("Rejected records removed: " + TextFormats.formatCount(records.size()));

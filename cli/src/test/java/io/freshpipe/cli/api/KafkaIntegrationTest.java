@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -23,7 +24,7 @@ class KafkaIntegrationTest extends SharedClusterTest {
   void appliesValidEventsAndKeepsInvalidRecordsAcrossARestartOfAllNodes() throws Exception {
     String poison =
         createPayment("p-2", System.currentTimeMillis(), "mixed").put("amount", "x").toString();
-    try (KafkaProducer<String, String> producer = createProducer()) {
+    try (KafkaProducer<String, String> producer = createProducer(true)) {
       for (Future<RecordMetadata> result :
           sendBatch(
               producer,
@@ -46,7 +47,10 @@ class KafkaIntegrationTest extends SharedClusterTest {
     await()
         .untilAsserted(
             () ->
-                assertThat(fixture.getText(1, "/metrics"))
+                assertThat(
+                        fixture.getText(1, "/metrics")
+                            + fixture.getText(2, "/metrics")
+                            + fixture.getText(3, "/metrics"))
                     .contains("freshpipe_rejected_records{stream=\"payments\"} 2.0"));
 
     assertThat(fixture.runSuccessfully("rejected", "payments", "--clear").output())
@@ -54,6 +58,35 @@ class KafkaIntegrationTest extends SharedClusterTest {
         .doesNotContain("\033");
     assertThat(listRejected("payments")).isEmpty();
     assertThat(fixture.runCommand("rejected", "paymnets").errors()).contains("unknown stream");
+  }
+
+  @Test
+  void pagesAndClearsManyInvalidRecordsOfAllPartitions() throws Exception {
+    fixture.runSuccessfully(
+        "apply",
+        fixture.writeFile(
+            "noisy.yaml",
+            "streams: {noisy: {retention: 1d, fields: {card_id: string}, keys: {card: card_id}}}"));
+    List<String> values =
+        IntStream.range(0, 400)
+            .mapToObj(index -> index + "x".repeat(index % 10 == 0 ? 500_000 : 10))
+            .toList();
+    try (KafkaProducer<String, String> producer = createProducer(false)) {
+      for (Future<RecordMetadata> result :
+          sendBatch(producer, "noisy", values.toArray(String[]::new))) {
+        result.get();
+      }
+    }
+    assertThat(
+            fixture.callRoute(3, "DELETE", "/v1/streams/noisy/rejected?max_count=399", "").status())
+        .isEqualTo(409);
+
+    JsonNode listing =
+        fixture.runSuccessfully("rejected", "noisy", "--json", "--clear").parseJson();
+    assertThat(listing.findValuesAsString("value"))
+        .map(String::hashCode)
+        .containsExactlyInAnyOrderElementsOf(values.stream().map(String::hashCode).toList());
+    assertThat(listRejected("noisy")).isEmpty();
   }
 
   @Test
@@ -69,7 +102,7 @@ class KafkaIntegrationTest extends SharedClusterTest {
           strict_cards: {version: 1, entity: card, features: {event_count: {stream: strict, function: count, window: 1h}}}
         """),
         "--wait");
-    try (KafkaProducer<String, String> producer = createProducer()) {
+    try (KafkaProducer<String, String> producer = createProducer(true)) {
       List<Future<RecordMetadata>> results =
           sendBatch(producer, "strict", createEvent("s-1"), "{}");
       assertThatThrownBy(results.get(0)::get).hasMessageContaining("part of a batch");
@@ -105,13 +138,16 @@ class KafkaIntegrationTest extends SharedClusterTest {
     return results;
   }
 
-  private static KafkaProducer<String, String> createProducer() throws IOException {
+  private static KafkaProducer<String, String> createProducer(boolean isIdempotent)
+      throws IOException {
     return new KafkaProducer<>(
         Map.of(
             "bootstrap.servers",
             fixture.getCluster().getNode(1).kafkaAddress(),
             "client.id",
             "checkout",
+            "enable.idempotence",
+            isIdempotent,
             "linger.ms",
             20_000),
         new StringSerializer(),

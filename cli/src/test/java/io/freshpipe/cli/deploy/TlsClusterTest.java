@@ -15,6 +15,8 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.rejected.RejectedQuery;
 import io.freshpipe.server.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -106,6 +108,16 @@ class TlsClusterTest {
     String key = PRIVATE_PREFIX + "java";
     try (FreshpipeClient writer = connectClient(secrets.readCredentials("write"));
         FreshpipeClient reader = connectClient(secrets.readCredentials("read"))) {
+      StreamSchema stream = writer.getRoutingTable().catalog().findStream("payments");
+      assertThat(
+              writer
+                  .write(writer.createRejectedRecordEncoder(stream, 0).encodeMarker(1, 1))
+                  .join()
+                  .error())
+          .contains("lacks the role 'admin'");
+      assertThat(writer.listRejectedRecords(0, RejectedQuery.createCount(stream.id(), 1)).join())
+          .asString()
+          .contains("lacks the role 'read'");
       assertThat(reader.write("payments", createEvent(key)).join().error())
           .contains("lacks the role 'write'");
       assertThat(

@@ -13,11 +13,13 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.SourceProgress;
+import io.freshpipe.protocol.rejected.RejectedQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -243,8 +245,29 @@ public final class RoutingCore {
       int firstNodeId,
       Consumer<Response> callback) {
     checkOpen();
-    getRoutingTable();
-    new SourceReport(context, streamId, source, progress, callback).start(firstNodeId, random);
+    RoutingTable table = getRoutingTable();
+    List<Integer> nodeIds = table.nodes().stream().map(NodeAddress::id).toList();
+    // Only the issuer accepts the barrier. Another node's answer supplies one that it will accept.
+    int issuerId = progress.barrier().nodeId();
+    new HedgedRequest(
+            context,
+            nodeIds,
+            id ->
+                new Request.ReportSource(
+                    id, streamId, source, progress, table.history().getCurrentId()),
+            callback)
+        .start(
+            nodeIds.contains(issuerId) ? issuerId : firstNodeId, random, Limits.STALENESS_BUDGET);
+  }
+
+  /** The callback gets {@link Response.RejectedRecords} or a {@link Response.Failure}. */
+  public void listRejectedRecords(
+      int partition, RejectedQuery query, Duration timeout, Consumer<Response> callback) {
+    checkOpen();
+    List<Integer> nodeIds = getRoutingTable().replicas().get(partition);
+    new HedgedRequest(
+            context, nodeIds, id -> new Request.ListRejected(id, partition, query), callback)
+        .start(preferredNodeId, random, timeout);
   }
 
   /**

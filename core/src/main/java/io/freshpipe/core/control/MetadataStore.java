@@ -120,7 +120,7 @@ final class MetadataStore {
       LogEntry entry = group.getEntry(++appliedIndex);
       if (entry.kind() == LogEntry.Kind.DATA
           && !topics.tryApplyEntry(group, entry)
-          && !rejectedRecords.tryApplyEntry(group, entry, metadata.catalog())) {
+          && !rejectedRecords.tryApplyEntry(group, entry)) {
         applyDelta(MetadataCodec.decodeDelta(entry.payload()));
       }
     }

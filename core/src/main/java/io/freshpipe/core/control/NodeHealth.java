@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What a node knows of its own faults, beyond those of single replicas.
  *
  * @param startingReason why the node has not yet been ready since its start, or null
- * @param rejectedRecordCounts by stream name; empty outside the metadata group
+ * @param rejectedRecordCounts by stream name, in the groups that the node leads
  * @param clockProblem why wrong clocks make the node refuse reads, or null
  * @param oversizedGroupIds the groups in which a read has met an oversized row
  */

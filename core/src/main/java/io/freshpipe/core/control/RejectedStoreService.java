@@ -3,13 +3,11 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,9 +27,6 @@ public final class RejectedStoreService {
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int TIMEOUT_SECONDS = 5;
 
-  /** A new leader gets all pending commands in one frame. The store could not hold more either. */
-  private static final long MAX_PENDING_BYTES = RejectedStore.MAX_TOTAL_BYTES;
-
   private final ControlChannel channel;
   private final ControlHost host;
   private final NodeRuntime runtime;
@@ -40,7 +35,6 @@ public final class RejectedStoreService {
   private RejectedStore store = new RejectedStore();
   private int leaderId = NodeAddress.NO_NODE;
   private long expiryDeadlineNanos;
-  private long pendingBytes;
 
   /** The payload of a log entry. */
   record Proposal(int originId, long requestId, long timeMillis, RejectedCommand command) {}
@@ -61,37 +55,17 @@ public final class RejectedStoreService {
 
   /** Runs a command at the metadata leader, perhaps repeatedly. {@code callback} runs once. */
   public void submitCommand(RejectedCommand command, Consumer<RejectedResult> callback) {
-    long byteCount = countRecordBytes(command);
-    if (pendingBytes > 0 && pendingBytes + byteCount > MAX_PENDING_BYTES) {
-      callback.accept(
-          new RejectedResult.Unavailable(
-              pendingBytes + " bytes of other records wait for the store"));
-      return;
-    }
-    pendingBytes += byteCount;
     long requestId = runtime.random().nextLong();
     long nowNanos = runtime.clock().getMonotonicNanos();
     requests.addRequest(
         requestId,
         new ControlMessage.RejectedRequest(requestId, command),
-        result -> {
-          pendingBytes -= byteCount;
-          callback.accept(result);
-        },
+        callback,
         () ->
             new RejectedResult.Unavailable(
                 "no leader of the metadata group answered within " + TIMEOUT_SECONDS + " s"),
         nowNanos);
     requests.onTick(leaderId, nowNanos);
-  }
-
-  private static long countRecordBytes(RejectedCommand command) {
-    return command instanceof RejectedCommand.AddBatches add
-        ? add.batches().stream()
-            .flatMap(batch -> batch.records().stream())
-            .mapToLong(RejectedRecord::computeSizeBytes)
-            .sum()
-        : 0;
   }
 
   void onRequest(int originId, int hopId, ControlMessage.RejectedRequest request) {
@@ -116,17 +90,12 @@ public final class RejectedStoreService {
   }
 
   /** Applies a committed entry, and returns false if it is a metadata delta instead. */
-  boolean tryApplyEntry(RaftGroup group, LogEntry entry, Catalog catalog) {
+  boolean tryApplyEntry(RaftGroup group, LogEntry entry) {
     if (entry.payload()[0] != FORMAT_VERSION) {
       return false;
     }
     Proposal proposal = PROPOSALS.decodeValue(entry.payload());
     RejectedResult result = store.applyCommand(proposal.command(), proposal.timeMillis());
-    if (proposal.command() instanceof RejectedCommand.AddBatches add
-        && add.batches().stream().anyMatch(batch -> catalog.isStreamDropped(batch.streamId()))) {
-      // Such records expire at once, and may be valid in a new stream of the same name.
-      result = new RejectedResult.Unavailable("their stream was dropped");
-    }
     if (group.isLeader() && entry.term() == group.getTerm()) {
       route.sendReply(
           proposal.originId(), new ControlMessage.RejectedReply(proposal.requestId(), result));

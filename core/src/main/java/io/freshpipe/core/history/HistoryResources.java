@@ -79,7 +79,7 @@ public final class HistoryResources {
     return new SlowReadMeter(clock, slowReadNanos);
   }
 
-  TaskExecutor getExecutor() {
+  public TaskExecutor getExecutor() {
     return executor;
   }
 

@@ -1,7 +1,5 @@
 package io.freshpipe.core.history;
 
-import io.freshpipe.protocol.record.RecordBatch;
-import io.freshpipe.protocol.record.RecordCursor;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,15 +7,7 @@ import java.util.Map;
 public final class OldestEventTimes {
   private final Map<Integer, Long> timesByStreamId = new HashMap<>();
 
-  public void addBatch(RecordBatch batch) {
-    RecordCursor record = new RecordCursor();
-    batch.resetCursor(record);
-    while (record.next()) {
-      addTime(record.getStreamId(), record.getTimeMillis());
-    }
-  }
-
-  void addTime(int streamId, long eventTime) {
+  public void addTime(int streamId, long eventTime) {
     if (!hasEventBefore(streamId, eventTime)) {
       timesByStreamId.put(streamId, eventTime);
     }

@@ -5,6 +5,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -55,7 +56,9 @@ final class RetentionRules {
     int streamId = SegmentFormat.getStreamId(sectionId);
     RetentionRule rule = rulesBySectionId.getOrDefault(sectionId, rulesByStreamId.get(streamId));
     if (rule != null) {
-      return rule;
+      return SegmentFormat.getEntityId(sectionId) == RejectedFormat.ENTITY_ID
+          ? new RetentionRule(rule.cutoffTime(), List.of(), rule.retentionMillis())
+          : rule;
     }
     // A stream that is neither listed nor dropped is newer than the catalog.
     return catalog.isStreamDropped(streamId) ? RetentionRule.KEEP_NONE : RetentionRule.KEEP_ALL;

@@ -1,5 +1,7 @@
 package io.freshpipe.core.history;
 
+import java.util.List;
+
 /** Contiguous offsets that one segment supplies. Immutable, so any thread may use it. */
 public final class SegmentRange {
   private final Segment segment;
@@ -27,6 +29,14 @@ public final class SegmentRange {
         segment.getSummary().findSection(SegmentFormat.computeSectionId(streamId, entityId));
     long offsetCount = offsets.throughOffset() - offsets.afterOffset();
     return section == null ? 0 : Math.min(section.recordCount(), offsetCount);
+  }
+
+  /** Returns the streams of which the range's segment has records for an entity. */
+  public List<Integer> listStreamIds(int entityId) {
+    return segment.getSummary().sections().stream()
+        .filter(section -> SegmentFormat.getEntityId(section.sectionId()) == entityId)
+        .map(section -> SegmentFormat.getStreamId(section.sectionId()))
+        .toList();
   }
 
   /** Returns an upper bound of the event times of a stream and entity. */

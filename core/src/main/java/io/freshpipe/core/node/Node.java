@@ -202,6 +202,9 @@ public final class Node {
       case Request.GetRouting getRouting -> routing.onRequest(getRouting, reply);
       case Request.ReadClock read -> reply.accept(ClockCheck.readClock(context, read.requestId()));
       case Request.ReportSource report -> sources.getReports().onReport(report, reply);
+      case Request.ListRejected list ->
+          withReplica(
+              list, list.partition(), reply, replica -> replica.listRejectedRecords(list, reply));
       case Request.AdvanceSequence advance ->
           reply.accept(
               new Response.SequencePosition(

@@ -5,7 +5,6 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.raft.TransferReason;
-import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Response;
@@ -36,7 +35,7 @@ public record NodeMetrics(
     long clockErrorMillis,
     List<IngestStatistics.Sample> streams,
     List<SourceWatermarks.Status> sources,
-    List<RejectedStore.Usage> rejectedUsages,
+    Map<String, Integer> rejectedRecordCounts,
     HotKeyTracker.@Nullable Estimate hottestKey) {
   /**
    * One replica.

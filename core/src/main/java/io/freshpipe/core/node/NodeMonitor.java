@@ -25,6 +25,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -173,7 +174,7 @@ final class NodeMonitor {
         context.getClusterClock().getOwnErrorMillis(),
         context.getIngestStatistics().getSamples(),
         listSources(),
-        rejectedUsages.get(),
+        countRejectedRecords(),
         context
             .getIngestStatistics()
             .getHotKeys()
@@ -229,20 +230,34 @@ final class NodeMonitor {
         describeHealth());
   }
 
+  /** Returns, by stream name, the invalid Kafka records of the groups that this node leads. */
+  private Map<String, Integer> countRejectedRecords() {
+    Map<Integer, Long> countsById = new HashMap<>();
+    RaftGroup metadataGroup = replicaSet.findGroup(ClusterMetadata.METADATA_GROUP);
+    if (metadataGroup != null && metadataGroup.isLeader()) {
+      rejectedUsages
+          .get()
+          .forEach(usage -> countsById.put(usage.streamId(), (long) usage.recordCount()));
+    }
+    replicaSet.getReplicas().forEach(replica -> replica.getRejectedRecords().addCounts(countsById));
+    Map<String, Integer> countsByName = new TreeMap<>();
+    countsById.forEach(
+        (streamId, count) -> {
+          StreamSchema stream = context.getCatalog().findStream(streamId);
+          if (stream != null && count > 0) {
+            countsByName.put(stream.name(), Math.clamp(count, 0, Integer.MAX_VALUE));
+          }
+        });
+    return countsByName;
+  }
+
   private NodeHealth describeHealth() {
     String startingReason = hasBeenReady ? null : findUnreadyReason();
     hasBeenReady = startingReason == null;
-    Map<String, Integer> rejectedCounts = new TreeMap<>();
-    for (RejectedStore.Usage usage : rejectedUsages.get()) {
-      StreamSchema stream = context.getCatalog().findStream(usage.streamId());
-      if (stream != null) {
-        rejectedCounts.put(stream.name(), usage.recordCount());
-      }
-    }
     return new NodeHealth(
         startingReason,
         producers.listBlockedProducers(),
-        rejectedCounts,
+        countRejectedRecords(),
         findClockProblem(),
         listOversizedGroupIds(),
         topicReaders);

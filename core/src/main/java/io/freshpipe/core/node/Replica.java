@@ -11,6 +11,7 @@ import io.freshpipe.core.processor.LiveGroups;
 import io.freshpipe.core.processor.Processor;
 import io.freshpipe.core.raft.GroupStorage;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.rejected.RejectedRecordReader;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.serving.Index;
@@ -46,6 +47,7 @@ final class Replica implements PartitionLog.Downstream {
   private final Index index;
   private final PartitionStages stages;
   private final ReadQueue reads;
+  private final RejectedRecordReader rejectedRecords;
   private @Nullable IndexBatch processed;
   private @Nullable IndexBatch committed;
   private boolean isScheduled;
@@ -89,6 +91,7 @@ final class Replica implements PartitionLog.Downstream {
                         .getDeferredScheduler()
                         .scheduleReplica(this, context.getNowNanos())));
     reads = new ReadQueue(context, stages);
+    rejectedRecords = new RejectedRecordReader(context, log);
     views.addPartition(stages);
     feeds.addPartition(stages, this::scheduleStages);
   }
@@ -107,6 +110,10 @@ final class Replica implements PartitionLog.Downstream {
 
   ReadQueue getReads() {
     return reads;
+  }
+
+  RejectedRecordReader getRejectedRecords() {
+    return rejectedRecords;
   }
 
   Watermark getIndexWatermark() {
@@ -305,6 +312,7 @@ final class Replica implements PartitionLog.Downstream {
 
   void onTick(long nowNanos) {
     log.onTick(nowNanos);
+    rejectedRecords.onTick(nowNanos);
     runPendingWork(nowNanos);
     liveScheduler.getDeferredScheduler().scheduleReplica(this, nowNanos);
     checkBacklog(nowNanos);
@@ -313,11 +321,18 @@ final class Replica implements PartitionLog.Downstream {
         isScheduled
             || context.hasIndexNodes()
             || reads.hasWaitingReads()
+            || rejectedRecords.hasPendingQueries()
             || !log.isQuiescent(nowNanos);
   }
 
   void runHousekeeping(long nowNanos) {
     log.runHousekeeping(nowNanos);
+    rejectedRecords.updateCounts(nowNanos);
+  }
+
+  void listRejectedRecords(Request.ListRejected request, Consumer<Response> reply) {
+    rejectedRecords.submitQuery(request, context.getClusterClock().getUpperTimeMillis(), reply);
+    requestTicks();
   }
 
   void delete(Runnable onDeleted) {

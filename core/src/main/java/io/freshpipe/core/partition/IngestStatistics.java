@@ -1,6 +1,7 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,6 +58,9 @@ public final class IngestStatistics {
   }
 
   void addRecord(int partition, RecordCursor record, long sourceTime) {
+    if (record.getEntityId() == RejectedFormat.ENTITY_ID) {
+      return;
+    }
     hotKeys.addRecord(
         partition, record.getArray(), record.getKeyStart(), record.getKeyLength(), sourceTime);
     Totals totals = totalsByStreamId.computeIfAbsent(record.getStreamId(), _ -> new Totals());

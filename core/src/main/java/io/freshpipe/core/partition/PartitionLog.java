@@ -19,7 +19,11 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.rejected.RejectedFormat;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,7 @@ public final class PartitionLog implements RaftListener {
   private final StageGate<Commit> gate = new StageGate<>();
   private final RecentIdsMaintainer recentIds;
   private final OldestEventTimes oldestEventTimes = new OldestEventTimes();
+  private final Map<Integer, Long> lastRejectedOffsets = new HashMap<>();
 
   private @Nullable OfferedSnapshot offeredSnapshot;
   private IndexedWatermark mark;
@@ -164,6 +169,14 @@ public final class PartitionLog implements RaftListener {
     return !history.covers(0, getSealedMark().getOffset())
         || history.hasEventBefore(streamId, timeMillis)
         || oldestEventTimes.hasEventBefore(streamId, timeMillis);
+  }
+
+  /**
+   * Returns, by stream id, an upper limit on the offsets of the invalid Kafka records that this log
+   * has held.
+   */
+  public Map<Integer, Long> getLastRejectedOffsets() {
+    return lastRejectedOffsets;
   }
 
   public void submitWrite(Request.Write request, Consumer<Response> reply) {
@@ -488,7 +501,14 @@ public final class PartitionLog implements RaftListener {
   }
 
   private void trackLastBatch(RecordBatch batch) {
-    oldestEventTimes.addBatch(batch);
+    RecordCursor record = new RecordCursor();
+    batch.resetCursor(record);
+    while (record.next()) {
+      oldestEventTimes.addTime(record.getStreamId(), record.getTimeMillis());
+      if (record.getEntityId() == RejectedFormat.ENTITY_ID) {
+        lastRejectedOffsets.put(record.getStreamId(), batch.getLastOffset());
+      }
+    }
     lastOffset = batch.getLastOffset();
     lastSourceTime = Math.max(lastSourceTime, batch.sourceTime());
   }

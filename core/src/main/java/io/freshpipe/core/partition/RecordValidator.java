@@ -6,6 +6,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ValueTag;
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,11 @@ final class RecordValidator {
     if (eventTime > nowMillis + MAX_LEAD_MILLIS
         || eventTime < nowMillis - 2 * stream.retentionMillis() - TimeUnit.DAYS.toMillis(30)) {
       return "event time " + eventTime + " is far outside the retention";
+    }
+    if (record.getEntityId() == RejectedFormat.ENTITY_ID) {
+      return RejectedFormat.isWellFormed(record)
+          ? null
+          : "entity id 0 is reserved for invalid Kafka records";
     }
     boolean hasEntity = false;
     for (StreamSchema.KeyBinding key : stream.keys()) {

@@ -1,6 +1,7 @@
 package io.freshpipe.core.rejected;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.List;
 
 /** An idempotent operation on the {@link RejectedStore}. */
@@ -9,7 +10,7 @@ public sealed interface RejectedCommand {
   /** The invalid records of one Kafka batch. */
   record Batch(int streamId, List<RejectedRecord> records) {}
 
-  /** Stores each batch that fits whole. */
+  /** Stores each batch that fits whole. Only logs from before 0.3.0 have it. */
   record AddBatches(List<Batch> batches) implements RejectedCommand {}
 
   /** Reads a page of a stream's entries, oldest first. */

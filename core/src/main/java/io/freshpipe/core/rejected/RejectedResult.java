@@ -1,6 +1,7 @@
 package io.freshpipe.core.rejected;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.freshpipe.protocol.rejected.RejectedEntry;
 import java.util.List;
 
 /** The result of a {@link RejectedCommand}. */

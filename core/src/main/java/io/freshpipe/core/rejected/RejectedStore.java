@@ -4,6 +4,8 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.rejected.RejectedEntry;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,9 +15,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The deterministic state machine that holds the invalid records of acknowledged Kafka batches. */
+/** The invalid Kafka records that releases before 0.3.0 stored in the metadata group. */
 public final class RejectedStore {
-  // Replicas must agree on what fits, so a change of these limits needs a feature level.
+  // A replay of the log must refuse the batches that those releases refused.
   public static final int MAX_STREAM_BYTES = 8 << 20;
   public static final int MAX_TOTAL_BYTES = 16 << 20;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

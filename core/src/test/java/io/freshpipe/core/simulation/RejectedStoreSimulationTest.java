@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -65,14 +65,6 @@ class RejectedStoreSimulationTest {
   }
 
   @Test
-  void confirmsNoRecordOfADroppedStream() {
-    cluster.sendAdminCommand(cluster.pickMachine(), new AdminCommand.DropStream("first"), _ -> {});
-    timeline.runFor(Timeline.SECOND);
-
-    assertThat(runCommand(createAddition(1, 1, 10))).isInstanceOf(RejectedResult.Unavailable.class);
-  }
-
-  @Test
   void expiresEntriesWithTheRetentionOfTheirStream() {
     assertThat(List.of(addRecord(1, 1, 10), addRecord(3, 2, 10))).containsOnly(true);
     timeline.runFor(50 * Timeline.SECOND);
@@ -93,20 +85,6 @@ class RejectedStoreSimulationTest {
     assertThat(runCommand(new RejectedCommand.ClearEntries(1, 1)))
         .isInstanceOf(RejectedResult.Cleared.class);
     assertThat(addRecord(3, 4, 2000)).isTrue();
-  }
-
-  @Test
-  void limitsTheRecordsThatWaitForTheLeader() {
-    List<RejectedResult> results = new ArrayList<>();
-    SimulatedProcess process = cluster.pickMachine().getProcess();
-    for (int streamId = 1; streamId <= 3; streamId++) {
-      RejectedCommand command = createAddition(streamId, streamId, 6 << 20);
-      process.runOnLoop(() -> process.getNode().handleRejectedCommand(command, results::add));
-    }
-    assertThat(results).singleElement().isInstanceOf(RejectedResult.Unavailable.class);
-
-    timeline.runFor(6 * Timeline.SECOND);
-    assertThat(addRecord(1, 1, 6 << 20)).isTrue();
   }
 
   private boolean addRecord(int streamId, long identity, int valueBytes) {

@@ -1,6 +1,7 @@
 package io.freshpipe.protocol.message;
 
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.rejected.RejectedQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -218,6 +219,9 @@ public sealed interface Request {
 
   /** Asks any node for {@link Response.Clock}. */
   record ReadClock(long requestId) implements Request {}
+
+  /** Asks a replica for {@link Response.RejectedRecords}. */
+  record ListRejected(long requestId, int partition, RejectedQuery query) implements Request {}
 
   /** Asks a replica for {@link Response.ReplicaStatus}. */
   record Inspect(long requestId, int partition) implements Request {}

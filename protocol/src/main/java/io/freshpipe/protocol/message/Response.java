@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.message;
 
+import io.freshpipe.protocol.rejected.RejectedPage;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -191,6 +192,9 @@ public sealed interface Response {
       return watermark.commonValue();
     }
   }
+
+  /** The invalid Kafka records of a partition's log up to {@code offset}. */
+  record RejectedRecords(long requestId, long offset, RejectedPage page) implements Response {}
 
   /** The node's position after a {@link Request.AdvanceSequence}, which may be unknown. */
   record SequencePosition(long requestId, int position) implements Response {}

@@ -5,6 +5,8 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.rejected.RejectedPage;
+import io.freshpipe.protocol.rejected.RejectedQuery;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -38,6 +40,7 @@ public final class WireCodec {
   private static final int REPORT_SOURCE = 5;
   private static final int ADVANCE_SEQUENCE = 6;
   private static final int READ_CLOCK = 7;
+  private static final int LIST_REJECTED = 8;
 
   private static final int ROUTING = 65;
   private static final int WRITTEN = 66;
@@ -47,6 +50,7 @@ public final class WireCodec {
   private static final int SOURCE_WATERMARK = 70;
   private static final int SEQUENCE_POSITION = 71;
   private static final int CLOCK = 72;
+  private static final int REJECTED_RECORDS = 73;
 
   // The tags of optional fields. Each message type numbers its own, from 1.
   private static final int CONTEXT_FINGERPRINT_TAG = 1;
@@ -130,6 +134,10 @@ public final class WireCodec {
       writer.writeVarLong(advance.sequence().streamId());
       writer.writeSignedVarLong(advance.sequence().topicPartition());
       writer.writeSignedVarLong(advance.position());
+    } else if (request instanceof Request.ListRejected list) {
+      writeHeader(LIST_REJECTED, list.requestId(), writer);
+      writer.writeVarLong(list.partition());
+      list.query().writeTo(writer);
     } else if (request instanceof Request.Inspect inspect) {
       writeHeader(INSPECT, inspect.requestId(), writer);
       writer.writeVarLong(inspect.partition());
@@ -199,6 +207,8 @@ public final class WireCodec {
               reader.readString(),
               SourceProgress.readFrom(reader),
               HistoryId.readFrom(reader));
+      case LIST_REJECTED ->
+          new Request.ListRejected(requestId, reader.readVarInt(), RejectedQuery.readFrom(reader));
       case ADVANCE_SEQUENCE ->
           new Request.AdvanceSequence(
               requestId,
@@ -293,6 +303,10 @@ public final class WireCodec {
       watermark.watermark().writeTo(writer, writer::writeLong);
       watermark.barrier().writeTo(writer);
       writer.writeBoolean(watermark.isBarrierAccepted());
+    } else if (response instanceof Response.RejectedRecords records) {
+      writeHeader(REJECTED_RECORDS, records.requestId(), writer);
+      writer.writeVarLong(records.offset());
+      records.page().writeTo(writer);
     } else if (response instanceof Response.SequencePosition position) {
       writeHeader(SEQUENCE_POSITION, position.requestId(), writer);
       writer.writeSignedVarLong(position.position());
@@ -345,6 +359,9 @@ public final class WireCodec {
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
       case CLOCK -> new Response.Clock(requestId, reader.readLong(), reader.readLong());
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
+      case REJECTED_RECORDS ->
+          new Response.RejectedRecords(
+              requestId, reader.readVarLong(), RejectedPage.readFrom(reader));
       case SOURCE_WATERMARK ->
           new Response.SourceWatermark(
               requestId,

@@ -37,6 +37,12 @@ public final class RecordWriter {
     event.writeString(value);
   }
 
+  /** Adds a string field whose bytes need not be UTF-8. */
+  public void addBytes(byte[] array, int start, int length) {
+    event.writeByte(ValueTag.STRING);
+    event.writeBytes(array, start, length);
+  }
+
   /** Appends the current event's record for one key to {@code output}. */
   public void writeRecord(int streamId, int entityId, byte[] key, ByteWriter output) {
     header.truncate(0);

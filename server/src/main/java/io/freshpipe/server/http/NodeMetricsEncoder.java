@@ -8,7 +8,6 @@ import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.raft.TransferReason;
-import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -296,30 +295,15 @@ final class NodeMetricsEncoder {
 
   private void addRejectedRecords(Catalog catalog) {
     Map<Labels, Double> recordCounts = new HashMap<>();
-    Map<Labels, Double> usedRatios = new HashMap<>();
-    double totalRatio =
-        sample.rejectedUsages().stream().mapToDouble(RejectedStore.Usage::sizeBytes).sum()
-            / RejectedStore.MAX_TOTAL_BYTES;
     for (StreamSchema stream : catalog.streams()) {
-      RejectedStore.Usage usage =
-          sample.rejectedUsages().stream()
-              .filter(candidate -> candidate.streamId() == stream.id())
-              .findAny()
-              .orElse(new RejectedStore.Usage(stream.id(), 0, 0, 0));
-      Labels labels = Labels.of("stream", stream.name());
-      recordCounts.put(labels, (double) usage.recordCount());
-      usedRatios.put(
-          labels,
-          Math.max(totalRatio, (double) usage.sizeBytes() / RejectedStore.MAX_STREAM_BYTES));
+      recordCounts.put(
+          Labels.of("stream", stream.name()),
+          (double) sample.rejectedRecordCounts().getOrDefault(stream.name(), 0));
     }
     addGauges(
         "rejected_records",
-        "Stored invalid Kafka records; 0 on a node outside the metadata group.",
+        "Stored invalid Kafka records in the partitions that this node leads.",
         recordCounts);
-    addGauges(
-        "rejected_store_used_ratio",
-        "The used share of the stream's or the cluster's limit, whichever is greater.",
-        usedRatios);
   }
 
   private void addBlockedProducers() {

@@ -73,13 +73,13 @@ final class StatusProblems {
 
   private void addNodes(List<ClusterStatus.Node> nodes) {
     addGroups("Node", nodes, ClusterStatus.Node::id, StatusProblems::findNodeProblem);
-    Map<String, Integer> rejectedCounts = new TreeMap<>();
+    Map<String, Long> rejectedCounts = new TreeMap<>();
     for (ClusterStatus.Node node : nodes) {
       NodeHealth health = Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY);
       health.blockedProducers().forEach(producer -> addProducer(node.id(), producer));
       health
           .rejectedRecordCounts()
-          .forEach((stream, count) -> rejectedCounts.merge(stream, count, Math::max));
+          .forEach((stream, count) -> rejectedCounts.merge(stream, (long) count, Long::sum));
     }
     rejectedCounts.forEach(
         (stream, count) ->

@@ -2,6 +2,7 @@ package io.freshpipe.server.kafka;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.RejectedRecordEncoder;
 import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
@@ -9,8 +10,6 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -181,9 +180,9 @@ public record ClientBackend(
   }
 
   @Override
-  public CompletableFuture<RejectedResult> storeRejectedRecords(
-      List<RejectedCommand.Batch> batches) {
-    return node.submitRejectedCommand(new RejectedCommand.AddBatches(batches));
+  public RejectedRecordEncoder createRejectedRecordEncoder(
+      StreamSchema schema, long partitionHash) {
+    return client.createRejectedRecordEncoder(schema, partitionHash);
   }
 
   @Override

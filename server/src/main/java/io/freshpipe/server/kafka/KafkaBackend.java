@@ -1,12 +1,11 @@
 package io.freshpipe.server.kafka;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.RejectedRecordEncoder;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.server.format.ValueDecoder;
@@ -50,15 +49,14 @@ public interface KafkaBackend {
 
   EncodedEvent encodeEvent(StreamSchema schema, Map<String, @Nullable Object> properties);
 
+  RejectedRecordEncoder createRejectedRecordEncoder(StreamSchema schema, long partitionHash);
+
   /**
    * Writes in order. With {@code rejectsWholeBatch}, one invalid event rejects all before any is
    * sent.
    */
   CompletableFuture<List<WriteResult>> writeEvents(
       List<EncodedEvent> events, boolean rejectsWholeBatch);
-
-  /** The result is {@link RejectedResult.Added} or {@link RejectedResult.Unavailable}. */
-  CompletableFuture<RejectedResult> storeRejectedRecords(List<RejectedCommand.Batch> batches);
 
   /** Advances a sequence on a quorum of nodes, or reads it if {@code position} is unknown. */
   CompletableFuture<SequenceQuorum.Result> advanceSequence(ProducerSequence sequence, int position);

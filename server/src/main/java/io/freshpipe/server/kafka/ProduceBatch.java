@@ -1,8 +1,8 @@
 package io.freshpipe.server.kafka;
 
 import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +23,7 @@ final class ProduceBatch {
   private final List<BatchIndexAndErrorMessage> recordErrors = new ArrayList<>();
   private @Nullable StreamSchema schema;
   private SequenceGuard.@Nullable Range range;
+  private long timestamp;
   private int tombstoneCount;
 
   ProduceBatch(String topic, int topicPartition) {
@@ -38,7 +39,9 @@ final class ProduceBatch {
     return response;
   }
 
-  void identifyBatch(StreamSchema newSchema, SequenceGuard.@Nullable Range newRange) {
+  void identifyBatch(
+      StreamSchema newSchema, SequenceGuard.@Nullable Range newRange, long newTimestamp) {
+    timestamp = newTimestamp;
     schema = newSchema;
     range = newRange;
   }
@@ -61,6 +64,26 @@ final class ProduceBatch {
 
   List<RejectedRecord> getInvalidRecords() {
     return invalidRecords;
+  }
+
+  /**
+   * Encodes the invalid records for a partition that the batch needs in any case, if it has one.
+   */
+  List<EncodedEvent> encodeInvalidRecords(KafkaBackend backend) {
+    if (invalidRecords.isEmpty()) {
+      return List.of();
+    }
+    long partitionHash;
+    if (range != null) {
+      partitionHash = range.sequence().producerId();
+    } else if (!events.isEmpty()) {
+      partitionHash = events.getFirst().getRecords().getFirst().partition();
+    } else {
+      partitionHash = invalidRecords.getFirst().identity();
+    }
+    return backend
+        .createRejectedRecordEncoder(getSchema(), partitionHash)
+        .encodeRecords(invalidRecords, timestamp);
   }
 
   int getTombstoneCount() {

@@ -2,10 +2,9 @@ package io.freshpipe.server.kafka;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.core.rejected.RejectedRecord;
-import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.server.http.EventHeap;
 import io.freshpipe.server.http.RequestMemory;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
@@ -26,7 +26,6 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -35,26 +34,21 @@ final class ProduceDecoder {
   /** A write takes no further request once it has this much heap. */
   private static final long TARGET_HEAP_BYTES = 16 << 20;
 
+  private static final long ENCODING_OVERHEAD_BYTES = 256;
+
   private final KafkaBackend backend;
   private final KafkaLimits limits;
   private final String clientId;
   private final LongConsumer heapCounter;
-  private final RepeatCounter repeatCounter;
   private final List<ProduceResponseData> responses = new ArrayList<>();
   private final List<ProduceBatch> batches = new ArrayList<>();
   private long decodedBytes;
   private long heapBytes;
-  private long invalidBytesOfRequest;
   private @Nullable SchemaPendingException pendingSchema;
 
   /** See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. */
   ProduceDecoder(
-      KafkaBackend backend,
-      KafkaLimits limits,
-      String clientId,
-      LongConsumer heapCounter,
-      RepeatCounter repeatCounter) {
-    this.repeatCounter = repeatCounter;
+      KafkaBackend backend, KafkaLimits limits, String clientId, LongConsumer heapCounter) {
     this.heapCounter = heapCounter;
     this.backend = backend;
     this.limits = limits;
@@ -118,7 +112,6 @@ final class ProduceDecoder {
     }
     RecordBatchReader reader =
         new RecordBatchReader(limits.maxDecompressedBytes(), this::countBytes);
-    invalidBytesOfRequest = 0;
     ProduceResponseData response = new ProduceResponseData();
     for (TopicProduceData topic : request.topicData()) {
       TopicProduceResponse topicResponse = new TopicProduceResponse().setName(topic.name());
@@ -143,7 +136,7 @@ final class ProduceDecoder {
         }
       }
     }
-    decodedBytes += reader.getDecompressedBytes() + invalidBytesOfRequest;
+    decodedBytes += reader.getDecompressedBytes();
     return response;
   }
 
@@ -168,7 +161,8 @@ final class ProduceDecoder {
       throw new UnknownTopicOrPartitionException("no stream has the topic's name");
     }
     DefaultRecordBatch header = RecordBatchReader.openBatch(partition.records());
-    batch.identifyBatch(schema, findRange(schema, partition.index(), header));
+    batch.identifyBatch(
+        schema, findRange(schema, partition.index(), header), header.maxTimestamp());
     reader.readRecords(
         header,
         ((MemoryRecords) partition.records()).buffer(),
@@ -222,37 +216,27 @@ final class ProduceDecoder {
     RejectedRecord rejected =
         new RejectedRecord(
             computeIdentity(batch, record.timestamp(), bytes), clientId, reason, bytes);
+    // The write encodes a copy of the record.
+    countBytes(ENCODING_OVERHEAD_BYTES + rejected.computeSizeBytes());
     batch.addInvalidRecord(rejected);
-    invalidBytesOfRequest += rejected.computeSizeBytes();
-    if (invalidBytesOfRequest > RejectedStore.MAX_STREAM_BYTES) {
+    if (bytes.length > RejectedRecord.MAX_VALUE_BYTES) {
       batch.failWithRecordErrors(
-          "the request's invalid records exceed the limit of "
-              + RejectedStore.MAX_STREAM_BYTES
-              + " bytes");
+          "an invalid record exceeds the limit of " + RejectedRecord.MAX_VALUE_BYTES + " bytes");
     }
   }
 
-  /** Hashes what a resend keeps of the batch's next record, and what separates equal values. */
+  /** Without a sequence, a resend has the same bytes as a further record, so both are stored. */
   private long computeIdentity(ProduceBatch batch, long timestamp, byte[] value) {
     SequenceGuard.Range range = batch.getRange();
+    if (range == null) {
+      return ThreadLocalRandom.current().nextLong();
+    }
     return Hashing.komihash5_0()
-            .hashStream()
-            .putString(clientId)
-            .putLong(range == null ? RecordBatch.NO_PRODUCER_ID : range.sequence().producerId())
-            .putInt((range == null ? 0 : range.baseSequence()) + batch.getRecordCount())
-            .putLong(timestamp)
-            .putByteArray(value)
-            .getAsLong()
-        + (range == null ? countEqualRecords(batch, timestamp, value) : 0);
-  }
-
-  private int countEqualRecords(ProduceBatch batch, long timestamp, byte[] value) {
-    return repeatCounter.countRecord(
-        Hashing.komihash5_0()
-            .hashStream()
-            .putInt(batch.getSchema().id())
-            .putLong(timestamp)
-            .putByteArray(value)
-            .getAsLong());
+        .hashStream()
+        .putLong(range.sequence().producerId())
+        .putInt(range.baseSequence() + batch.getRecordCount())
+        .putLong(timestamp)
+        .putByteArray(value)
+        .getAsLong();
   }
 }

@@ -6,8 +6,6 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.control.BlockedProducer;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.server.http.RequestMemory;
 import java.util.ArrayList;
@@ -30,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The requests that queued during one write form the next write. They thus share a commit and a
  * timeout: separate writes could time out one by one, and leave a gap in the producer's order. A
- * write stores the invalid records, then the events, and then the sequence positions.
+ * write stores the events and the invalid records, and then the sequence positions.
  */
 final class ProduceHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProduceHandler.class);
@@ -43,7 +41,6 @@ final class ProduceHandler {
   private final Executor eventLoop;
   private final String remoteHost;
   private final SequenceGuard sequenceGuard;
-  private final RepeatCounter repeatCounter = new RepeatCounter();
   private @Nullable Attempt runningAttempt;
   private long writeStartNanos;
   private long lastRunningMillis;
@@ -117,8 +114,7 @@ final class ProduceHandler {
       this.clientId = clientId;
       this.requests = requests;
       this.isFirst = isFirst;
-      repeatCounter.startWrite();
-      decoder = new ProduceDecoder(backend, limits, clientId, heapCounter, repeatCounter);
+      decoder = new ProduceDecoder(backend, limits, clientId, heapCounter);
       batches = decoder.decodeRequests(requests);
     }
 
@@ -184,41 +180,7 @@ final class ProduceHandler {
     }
 
     private CompletableFuture<Outcome> loadPositions() {
-      return sequenceGuard
-          .loadPositions(batches)
-          .thenComposeAsync(_ -> storeInvalidRecords(), eventLoop);
-    }
-
-    private CompletableFuture<Outcome> storeInvalidRecords() {
-      List<ProduceBatch> invalidBatches =
-          admitBatches().stream().filter(batch -> !batch.getInvalidRecords().isEmpty()).toList();
-      if (invalidBatches.isEmpty()) {
-        return writeEvents();
-      }
-      return backend
-          .storeRejectedRecords(
-              invalidBatches.stream()
-                  .map(
-                      batch ->
-                          new RejectedCommand.Batch(
-                              batch.getSchema().id(), batch.getInvalidRecords()))
-                  .toList())
-          .thenComposeAsync(
-              result -> {
-                if (result instanceof RejectedResult.Unavailable unavailable) {
-                  return failWithTimeout(
-                      "the invalid records were not stored: " + unavailable.reason());
-                }
-                for (int index : ((RejectedResult.Added) result).refusedIndexes()) {
-                  ProduceBatch batch = invalidBatches.get(index);
-                  batch.failWithRecordErrors(
-                      "the rejected-record store is full; see 'freshpipe rejected "
-                          + batch.getTopic()
-                          + " --clear'");
-                }
-                return writeEvents();
-              },
-              eventLoop);
+      return sequenceGuard.loadPositions(batches).thenComposeAsync(_ -> writeEvents(), eventLoop);
     }
 
     private CompletableFuture<Outcome> writeEvents() {
@@ -228,7 +190,10 @@ final class ProduceHandler {
       }
       List<ProduceBatch> admittedBatches = admitBatches();
       List<EncodedEvent> events = new ArrayList<>();
-      admittedBatches.forEach(batch -> events.addAll(batch.getEvents()));
+      for (ProduceBatch batch : admittedBatches) {
+        events.addAll(batch.getEvents());
+        events.addAll(batch.encodeInvalidRecords(backend));
+      }
       if (events.isEmpty()) {
         return publishPositions(admittedBatches);
       }
@@ -301,7 +266,6 @@ final class ProduceHandler {
       recordBlockedProducer(
           sequenceGuard.findRepeatedRefusals(batches),
           "its batches are refused, since an earlier one is not known to be stored");
-      repeatCounter.finishWrite();
       batches.forEach(backend.getMetrics()::countBatch);
       batches.stream()
           .filter(ProduceBatch::hasFailed)

@@ -10,6 +10,7 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.UnknownRequestException;
 import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.server.security.Authenticator;
 import io.freshpipe.server.security.NodeSecurity;
 import io.freshpipe.server.security.Principal;
@@ -209,12 +210,25 @@ final class ClientConnection extends FrameHandler {
 
   private static @Nullable String findRefusal(Principal sender, Request request) {
     return switch (request) {
-      case Request.Write _, Request.ReportSource _, Request.AdvanceSequence _ ->
-          sender.findRefusal(Role.WRITE);
+      case Request.Write write -> sender.findRefusal(selectRole(sender, write));
+      case Request.ListRejected _ -> sender.findRefusal(Role.READ);
+      case Request.ReportSource _, Request.AdvanceSequence _ -> sender.findRefusal(Role.WRITE);
       case Request.Read _, Request.ReadClock _ -> sender.findRefusal(Role.READ);
       // Every client needs these to find leaders. They hold no keys or values.
       case Request.GetRouting _, Request.Inspect _ -> null;
     };
+  }
+
+  /** A record of {@link RejectedFormat} can remove invalid Kafka records. */
+  @SuppressWarnings("ReferenceEquality") // A token can have the name and roles of NODE.
+  private static Role selectRole(Principal sender, Request.Write write) {
+    boolean isTrusted = sender == Principal.NODE || sender.roles().contains(Role.ADMIN);
+    try {
+      return isTrusted || !RejectedFormat.occursIn(write.records()) ? Role.WRITE : Role.ADMIN;
+    } catch (MalformedDataException e) {
+      // The leader refuses the whole write, and names the cause.
+      return Role.WRITE;
+    }
   }
 
   private @Nullable Principal authenticateClient() {

@@ -8,15 +8,13 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.control.TopicStoreService;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedRecord;
-import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.SourceProgress;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves one reader with its node's client and gateway. Only the reader's thread calls it. */
 final class NodeReaderHost implements ReaderHost {
@@ -34,11 +33,11 @@ final class NodeReaderHost implements ReaderHost {
   private static final long RECORD_COST_NANOS = 12_000;
 
   private static final long DECODING_NANOS_PER_BYTE = 30;
-  private static final int MAX_STORED_VALUE_BYTES = 1 << 20;
 
   private final StreamSchema stream;
   private final TopicReaders.Services services;
   private final FreshpipeClient client;
+  private final AtomicInteger failedStoreCount = new AtomicInteger();
   private long unpaidNanos;
   private long unpaidBytes;
   private long parserBytes;
@@ -128,20 +127,22 @@ final class NodeReaderHost implements ReaderHost {
 
   @Override
   public CompletableFuture<?> storeInvalidRecords(List<QueuedRecord> records) {
-    RejectedCommand.Batch batch =
-        new RejectedCommand.Batch(
-            stream.id(), records.stream().map(this::createRejectedRecord).toList());
-    return services
-        .gateway()
-        .submitRejectedCommand(new RejectedCommand.AddBatches(List.of(batch)))
+    List<EncodedEvent> events =
+        client
+            .createRejectedRecordEncoder(stream, (long) stream.id() + failedStoreCount.get())
+            .encodeRecords(
+                records.stream().map(this::createRejectedRecord).toList(),
+                /* timestampMillis= */ 0);
+    return client
+        .write(events, WRITE_OPTIONS)
         .thenAccept(
-            result -> {
-              if (result instanceof RejectedResult.Unavailable unavailable) {
-                throw new IllegalStateException(unavailable.reason());
-              }
-              if (!((RejectedResult.Added) result).refusedIndexes().isEmpty()) {
-                throw new IllegalStateException(
-                    "their store is full; see 'freshpipe rejected " + stream.name() + " --clear'");
+            results -> {
+              for (WriteResult result : results) {
+                if (!result.isAcknowledged()) {
+                  // The next attempt uses another partition.
+                  failedStoreCount.incrementAndGet();
+                  throw new IllegalStateException(result.error());
+                }
               }
             });
   }
@@ -185,9 +186,10 @@ final class NodeReaderHost implements ReaderHost {
             .putString(origin)
             .putByteArray(record.value())
             .getAsLong();
-    // A longer value might never fit in the store. The origin locates all of it.
+    // The origin locates the rest of a longer value.
     byte[] value =
-        Arrays.copyOf(record.value(), Math.min(record.value().length, MAX_STORED_VALUE_BYTES));
+        Arrays.copyOf(
+            record.value(), Math.min(record.value().length, RejectedRecord.MAX_VALUE_BYTES));
     return new RejectedRecord(identity, origin, String.valueOf(record.event().getError()), value);
   }
 }

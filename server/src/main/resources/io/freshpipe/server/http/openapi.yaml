@@ -129,16 +129,16 @@ paths:
                       type: object
                       required: [id, rejected_at, client_id, reason, value]
                       properties:
-                        id: {type: integer, format: int64}
+                        id: {type: integer, format: int64, description: Records of one millisecond can share an id. They are then on one page.}
                         rejected_at: {type: integer, format: int64, description: Epoch milliseconds.}
                         client_id: {type: string}
                         reason: {type: string}
                         value: {type: string}
                         value_base64: {type: string, description: The exact bytes of a value that is not UTF-8.}
                   has_more: {type: boolean}
-                  record_count: {type: integer}
-                  size_bytes: {type: integer}
-                  limit_bytes: {type: integer}
+                  record_count: {type: integer, format: int64}
+                  size_bytes: {type: integer, format: int64}
+                  limit_bytes: {type: integer, description: The limit on one record's value.}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: clearRejectedRecords
@@ -146,6 +146,7 @@ paths:
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: through_id, in: query, description: The last id to remove. The default is all., schema: {type: integer, format: int64}}
+        - {name: max_count, in: query, description: "The number of listed records. If more would be removed, the answer is a 409.", schema: {type: integer, format: int64}}
       responses:
         "200": {$ref: "#/components/responses/CommandResult"}
         default: {$ref: "#/components/responses/Error"}

@@ -108,7 +108,7 @@ final class FakeGateway implements NodeGateway {
             0,
             List.of(),
             List.of(),
-            List.of(),
+            Map.of(),
             null));
   }
 

@@ -78,8 +78,8 @@ final class HttpSecurityTest {
       String request = route.method() + " " + route.template().replaceAll("\\{\\w+}", "1");
       assertThat(getStatus(request, "")).as(request).isEqualTo(401);
       assertThat(getStatus(request, "", "Authorization: Bearer other")).as(request).isEqualTo(401);
-      boolean isWrite = request.startsWith("POST /v1/streams/");
-      boolean isRead = request.startsWith("GET") || request.endsWith("/v1/context");
+      boolean isWrite = request.startsWith("POST /v1/streams/") || request.endsWith("/barrier");
+      boolean isRead = (request.startsWith("GET") && !isWrite) || request.endsWith("/v1/context");
       if (!isRead) {
         assertThat(getStatus(request, "", "Authorization: Bearer read")).as(request).isEqualTo(403);
       }

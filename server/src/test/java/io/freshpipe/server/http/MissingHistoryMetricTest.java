@@ -35,7 +35,7 @@ class MissingHistoryMetricTest {
             0,
             List.of(),
             List.of(),
-            List.of(),
+            Map.of(),
             null);
 
     assertThat(NodeMetricsEncoder.encodeSample(sample, Catalog.EMPTY))

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.RejectedRecordEncoder;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.SequenceQuorum;
@@ -11,22 +12,21 @@ import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.node.SequenceTable;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedRecord;
-import io.freshpipe.core.rejected.RejectedResult;
-import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.http.RequestMemory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,7 +74,7 @@ final class FakeBackend implements KafkaBackend {
   /** Selects, by their number, the writes that time out and apply nothing. */
   volatile IntPredicate timedOutWrites = _ -> false;
 
-  volatile boolean isRejectedStoreAvailable = true;
+  volatile IntPredicate stalledPartitions = _ -> false;
   volatile boolean hasSequenceQuorum = true;
   volatile LongPredicate stalledProducerIds = _ -> false;
   volatile RequestMemory memory = new RequestMemory(new HeapBudget(1 << 30), Duration.ofSeconds(5));
@@ -88,7 +88,8 @@ final class FakeBackend implements KafkaBackend {
   /** Replacing the table simulates a restart of all nodes. */
   volatile SequenceTable sequences = new SequenceTable();
 
-  private final RejectedStore rejectedStore = new RejectedStore();
+  private final Set<ByteBuffer> rejectedRecords = new HashSet<>();
+  private final Set<ByteBuffer> rejectedValues = new HashSet<>();
   private final KafkaMetrics metrics = new KafkaMetrics(new PrometheusRegistry());
   private final IdentityHashMap<EncodedEvent, String> idsByEvent = new IdentityHashMap<>();
   private final Set<String> storedIds = new LinkedHashSet<>();
@@ -213,15 +214,6 @@ final class FakeBackend implements KafkaBackend {
   }
 
   @Override
-  public synchronized CompletableFuture<RejectedResult> storeRejectedRecords(
-      List<RejectedCommand.Batch> batches) {
-    return completedFuture(
-        isRejectedStoreAvailable
-            ? rejectedStore.applyCommand(new RejectedCommand.AddBatches(batches), 1)
-            : new RejectedResult.Unavailable("no leader"));
-  }
-
-  @Override
   public synchronized CompletableFuture<SequenceQuorum.Result> advanceSequence(
       ProducerSequence sequence, int position) {
     int newPosition =
@@ -232,27 +224,42 @@ final class FakeBackend implements KafkaBackend {
         new SequenceQuorum.Result(newPosition, newPosition != ProducerSequence.UNKNOWN_POSITION));
   }
 
-  void fillRejectedStore() {
-    RejectedRecord largeRecord =
-        new RejectedRecord(1, "", "", new byte[RejectedStore.MAX_STREAM_BYTES - 100]);
-    storeRejectedRecords(List.of(new RejectedCommand.Batch(1, List.of(largeRecord)))).join();
+  @Override
+  public RejectedRecordEncoder createRejectedRecordEncoder(
+      StreamSchema schema, long partitionHash) {
+    return new RejectedRecordEncoder(encoder, schema, partitionHash);
   }
 
   synchronized long countDistinctRejectedValues() {
-    RejectedResult page = rejectedStore.applyCommand(new RejectedCommand.ListEntries(1, 0), 1);
-    return ((RejectedResult.Page) page)
-        .entries().stream()
-            .map(entry -> ByteBuffer.wrap(entry.record().value()))
-            .distinct()
-            .count();
+    return rejectedValues.size();
   }
 
   synchronized int getRejectedCount() {
-    return rejectedStore.listUsages().stream().mapToInt(RejectedStore.Usage::recordCount).sum();
+    return rejectedRecords.size();
+  }
+
+  private void storeEvent(EncodedEvent event) {
+    byte[] bytes = event.getRecords().getFirst().bytes();
+    RecordCursor record = new RecordCursor();
+    record.reset(bytes, 0, bytes.length);
+    record.next();
+    if (record.getEntityId() != RejectedFormat.ENTITY_ID) {
+      storedIds.add(idsByEvent.get(event));
+    } else if (RejectedFormat.isLastChunk(record)) {
+      rejectedRecords.add(ByteBuffer.wrap(bytes));
+      rejectedValues.add(
+          ByteBuffer.wrap(
+              bytes,
+              record.getStringStart(RejectedFormat.CHUNK_FIELD),
+              record.getStringLength(RejectedFormat.CHUNK_FIELD)));
+    }
   }
 
   private synchronized WriteResult storeEvents(int writeNumber, List<EncodedEvent> events) {
-    if (timedOutWrites.test(writeNumber)) {
+    if (timedOutWrites.test(writeNumber)
+        || events.stream()
+            .flatMap(event -> event.getRecords().stream())
+            .anyMatch(record -> stalledPartitions.test(record.partition()))) {
       return WriteResult.createFailure(WriteStatus.UNKNOWN, "no quorum");
     }
     for (EncodedEvent event : events) {
@@ -260,7 +267,7 @@ final class FakeBackend implements KafkaBackend {
         return WriteResult.createFailure(WriteStatus.REJECTED, event.getError());
       }
     }
-    events.forEach(event -> storedIds.add(idsByEvent.get(event)));
+    events.forEach(this::storeEvent);
     return new WriteResult(WriteStatus.ACCEPTED, 1, Map.of(), null);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.freshpipe.protocol.catalog.FieldType;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -119,7 +120,7 @@ class KafkaProducerTest {
 
   @Test
   void reportsTheInvalidRecordOfAFailedBatchAndContinues() throws Exception {
-    backend.fillRejectedStore();
+    backend.setCatalog(PipelineChangeTest.createCatalog(1, FieldType.LONG, true));
     try (Producer<String, String> producer = createProducer(Map.of("linger.ms", 20_000))) {
       List<Future<RecordMetadata>> results = sendEvents(producer, 0, 1);
       results.add(

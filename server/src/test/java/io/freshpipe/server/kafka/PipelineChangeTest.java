@@ -153,7 +153,7 @@ class PipelineChangeTest {
     return TestRequests.listErrors((ProduceResponseData) outcome.responses().getFirst()).getFirst();
   }
 
-  private static Catalog createCatalog(int streamId, FieldType amountType, boolean rejectsBatch) {
+  static Catalog createCatalog(int streamId, FieldType amountType, boolean rejectsBatch) {
     StreamSchema stream =
         new StreamSchema(
             streamId,

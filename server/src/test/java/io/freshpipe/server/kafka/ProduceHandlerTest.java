@@ -6,6 +6,7 @@ import static io.freshpipe.server.kafka.TestRequests.createRequest;
 import static io.freshpipe.server.kafka.TestRequests.createSequencedBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.message.ProducerSequence;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -41,15 +42,13 @@ class ProduceHandlerTest {
   }
 
   @Test
-  void appliesTheValidEventsOfABatchAndStoresItsInvalidRecordsOnce() {
+  void appliesTheValidEventsOfABatchAndStoresItsInvalidRecords() {
     MemoryRecords[] batches = {
       createBatch("none", createEvent("a"), "{", "{"),
       createBatch("none", createEvent("b"), createEvent("c", "\"extra\":1,\"amount\":true")),
       createBatch("none", null, createEvent("d", "\"extra\":1")),
       createBatch("none", (String) null)
     };
-    assertThat(writeBatches(batches)).containsOnly(Errors.NONE);
-    handler = createHandler();
     assertThat(writeBatches(batches)).containsOnly(Errors.NONE);
     assertThat(backend.getStoredIds()).containsExactly("a", "b", "d");
     assertThat(backend.getRejectedCount()).isEqualTo(3);
@@ -62,34 +61,6 @@ class ProduceHandlerTest {
     assertThat(writeBatches(batch)).containsOnly(Errors.NONE);
     assertThat(backend.getStoredIds()).containsExactly("a");
     assertThat(backend.getRejectedCount()).isEqualTo(2);
-  }
-
-  /** On the same connection, a resend without a sequence would count as further records. */
-  @Test
-  void timeoutAfterStoredInvalidRecordsForcesTheResendOntoANewConnection() {
-    MemoryRecords batch = createBatch("none", createEvent("a"), "{", "{");
-    backend.timedOutWrites = _ -> true;
-    Outcome outcome = handler.writeRequests("test", List.of(createRequest(batch))).join();
-    assertThat(listErrors(outcome)).containsExactly(Errors.REQUEST_TIMED_OUT);
-    assertThat(outcome.closesConnection()).isTrue();
-    assertThat(backend.getRejectedCount()).isEqualTo(2);
-
-    backend.timedOutWrites = _ -> false;
-    handler = createHandler();
-    assertThat(writeBatches(batch)).containsOnly(Errors.NONE);
-    assertThat(backend.getStoredIds()).containsExactly("a");
-    assertThat(backend.getRejectedCount()).isEqualTo(2);
-  }
-
-  @Test
-  void storesEachOfAConnectionsEqualInvalidRecords() {
-    MemoryRecords batch = createBatch("none", "{");
-    for (int connection = 0; connection < 2; connection++) {
-      assertThat(writeBatches(batch, batch)).containsOnly(Errors.NONE);
-      assertThat(writeBatches(batch)).containsOnly(Errors.NONE);
-      assertThat(backend.getRejectedCount()).isEqualTo(3);
-      handler = createHandler();
-    }
   }
 
   @Test
@@ -107,16 +78,8 @@ class ProduceHandlerTest {
   }
 
   @Test
-  void appliesNothingUntilTheInvalidRecordsAreStored() {
-    backend.isRejectedStoreAvailable = false;
-    assertThat(writeBatches(createBatch("none", createEvent("a"), "{")))
-        .containsExactly(Errors.REQUEST_TIMED_OUT);
-    assertThat(backend.getStoredIds()).isEmpty();
-  }
-
-  @Test
-  void failsTheWholeBatchAndItsSuccessorsWhileTheRejectedStoreIsFull() {
-    backend.fillRejectedStore();
+  void failsTheWholeBatchAndItsSuccessorsIfTheStreamRejectsBatches() {
+    backend.setCatalog(PipelineChangeTest.createCatalog(1, FieldType.LONG, true));
     Outcome outcome =
         handler
             .writeRequests(
@@ -129,7 +92,7 @@ class ProduceHandlerTest {
     assertThat(listErrors(outcome))
         .containsExactly(Errors.INVALID_RECORD, Errors.NOT_ENOUGH_REPLICAS, Errors.NONE);
     assertThat(outcome.responses().getFirst().toString())
-        .contains("batchIndex=1", "invalid JSON", "store is full");
+        .contains("batchIndex=1", "invalid JSON", "reject_batch");
     assertThat(backend.getStoredIds()).containsExactly("b");
   }
 

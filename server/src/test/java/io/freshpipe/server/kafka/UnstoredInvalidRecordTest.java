@@ -5,71 +5,75 @@ import static io.freshpipe.server.kafka.TestRequests.createEvent;
 import static io.freshpipe.server.kafka.TestRequests.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.List;
-import org.apache.kafka.common.InvalidRecordException;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.json.JsonMapper;
 
-/** The invalid records that the store of rejected records does not take. */
+/** No acknowledged invalid record is unstored, and none blocks its batch's valid events. */
 class UnstoredInvalidRecordTest {
   private final FakeBackend backend = new FakeBackend();
 
-  @Test
-  @ExpectedToFail(
-      value = "Only the metadata group stores invalid records",
-      withExceptions = TimeoutException.class)
-  void validEventsAreAcknowledgedWithoutAMetadataLeader() {
-    backend.isRejectedStoreAvailable = false;
-
-    writeMixedBatch();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Kafka has one result for a batch, and no acknowledged record may be discarded",
-      withExceptions = InvalidRecordException.class)
-  void validEventsAreAcknowledgedWhileTheStoreIsFull() {
-    backend.fillRejectedStore();
-
-    writeMixedBatch();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Without idempotence, an equal batch on a new connection has the bytes of a resend",
-      withExceptions = MissingRecordError.class)
-  void equalInvalidRecordsOfTwoConnectionsAreBothStored() {
+  @BeforeEach
+  void createCluster() {
     backend.setPorts(1, 2, 3);
-    List<ProduceRequestData> requests = List.of(createRequest(createBatch("none", "{")));
-    for (int connection = 0; connection < 2; connection++) {
-      new ProduceHandler(backend, KafkaLimits.DEFAULT, Runnable::run, "test")
-          .writeRequests("test", requests)
-          .join();
+  }
+
+  @Test
+  void invalidRecordNeedsOnlyThePartitionOfTheValidEvents() {
+    int partition =
+        backend
+            .encodeEvent(
+                backend.findStream("payments"),
+                JsonMapper.shared().readValue(createEvent("a"), new TypeReference<>() {}))
+            .getRecords()
+            .getFirst()
+            .partition();
+    backend.hasMetadataLeader = false;
+    backend.stalledPartitions = other -> other != partition;
+
+    for (int index = 0; index < 30; index++) {
+      assertThat(writeBatch(createEvent("a"), "{")).isEqualTo(Errors.NONE);
+    }
+    assertThat(backend.getStoredIds()).containsExactly("a");
+  }
+
+  @Test
+  void batchIsNotAcknowledgedUntilItsInvalidRecordIsStored() {
+    backend.stalledPartitions = _ -> true;
+
+    assertThat(writeBatch("{")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+  }
+
+  @Test
+  void onlyAValueAboveTheLimitFailsItsBatch() {
+    String value = "x".repeat(RejectedRecord.MAX_VALUE_BYTES);
+    for (String eventId : List.of("a", "b", "c")) {
+      assertThat(writeBatch(createEvent(eventId), value)).isEqualTo(Errors.NONE);
     }
 
-    if (backend.getRejectedCount() == 1) {
-      throw new MissingRecordError();
-    }
+    assertThat(writeBatch(createEvent("d"), value + "x")).isEqualTo(Errors.INVALID_RECORD);
+    assertThat(backend.getStoredIds()).containsExactly("a", "b", "c");
+    assertThat(backend.getRejectedCount()).isEqualTo(3);
+  }
+
+  @Test
+  void equalInvalidRecordsOfTwoConnectionsAreBothStored() {
+    assertThat(List.of(writeBatch("{"), writeBatch("{"))).containsOnly(Errors.NONE);
+
     assertThat(backend.getRejectedCount()).isEqualTo(2);
   }
 
-  private static final class MissingRecordError extends AssertionError {
-    private static final long serialVersionUID = 1;
-  }
-
-  private void writeMixedBatch() {
-    backend.setPorts(1, 2, 3);
+  /** Writes on a new connection. */
+  private Errors writeBatch(String... values) {
     Outcome outcome =
         new ProduceHandler(backend, KafkaLimits.DEFAULT, Runnable::run, "test")
-            .writeRequests(
-                "test", List.of(createRequest(createBatch("none", createEvent("a"), "{"))))
+            .writeRequests("test", List.of(createRequest(createBatch("none", values))))
             .join();
-    TestRequests.listErrors((ProduceResponseData) outcome.responses().getFirst())
-        .getFirst()
-        .maybeThrow();
-    assertThat(backend.getStoredIds()).containsExactly("a");
+    return TestRequests.listErrors((ProduceResponseData) outcome.responses().getFirst()).getFirst();
   }
 }

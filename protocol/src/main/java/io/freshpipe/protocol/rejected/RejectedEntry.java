@@ -1,4 +1,4 @@
-package io.freshpipe.core.rejected;
+package io.freshpipe.protocol.rejected;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -6,10 +6,10 @@ import io.freshpipe.protocol.ByteWriter;
 /**
  * A stored {@link RejectedRecord}.
  *
- * @param id ascends in the order of storage, from 1, and is never reused
+ * @param id ascends with the time of storage; entries of one millisecond can share it
  */
 public record RejectedEntry(long id, long storedAtMillis, RejectedRecord record) {
-  void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer) {
     writer.writeVarLong(id);
     writer.writeVarLong(storedAtMillis);
     writer.writeLong(record.identity());
@@ -18,7 +18,7 @@ public record RejectedEntry(long id, long storedAtMillis, RejectedRecord record)
     writer.writeBytes(record.value());
   }
 
-  static RejectedEntry readFrom(ByteReader reader) {
+  public static RejectedEntry readFrom(ByteReader reader) {
     return new RejectedEntry(
         reader.readVarLong(),
         reader.readVarLong(),
