@@ -7,6 +7,7 @@ import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
@@ -203,7 +204,7 @@ public final class NodeServer {
                 client,
                 () -> publishedMetadata,
                 decoder,
-                node.getHeapBudget().getQueueBytes()),
+                node.getHeapBudget().getBytes(HeapShare.TOPIC_READERS)),
             config.kafkaClusters());
     LOGGER.info(
         "Node {} of cluster {} is running at {}",
@@ -245,7 +246,8 @@ public final class NodeServer {
                 decoder),
             token -> security.authenticator().findRefusal(token, Role.WRITE),
             security.transport()::acceptPublicConnection,
-            KafkaLimits.DEFAULT.withMaxBufferedBytes((int) node.getHeapBudget().getQueueBytes()));
+            KafkaLimits.DEFAULT.withMaxBufferedBytes(
+                (int) node.getHeapBudget().getBytes(HeapShare.KAFKA_REQUESTS)));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.freshpipe.core.admission;
 
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -56,7 +57,13 @@ public final class BackgroundScheduler implements TaskExecutor {
             case MAINTENANCE -> MAINTENANCE_MINIMUM;
             case REPLAY_COPY, REPLAY -> Allowance.NONE;
           };
-      queues.put(workClass, new WorkQueue(clock, eventLoop, minimum, heapBudget));
+      queues.put(
+          workClass,
+          new WorkQueue(
+              clock,
+              eventLoop,
+              minimum,
+              heapBudget.getAccount(HeapShare.selectForTasks(workClass))));
     }
     setAllowance(Allowance.NONE);
   }

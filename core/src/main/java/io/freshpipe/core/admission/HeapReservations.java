@@ -8,7 +8,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  * WorkQueue} guards it.
  */
 final class HeapReservations {
-  private static final int MIN_SMALL_STEP_COUNT = 4;
+  private static final int MIN_SMALL_STEP_COUNT = 3;
 
   private final Share mainShare;
   private final Share smallStepShare;
+  private final long maxSmallStepBytes;
   private final Map<ScheduledTask<?>, Reservation> reservations = new HashMap<>();
   // Tasks that hold memory and need more.
   private final SequencedSet<Reservation> growing = new LinkedHashSet<>();
@@ -31,23 +31,24 @@ final class HeapReservations {
   private @Nullable Reservation unlimited;
   private volatile boolean hasWaitingTasks;
 
+  /** A fraction of the current limit of {@code account}. */
   private static final class Share {
-    final HeapBudget budget;
-    final long minBytes;
-    final LongSupplier limitBytes;
-    final HeapShare usage;
+    final HeapBudget.Account account;
+    final double fraction;
+    long usedBytes;
 
-    Share(HeapBudget budget, long minBytes, LongSupplier limitBytes) {
-      this.budget = budget;
-      this.minBytes = minBytes;
-      this.limitBytes = limitBytes;
-      usage = new HeapShare(budget);
+    Share(HeapBudget.Account account, double fraction) {
+      this.account = account;
+      this.fraction = fraction;
     }
 
     boolean hasFreeBytes(long byteCount) {
-      long totalBytes = usage.getUsedBytes() + byteCount;
-      return totalBytes <= limitBytes.getAsLong()
-          && (totalBytes <= minBytes || byteCount <= budget.computeFreeTaskBytes());
+      return usedBytes + byteCount <= account.computeLimitBytes() * fraction;
+    }
+
+    void addBytes(long byteCount) {
+      usedBytes += byteCount;
+      account.addBytes(byteCount);
     }
   }
 
@@ -63,17 +64,17 @@ final class HeapReservations {
     }
 
     void grantRequest() {
-      share.usage.addBytes(requestedBytes - grantedBytes);
+      share.addBytes(requestedBytes - grantedBytes);
       grantedBytes = requestedBytes;
       task.isWaitingForHeap = false;
     }
   }
 
-  HeapReservations(HeapBudget budget) {
-    mainShare = new Share(budget, 0, () -> budget.scaleShare(budget.getWorkClassBytes()));
-    smallStepShare =
-        new Share(
-            budget, budget.getSmallStepBytes() / MIN_SMALL_STEP_COUNT, budget::getSmallStepBytes);
+  HeapReservations(HeapBudget.Account account) {
+    mainShare = new Share(account, HeapShare.LARGE_ITEM_FRACTION);
+    smallStepShare = new Share(account, 1 - HeapShare.LARGE_ITEM_FRACTION);
+    maxSmallStepBytes =
+        (long) (account.getMaxBytes() * smallStepShare.fraction) / MIN_SMALL_STEP_COUNT;
   }
 
   /** Any thread may call this, without the lock. */
@@ -129,10 +130,9 @@ final class HeapReservations {
       long byteCount = reservation.requestedBytes;
       if (isFirst && mainShare.hasFreeBytes(byteCount)) {
         reservation.share = mainShare;
-      } else if (isFirst && mainShare.usage.getUsedBytes() == 0 && unlimited == null) {
+      } else if (isFirst && mainShare.usedBytes == 0 && unlimited == null) {
         unlimited = reservation;
-      } else if (byteCount <= smallStepShare.limitBytes.getAsLong() / MIN_SMALL_STEP_COUNT
-          && smallStepShare.hasFreeBytes(byteCount)) {
+      } else if (byteCount <= maxSmallStepBytes && smallStepShare.hasFreeBytes(byteCount)) {
         reservation.share = smallStepShare;
       } else {
         isFirst = false;

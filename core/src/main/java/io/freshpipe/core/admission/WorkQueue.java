@@ -73,8 +73,9 @@ final class WorkQueue {
     }
   }
 
-  WorkQueue(NodeClock clock, Executor eventLoop, Allowance minimum, HeapBudget heapBudget) {
-    heap = new HeapReservations(heapBudget);
+  WorkQueue(
+      NodeClock clock, Executor eventLoop, Allowance minimum, HeapBudget.Account heapAccount) {
+    heap = new HeapReservations(heapAccount);
     this.clock = clock;
     this.eventLoop = eventLoop;
     this.minimum = minimum;

@@ -5,13 +5,14 @@ import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
  * What the partitions of one node share, so that memory and open files do not grow with their
  * number: the lookup cache, and the limits on concurrent rewrites, fetches and scrubs.
  */
 public final class HistoryResources {
-  public static final long DEFAULT_CACHE_BYTES = 512L << 20;
+  private static final long DEFAULT_CACHE_BYTES = 512L << 20;
   public static final long DEFAULT_MIN_FREE_BYTES = 1L << 30;
 
   /**
@@ -34,19 +35,20 @@ public final class HistoryResources {
   private final LongAdder slowReadNanos = new LongAdder();
 
   public HistoryResources(TaskExecutor executor) {
-    this(executor, () -> DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES, () -> Long.MAX_VALUE);
+    this(executor, _ -> DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES, () -> Long.MAX_VALUE);
   }
 
   /**
    * Creates the resources of one node.
    *
+   * @param cacheBytes takes the lookup cache's size, and returns its capacity
    * @param minFreeBytes with less free disk space, merging and copies of old history stop, and
    *     snapshots no longer keep superseded files
    * @param maxRewriteBytes the heap at which a merge takes no more inputs
    */
   public HistoryResources(
       TaskExecutor executor,
-      LongSupplier cacheBytes,
+      LongUnaryOperator cacheBytes,
       long minFreeBytes,
       LongSupplier maxRewriteBytes) {
     this.maxRewriteBytes = maxRewriteBytes;

@@ -7,7 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ final class LookupCache {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final long MAX_PAGE_BYTES = 64L << 20;
 
-  private final LongSupplier capacityBytes;
+  private final LongUnaryOperator capacityBytes;
   private final Lock lock;
   private final Queue<Segment> deletedSegments = new ConcurrentLinkedQueue<>();
   private final LinkedHashSet<SparseFilter> sparseFilters = new LinkedHashSet<>();
@@ -36,17 +36,17 @@ final class LookupCache {
 
   private record Entry(Object value, long sizeBytes) {}
 
-  LookupCache(LongSupplier capacityBytes) {
+  LookupCache(LongUnaryOperator capacityBytes) {
     this(capacityBytes, new ReentrantLock());
   }
 
-  LookupCache(LongSupplier capacityBytes, Lock lock) {
+  LookupCache(LongUnaryOperator capacityBytes, Lock lock) {
     this.lock = lock;
     this.capacityBytes = capacityBytes;
   }
 
   long getSparseCapacityBytes() {
-    return computeSparseLimitBytes(capacityBytes.getAsLong());
+    return computeSparseLimitBytes(capacityBytes.applyAsLong(sparseBytes + pageBytes));
   }
 
   /** Evicts what exceeds the current capacity. */
@@ -133,7 +133,7 @@ final class LookupCache {
   }
 
   private void evictToCapacity() {
-    long limitBytes = capacityBytes.getAsLong();
+    long limitBytes = capacityBytes.applyAsLong(sparseBytes + pageBytes);
     while (pageBytes > MAX_PAGE_BYTES || sparseBytes + pageBytes > limitBytes) {
       if (pageBytes > MAX_PAGE_BYTES || sparseBytes <= computeSparseLimitBytes(limitBytes)) {
         pageBytes -= pages.pollFirstEntry().getValue().sizeBytes();

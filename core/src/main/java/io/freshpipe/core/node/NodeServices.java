@@ -17,8 +17,8 @@ final class NodeServices {
   NodeServices(NodeSettings settings, NodeRuntime runtime) {
     this.settings = settings;
     faults = new NetworkFaults(runtime.clock());
-    rowMemory = new RowMemory(settings.rowMemoryLimitBytes(), settings.heapBytes());
-    heapBudget = new HeapBudget(settings.heapBytes(), rowMemory::getResidentHeapBytes);
+    heapBudget = new HeapBudget(settings.heapBytes());
+    rowMemory = new RowMemory(settings.rowMemoryLimitBytes(), heapBudget);
     scheduler =
         new BackgroundScheduler(
             runtime.clock(), runtime.eventLoop(), runtime.workerWakeup(), heapBudget);

@@ -19,6 +19,7 @@ import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.serving.AnswerComposers;
 import io.freshpipe.core.serving.UpdateBatchPool;
@@ -74,12 +75,16 @@ final class ShardContext implements PartitionHost, ServingHost {
     network = new PeerNetwork(services.getNodeId(), runtime, services.getFaults()::isPeerBlocked);
     replication = new ShardReplication(services, runtime, network);
     projectionWorkers = new ProjectionWorkers(scheduler);
+    HeapBudget.Account lookupCache = heapBudget.getAccount(HeapShare.LOOKUP_CACHE);
     historyResources =
         new HistoryResources(
             scheduler,
-            () -> heapBudget.computeLookupCacheBytes(HistoryResources.DEFAULT_CACHE_BYTES),
+            usedBytes -> {
+              lookupCache.setUsedBytes(usedBytes);
+              return lookupCache.computeLimitBytes();
+            },
             HistoryResources.DEFAULT_MIN_FREE_BYTES,
-            () -> heapBudget.scaleShare(heapBudget.getWorkClassBytes()));
+            heapBudget.getAccount(HeapShare.HISTORY_MERGES)::computeIdleLimitBytes);
     rowStores =
         new RowStoreManager(
             rowMemory,
@@ -89,11 +94,7 @@ final class ShardContext implements PartitionHost, ServingHost {
             settings.tuning().deriveMergeTuning(settings.computeMaxFoldCount() / 2 + 1));
     limits =
         new ResourceLimits(
-            settings.heapBytes(),
-            settings.tuning(),
-            rowMemory,
-            replication.getWal(),
-            runtime.files());
+            heapBudget, settings.tuning(), rowMemory, replication.getWal(), runtime.files());
   }
 
   NodeServices getServices() {

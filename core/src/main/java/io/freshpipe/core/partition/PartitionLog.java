@@ -382,6 +382,11 @@ public final class PartitionLog implements RaftListener {
   }
 
   @Override
+  public boolean tryAdmitOverflow() {
+    return host.getLimits().tryAdmitOverflow(group.getGroupId());
+  }
+
+  @Override
   public boolean acceptsWrites() {
     return findExceededLimit() == null;
   }

@@ -4,6 +4,7 @@ import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,13 @@ public final class ResourceLimits {
   // Leaders stop before followers do. An entry that no follower stores would stall the watermark.
   static final double LIVE_STOP_FRACTION = 0.96;
 
-  private static final long MAX_TAIL_BYTES = 512 << 20;
   private static final long MAX_BACKFILL_WAL_BACKLOG_BYTES = 2 << 20;
   private static final long BACKFILL_DISK_RESERVE_BYTES = 2L << 30;
 
   private final long tailLimitBytes;
-  private final HeapBudget heapBudget;
+  private final long walLimitBytes;
+  private final long overflowLimitBytes;
+  private final HeapBudget.Account recentIdAccount;
   private final long recentIdLimitBytes;
   private final RecentIdPacer idPacer;
   private final RowMemory rowMemory;
@@ -32,16 +34,23 @@ public final class ResourceLimits {
   private long recentIdBytes;
   private int requestedBackfillIdCount;
   private int replicaCount;
+  private int overflowingPartition = -1;
+  // The tail when that partition was admitted. A node can also start above its limits.
+  private long overflowTailBytes = Long.MAX_VALUE;
   private int activeSealCount;
   private boolean hasSlack;
 
   public ResourceLimits(
-      long heapBytes, LogTuning tuning, RowMemory rowMemory, SharedWal wal, FileStore files) {
-
-    long sharedHeapBytes = Math.max(heapBytes / 4, heapBytes - HeapBudget.FIXED_HEAP_BYTES);
-    this.tailLimitBytes = Math.min(MAX_TAIL_BYTES, sharedHeapBytes / 5);
-    this.recentIdLimitBytes = sharedHeapBytes * 2 / 5;
-    heapBudget = new HeapBudget(heapBytes, rowMemory::getResidentHeapBytes);
+      HeapBudget heapBudget,
+      LogTuning tuning,
+      RowMemory rowMemory,
+      SharedWal wal,
+      FileStore files) {
+    tailLimitBytes = heapBudget.getBytes(HeapShare.LOG_TAIL);
+    walLimitBytes = heapBudget.getBytes(HeapShare.WAL_BACKLOG);
+    overflowLimitBytes = heapBudget.getBytes(HeapShare.FOLLOWER_OVERFLOW);
+    recentIdAccount = heapBudget.getAccount(HeapShare.RECENT_IDS);
+    recentIdLimitBytes = recentIdAccount.getMaxBytes();
     idPacer =
         new RecentIdPacer(
             (long) (recentIdLimitBytes * LIVE_STOP_FRACTION / RecentIds.BYTES_PER_ID));
@@ -89,7 +98,7 @@ public final class ResourceLimits {
   void addUsage(long tailDeltaBytes, long recentIdDeltaBytes) {
     tailBytes += tailDeltaBytes;
     recentIdBytes += recentIdDeltaBytes;
-    rowMemory.setLogBytes(tailBytes + recentIdBytes);
+    recentIdAccount.setUsedBytes(recentIdBytes);
   }
 
   /** Returns whether memory pressure requires a log with this much unsealed data to seal now. */
@@ -123,6 +132,23 @@ public final class ResourceLimits {
     return findExceededLimitAt(1) != null;
   }
 
+  /**
+   * Returns whether a follower of {@code partition} may store an entry beyond the limits. The one
+   * that fills the node's allowance may go on, since only its complete resend commits and is
+   * sealed.
+   */
+  boolean tryAdmitOverflow(int partition) {
+    long excessBytes =
+        Math.max(0, tailBytes - tailLimitBytes)
+            + Math.max(0, wal.getPendingBytes() - walLimitBytes)
+            + Math.max(0, recentIdBytes - recentIdLimitBytes);
+    if (excessBytes < overflowLimitBytes || tailBytes < overflowTailBytes) {
+      overflowingPartition = partition;
+      overflowTailBytes = tailBytes;
+    }
+    return overflowingPartition == partition;
+  }
+
   boolean isUnderRecentIdMemoryPressure() {
     return !fitsBackfillIds(0);
   }
@@ -146,7 +172,7 @@ public final class ResourceLimits {
     if (tailBytes > tailLimitBytes * fraction) {
       return "unsealed log entries have reached their memory limit; the disk is slow or full";
     }
-    if (wal.getPendingBytes() > heapBudget.getWalBacklogBytes() * fraction) {
+    if (wal.getPendingBytes() > walLimitBytes * fraction) {
       return "the write-ahead log is behind; the disk is slow or full";
     }
     if (recentIdBytes > recentIdLimitBytes * fraction) {

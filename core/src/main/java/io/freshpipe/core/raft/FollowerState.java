@@ -191,7 +191,8 @@ final class FollowerState {
     } else if (isNeeded && overflowThroughIndex == 0) {
       overflowThroughIndex = append.lastIndex();
     }
-    if ((hasMemory || entry.index() <= overflowThroughIndex)
+    if ((hasMemory
+            || (isNeeded && entry.index() <= overflowThroughIndex && listener.tryAdmitOverflow()))
         && (isNeeded || (hasMemory && !storage.isWalLowOnSpace()))) {
       return true;
     }

@@ -39,6 +39,11 @@ public interface RaftListener {
     return true;
   }
 
+  /** Returns whether such an entry may be stored beyond the memory limit. */
+  default boolean tryAdmitOverflow() {
+    return true;
+  }
+
   /** Returns false while memory or WAL space is too short for a leader to admit more writes. */
   default boolean acceptsWrites() {
     return true;

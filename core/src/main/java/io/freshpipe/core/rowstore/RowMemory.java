@@ -2,6 +2,7 @@ package io.freshpipe.core.rowstore;
 
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,51 +26,45 @@ public final class RowMemory implements AutoCloseable {
 
   private static final double BASE_INDEX_FRACTION_PER_DOUBLING = 1.0 / 32;
 
-  private static final int HEAP_BYTES_PER_JOURNAL_BYTE = 64;
-
   private final PagePool pool = new PagePool();
   private final AtomicLong pageBytes = new AtomicLong();
-  private final AtomicLong heapBytes = new AtomicLong();
+  private final HeapBudget heapBudget;
+  private final HeapBudget.Account heapBytes;
 
   private final AtomicLong chainBytes = new AtomicLong();
-  private final AtomicLong chainIndexBytes = new AtomicLong();
+  private final HeapBudget.Account chainIndexBytes;
   private final AtomicLong baseIndexBytes = new AtomicLong();
-  private final AtomicLong journalBytes = new AtomicLong();
+  private final HeapBudget.Account journalBytes;
   private final long limitBytes;
-  private final long javaHeapBytes;
-  private final long heapLimitBytes;
   private final long maxRowBytes;
-  private final long targetResidentBytes;
-  private volatile long logBytes;
+
+  /** Creates the memory of a process that has no other use for {@code javaHeapBytes}. */
+  public RowMemory(long limitBytes, long javaHeapBytes) {
+    this(limitBytes, new HeapBudget(javaHeapBytes));
+  }
 
   /**
    * Creates the memory of a node.
    *
    * @param limitBytes the node's {@code memory_limit}
-   * @param javaHeapBytes the maximum size of the Java heap
    */
-  public RowMemory(long limitBytes, long javaHeapBytes) {
+  public RowMemory(long limitBytes, HeapBudget heapBudget) {
     this.limitBytes = limitBytes;
-    this.javaHeapBytes = javaHeapBytes;
-    targetResidentBytes = new HeapBudget(javaHeapBytes).getTargetResidentBytes();
-    maxRowBytes = Math.clamp(javaHeapBytes / HEAP_BYTES_PER_ROW_BYTE, 1 << 20, 256 << 20);
-    heapLimitBytes = Math.max(javaHeapBytes / 5, 2 * maxRowBytes);
+    this.heapBudget = heapBudget;
+    heapBytes = heapBudget.getAccount(HeapShare.CACHED_ROWS);
+    chainIndexBytes = heapBudget.getAccount(HeapShare.CHAIN_INDEXES);
+    journalBytes = heapBudget.getAccount(HeapShare.RECENT_POSITIONS);
+    maxRowBytes =
+        Math.clamp(heapBudget.getHeapBytes() / HEAP_BYTES_PER_ROW_BYTE, 1 << 20, 256 << 20);
   }
 
-  /** Returns the limit of cached rows, which yield to the other resident data. */
+  /** Returns the limit of cached rows now. */
   long getHeapLimitBytes() {
-    return Math.clamp(
-        targetResidentBytes - logBytes - getIndexBytes(), 2 * maxRowBytes, heapLimitBytes);
+    return Math.max(2 * maxRowBytes, heapBytes.computeLimitBytes());
   }
 
-  /** Sets the heap that the recent ids and the log's tail take. */
-  public void setLogBytes(long byteCount) {
-    logBytes = byteCount;
-  }
-
-  /** See {@link HeapBudget#residentBytes}. */
-  public long getResidentHeapBytes() {
-    return logBytes + getIndexBytes() + getHeapBytes() + journalBytes.get();
+  public HeapBudget getHeapBudget() {
+    return heapBudget;
   }
 
   public long getLimitBytes() {
@@ -101,9 +96,9 @@ public final class RowMemory implements AutoCloseable {
     return maxRowBytes;
   }
 
-  /** See {@link HeapBudget#getMaxFoldBytes}. */
+  /** Returns the size at which a fold takes no more segments. */
   public long getMaxFoldBytes() {
-    return new HeapBudget(javaHeapBytes, this::getResidentHeapBytes).getMaxFoldBytes();
+    return heapBudget.getAccount(HeapShare.REPLAY_FOLDS).computeTaskBytes();
   }
 
   /** Returns the memory of all updates that are not yet merged into a base. */
@@ -113,7 +108,7 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the size of all chains above which the largest are merged. */
   long getTargetChainBytes() {
-    return computeChainLimitBytes() / 4;
+    return Math.min(limitBytes, computeIndexableChainBytes()) / 4;
   }
 
   /** Returns whether merges are so far behind that only live writes may add to the chains. */
@@ -138,21 +133,23 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the size of all chains above which the largest are discarded. */
   public long getMaxChainBytes() {
-    return Math.max(computeChainLimitBytes(), heapLimitBytes);
+    return Math.min(
+        Math.max(limitBytes, heapBudget.getHeapBytes() / 5), computeIndexableChainBytes());
   }
 
   /**
-   * Returns {@code memory_limit}, or the size at which the chains' key indexes would take a quarter
-   * of the heap if that is less. An index is at most about a quarter of its chains.
+   * Returns the size at which the chains' key indexes would fill their share of the heap. An index
+   * is at most about a quarter of its chains.
    */
-  private long computeChainLimitBytes() {
-    double bytesPerIndexByte = (double) getChainBytes() / Math.max(1, chainIndexBytes.get());
-    return Math.min(limitBytes, (long) (javaHeapBytes * Math.max(1, bytesPerIndexByte / 4)));
+  private long computeIndexableChainBytes() {
+    double bytesPerIndexByte =
+        (double) getChainBytes() / Math.max(1, chainIndexBytes.getUsedBytes());
+    return (long) (chainIndexBytes.computeLimitBytes() * Math.max(4, bytesPerIndexByte));
   }
 
   /** Returns {@link #getHeapBytes} as a fraction of its limit. */
   public double getHeapFraction() {
-    return (double) heapBytes.get() / getHeapLimitBytes();
+    return (double) heapBytes.getUsedBytes() / getHeapLimitBytes();
   }
 
   /**
@@ -166,17 +163,17 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the bytes that bases, chains and cached rows hold, on and off the heap. */
   public long getUsedBytes() {
-    return pageBytes.get() + heapBytes.get() + getIndexBytes();
+    return pageBytes.get() + heapBytes.getUsedBytes() + getIndexBytes();
   }
 
   /** Returns the part of {@link #getUsedBytes} that cached rows take on the heap. */
   public long getHeapBytes() {
-    return heapBytes.get();
+    return heapBytes.getUsedBytes();
   }
 
   /** Returns the part of {@link #getUsedBytes} that the indexes of chains take on the heap. */
   public long getIndexBytes() {
-    return chainIndexBytes.get();
+    return chainIndexBytes.getUsedBytes();
   }
 
   /** Returns the off-heap bytes taken from the operating system, including pooled pages. */
@@ -225,23 +222,23 @@ public final class RowMemory implements AutoCloseable {
 
   /** Accounts for the heap of the key index of chains. */
   void addChainIndexBytes(long delta) {
-    chainIndexBytes.addAndGet(delta);
+    chainIndexBytes.addBytes(delta);
   }
 
   boolean hasSpaceForJournals() {
-    return journalBytes.get() < javaHeapBytes / HEAP_BYTES_PER_JOURNAL_BYTE;
+    return journalBytes.getUsedBytes() < journalBytes.getMaxBytes();
   }
 
   /** Accounts for the heap of an {@link UpdateJournal}. */
   void addJournalBytes(long delta) {
-    journalBytes.addAndGet(delta);
+    journalBytes.addBytes(delta);
   }
 
   void addHeapBytes(long delta) {
     // Most updates change nothing, and an atomic add would wait for their stores to reach the
     // cache.
     if (delta != 0) {
-      heapBytes.addAndGet(delta);
+      heapBytes.addBytes(delta);
     }
   }
 }

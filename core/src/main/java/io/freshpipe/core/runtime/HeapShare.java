@@ -1,28 +1,84 @@
 package io.freshpipe.core.runtime;
 
-import java.util.concurrent.atomic.AtomicLong;
+/**
+ * The table from which every limit on a node's Java heap derives; see {@link HeapBudget}. A share
+ * always has its minimum, and may borrow up to its maximum. See journal/heap-table.md.
+ */
+public enum HeapShare {
+  // Resident data, which borrows in this order and before all work.
+  RECENT_IDS(0, 40),
+  CHAIN_INDEXES(3, 25),
+  /** The minimum holds two maximal rows. */
+  CACHED_ROWS(6.25, 20),
+  LOOKUP_CACHE(1, 6.25, 0, 512),
 
-/** The heap that one kind of work holds, as a part of a {@link HeapBudget}. It takes no lock. */
-public final class HeapShare {
-  private final HeapBudget budget;
-  private final AtomicLong usedBytes = new AtomicLong();
+  LOG_TAIL(9, 9, 0, 512),
+  /** Entries beyond the other limits that cannot commit without this node. */
+  FOLLOWER_OVERFLOW(1, 1),
+  WAL_BACKLOG(4, 4, 0, 64),
+  RECENT_POSITIONS(1.5, 1.5),
+  TOPIC_READERS(2, 2, 8, 512),
+  // The lower limits of 16 MiB and more hold one maximal request or answer.
+  KAFKA_REQUESTS(1, 1, 16, 64),
+  PENDING_ANSWERS(1, 1, 16, 64),
 
-  public HeapShare(HeapBudget budget) {
-    this.budget = budget;
+  UNENCODED_ANSWERS(0, 6.25, 16, 64),
+  HTTP_BODIES(0, 15.625, 23, 160),
+  HTTP_RESPONSES(0.5, 15.625, 0, 160),
+  BINARY_REQUESTS(2.5, 12.5),
+  SMALL_DECODED_REQUESTS(0.75, 3.125),
+  DECODED_REQUESTS(3, 100.0 / 3),
+
+  // The minimums of the first two hold a maximal row and its encoding.
+  ROW_LOADS(6.25, 12.5),
+  ROW_MERGES(6.25, 12.5),
+  RECOVERY_FOLDS(1.5, 12.5),
+  REPLAY_FOLDS(3, 12.5),
+  HISTORY_MERGES(1, 12.5);
+
+  /** Large tasks and HTTP messages leave the rest of their share to small ones. */
+  public static final double LARGE_ITEM_FRACTION = 0.8;
+
+  private final double minPercent;
+  private final double maxPercent;
+  private final long lowerLimitBytes;
+  private final long upperLimitBytes;
+
+  HeapShare(double minPercent, double maxPercent) {
+    this(minPercent, maxPercent, 0, Integer.MAX_VALUE);
   }
 
-  public long getUsedBytes() {
-    return usedBytes.get();
+  HeapShare(double minPercent, double maxPercent, long lowerLimitMib, long upperLimitMib) {
+    this.minPercent = minPercent;
+    this.maxPercent = maxPercent;
+    lowerLimitBytes = lowerLimitMib << 20;
+    upperLimitBytes = upperLimitMib << 20;
   }
 
-  /** Reserves bytes, or releases them if {@code byteCount} is negative. Returns the new usage. */
-  public long addBytes(long byteCount) {
-    budget.reservedBytes().addAndGet(byteCount);
-    return usedBytes.addAndGet(byteCount);
+  /** The tasks of {@code LIVE}, {@code REPAIR} and {@code REPLAY_COPY} reserve no heap. */
+  public static HeapShare selectForTasks(WorkClass workClass) {
+    return switch (workClass) {
+      case LIVE, ROW_LOAD -> ROW_LOADS;
+      case SEALING -> ROW_MERGES;
+      case RECOVERY -> RECOVERY_FOLDS;
+      case REPLAY, REPLAY_COPY -> REPLAY_FOLDS;
+      case MAINTENANCE, REPAIR -> HISTORY_MERGES;
+    };
   }
 
-  /** Returns the usage that fits beside the resident data and the other shares now. */
-  public long computeLimitBytes(long minBytes, long maxBytes) {
-    return Math.min(maxBytes, Math.max(minBytes, getUsedBytes() + budget.computeFreeBytes()));
+  boolean isResident() {
+    return compareTo(LOOKUP_CACHE) <= 0;
+  }
+
+  long computeMinBytes(long heapBytes) {
+    return computeBytes(minPercent, heapBytes);
+  }
+
+  long computeMaxBytes(long heapBytes) {
+    return computeBytes(maxPercent, heapBytes);
+  }
+
+  private long computeBytes(double percent, long heapBytes) {
+    return Math.clamp((long) (heapBytes * percent / 100), lowerLimitBytes, upperLimitBytes);
   }
 }

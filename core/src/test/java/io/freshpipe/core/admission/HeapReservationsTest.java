@@ -2,6 +2,8 @@ package io.freshpipe.core.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
@@ -11,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class HeapReservationsTest {
-  private static final long SHARE_BYTES = VirtualWorkers.HEAP_BUDGET.getWorkClassBytes();
+  private static final long SHARE_BYTES =
+      2
+          * new HeapBudget(VirtualWorkers.HEAP_BYTES)
+              .getAccount(HeapShare.RECOVERY_FOLDS)
+              .computeTaskBytes();
 
   private final VirtualWorkers workers = new VirtualWorkers();
   private final List<SizedTask> tasks = new ArrayList<>();

@@ -2,101 +2,102 @@ package io.freshpipe.core.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.runtime.WorkClass;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** The sizes from 2,457 MiB on are the default heaps of machines with 8, 32 and 80 GiB. */
+@ParameterizedClass
+@ValueSource(longs = {384, 400, 1024, 2457, 9830, 24_576})
 class HeapShareSumTest {
-  private static final long HEAP_BYTES = 400 << 20;
-  private static final long MAX_RESIDENT_BYTES =
-      (HEAP_BYTES - HeapBudget.FIXED_HEAP_BYTES) * 3 / 5 + HEAP_BYTES / 16;
-  private static final long TASK_BYTES = HEAP_BYTES / 128;
-  private static final long MIN_BODY_SHARE_BYTES = 18 << 20;
+  private static final List<HeapShare> TASK_SHARES =
+      Arrays.stream(WorkClass.values()).map(HeapShare::selectForTasks).distinct().toList();
 
-  /** Replays, recovery, merges of history, merges of rows and loads of rows. */
-  private static final int WORK_CLASS_COUNT = 5;
+  private final long heapBytes;
+  private final HeapBudget budget;
 
-  private static final int ROW_CLASS_COUNT = 2;
-
-  /** A maximal row and its encoding. */
-  private static final long MAX_ROW_TASK_BYTES = HEAP_BYTES / 16;
+  HeapShareSumTest(long heapMib) {
+    heapBytes = heapMib << 20;
+    budget = new HeapBudget(heapBytes);
+  }
 
   @Test
   void allSharesFitInTheHeapTogether() {
-    assertThat(fillShares(new HeapBudget(HEAP_BYTES), TASK_BYTES)).isLessThan(HEAP_BYTES);
+    fillOtherShares();
+    TASK_SHARES.forEach(share -> startTasks(share, heapBytes / 128));
+
+    assertThat(sumUsedBytes()).isBetween(heapBytes * 3 / 4, heapBytes * 9 / 10);
   }
 
   @Test
-  void minimumSharesFitBesideMaximalResidentData() {
-    HeapBudget budget = new HeapBudget(HEAP_BYTES, () -> MAX_RESIDENT_BYTES);
+  void workBorrowsOnlyWhatOtherWorkLeaves() {
+    List<HeapShare> shares =
+        List.of(
+            HeapShare.RECOVERY_FOLDS,
+            HeapShare.DECODED_REQUESTS,
+            HeapShare.BINARY_REQUESTS,
+            HeapShare.HTTP_BODIES);
+    shares.forEach(this::fillShare);
 
-    assertThat(MAX_RESIDENT_BYTES + fillShares(budget, budget.getMaxFoldBytes()))
-        .isLessThan(HEAP_BYTES);
+    startTasks(HeapShare.REPLAY_FOLDS, heapBytes / 128);
+
+    assertThat(budget.getAccount(HeapShare.REPLAY_FOLDS).getUsedBytes())
+        .isBetween(1L, budget.getBytes(HeapShare.REPLAY_FOLDS));
   }
 
   @Test
-  void binaryRequestsAndTheLookupCacheFitBesideThose() {
-    HeapBudget budget = new HeapBudget(HEAP_BYTES, () -> MAX_RESIDENT_BYTES);
-
-    assertThat(
-            MAX_RESIDENT_BYTES
-                + fillShares(budget, budget.getMaxFoldBytes())
-                + computeUnreservedBytes(budget))
-        .isLessThan(HEAP_BYTES);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "One merge and one load of a maximal row always run, and neither shrinks",
-      withExceptions = AssertionError.class)
-  void mergeAndLoadOfMaximalRowsFitBesideThose() {
-    HeapBudget budget = new HeapBudget(HEAP_BYTES, () -> MAX_RESIDENT_BYTES);
-    long rowTaskBytes = fillWorkClasses(budget, ROW_CLASS_COUNT, MAX_ROW_TASK_BYTES);
-    long foldBytes =
-        fillWorkClasses(budget, WORK_CLASS_COUNT - ROW_CLASS_COUNT, budget.getMaxFoldBytes());
-
-    assertThat(
-            MAX_RESIDENT_BYTES
-                + rowTaskBytes
-                + foldBytes
-                + fillRequestShares(budget)
-                + computeUnreservedBytes(budget))
-        .isLessThan(HEAP_BYTES);
-  }
-
-  private static long computeUnreservedBytes(HeapBudget budget) {
-    return budget.computeSharedBinaryRequestBytes()
-        + budget.getConnectionRequestBytes()
-        + budget.computeLookupCacheBytes(Long.MAX_VALUE);
-  }
-
-  /** Returns the sum of the shares after each work class has taken all that it can. */
-  private static long fillShares(HeapBudget budget, long taskBytes) {
-    return fillWorkClasses(budget, WORK_CLASS_COUNT, taskBytes) + fillRequestShares(budget);
-  }
-
-  private static long fillWorkClasses(HeapBudget budget, int classCount, long taskBytes) {
-    long workBytes = 0;
-    for (int workClass = 0; workClass < classCount; workClass++) {
-      HeapReservations reservations = new HeapReservations(budget);
-      for (int index = 0; index < HEAP_BYTES / taskBytes; index++) {
-        ScheduledTask<Boolean> task =
-            new ScheduledTask<>(1, index, 0, () -> true, _ -> {}, _ -> {});
-        reservations.requestBytes(task, taskBytes);
-        workBytes += task.isWaitingForHeap ? 0 : taskBytes;
+  void mergeLoadAndFoldsOfMaximalRowsFitBesideThose() {
+    fillOtherShares();
+    try (RowMemory memory = new RowMemory(0, budget)) {
+      for (HeapShare share : TASK_SHARES) {
+        startTasks(
+            share,
+            share == HeapShare.HISTORY_MERGES
+                ? budget.getAccount(share).computeIdleLimitBytes()
+                : 2 * memory.getMaxRowBytes());
       }
     }
-    return workBytes;
+
+    assertThat(sumUsedBytes()).isLessThan(heapBytes);
   }
 
-  private static long fillRequestShares(HeapBudget budget) {
-    HeapShare requests = new HeapShare(budget);
-    requests.addBytes(budget.computeAvailableRequestBytes());
-    return requests.getUsedBytes()
-        + new HeapShare(budget)
-            .computeLimitBytes(MIN_BODY_SHARE_BYTES, budget.getNetworkBufferBytes())
-        + 2 * budget.getQueueBytes()
-        + budget.getWalBacklogBytes();
+  @Test
+  void throttledReplayKeepsItsLoanWhileTheOtherSharesFill() {
+    startTasks(HeapShare.REPLAY_FOLDS, heapBytes / 128);
+    fillOtherShares();
+    TASK_SHARES.stream().filter(share -> share != HeapShare.REPLAY_FOLDS).forEach(this::fillShare);
+
+    assertThat(sumUsedBytes()).isLessThan(heapBytes);
+  }
+
+  private void fillOtherShares() {
+    Arrays.stream(HeapShare.values())
+        .filter(share -> !TASK_SHARES.contains(share))
+        .forEach(this::fillShare);
+  }
+
+  private void fillShare(HeapShare share) {
+    HeapBudget.Account account = budget.getAccount(share);
+    account.setUsedBytes(account.computeLimitBytes());
+  }
+
+  private void startTasks(HeapShare share, long taskBytes) {
+    HeapReservations reservations = new HeapReservations(budget.getAccount(share));
+    for (int index = 0; index < heapBytes / taskBytes; index++) {
+      reservations.requestBytes(
+          new ScheduledTask<>(1, index, 0, () -> true, _ -> {}, _ -> {}), taskBytes);
+    }
+  }
+
+  private long sumUsedBytes() {
+    return Arrays.stream(HeapShare.values())
+        .mapToLong(share -> budget.getAccount(share).getUsedBytes())
+        .sum();
   }
 }

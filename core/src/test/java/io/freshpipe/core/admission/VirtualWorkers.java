@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class VirtualWorkers {
   static final long MILLISECOND = 1_000_000;
   static final long SLICE_NANOS = 250_000;
-  static final HeapBudget HEAP_BUDGET = new HeapBudget(1 << 30);
+  static final long HEAP_BYTES = 1 << 30;
 
   private final Map<WorkClass, Long> dueNanos = new EnumMap<>(WorkClass.class);
   private final ManualClock clock = new ManualClock();
@@ -50,7 +50,7 @@ final class VirtualWorkers {
           },
           Runnable::run,
           dueNanos::remove,
-          HEAP_BUDGET);
+          new HeapBudget(HEAP_BYTES));
 
   /** A task that never ends, and counts what it uses. */
   final class EndlessTask implements SlicedTask<Boolean> {

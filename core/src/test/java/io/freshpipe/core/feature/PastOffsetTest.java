@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.rowstore.LiveRows;
 import io.freshpipe.core.rowstore.TestRows;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -111,7 +112,13 @@ class PastOffsetTest {
       }
       int minOffset = (int) view.rows.getStore().getMinOffset();
 
-      assertThat(view.rows.memory.getResidentHeapBytes()).isLessThan(heapBytes / 32);
+      assertThat(
+              view.rows
+                  .memory
+                  .getHeapBudget()
+                  .getAccount(HeapShare.RECENT_POSITIONS)
+                  .getUsedBytes())
+          .isLessThan(heapBytes / 32);
       assertThat(minOffset).isBetween(1, log.size() - 1000);
       assertThat(readCount(view, "key", minOffset)).isEqualTo(minOffset);
     }

@@ -50,7 +50,7 @@ class SparseFilterTest {
 
   @Test
   void fullCacheKeepsTheFilterThatIsInUse() throws IOException {
-    LookupCache cache = new LookupCache(() -> 400);
+    LookupCache cache = new LookupCache(_ -> 400);
     SparseFilter used = loadFirstFilter(cache, listSegments().getFirst());
     for (Segment segment : listSegments()) {
       used.getPage(0);
@@ -65,7 +65,7 @@ class SparseFilterTest {
   @Test
   void lowerCapacityEvictsWithoutAnotherAddition() throws IOException {
     AtomicLong capacityBytes = new AtomicLong(1 << 20);
-    LookupCache cache = new LookupCache(capacityBytes::get);
+    LookupCache cache = new LookupCache(_ -> capacityBytes.get());
     Segment segment = listSegments().getFirst();
     loadFirstFilter(cache, segment);
     cache.trimToCapacity();
@@ -82,7 +82,7 @@ class SparseFilterTest {
   void descheduledLockHolderBlocksNoLookup() throws IOException {
     // This lock is not reentrant, so the test's thread can stand for another holder.
     StampedLock lock = new StampedLock();
-    LookupCache cache = new LookupCache(() -> 1 << 20, lock.asWriteLock());
+    LookupCache cache = new LookupCache(_ -> 1 << 20, lock.asWriteLock());
     Segment deleted = listSegments().getFirst();
     Segment other = listSegments().getLast();
     loadFirstFilter(cache, deleted);

@@ -33,7 +33,7 @@ final class TestReplica implements NodeClock, RemoteFiles {
   final MemoryFileStore files;
   final ManualTaskExecutor executor = new ManualTaskExecutor();
   final HistoryResources resources =
-      new HistoryResources(executor, () -> 1 << 20, MIN_FREE_BYTES, () -> MAX_REWRITE_BYTES);
+      new HistoryResources(executor, _ -> 1 << 20, MIN_FREE_BYTES, () -> MAX_REWRITE_BYTES);
   final PartitionHistory history;
 
   /** A null store stands for an unreachable peer. */

@@ -10,6 +10,7 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -44,7 +45,7 @@ class FoldHeapTest {
               PARTITION_COUNT,
               MILLISECOND,
               1L << 30,
-              BUDGET.heapBytes(),
+              BUDGET.getHeapBytes(),
               3_600_000,
               new LogTuning(4 << 20, SECOND / 10, 250_000)));
 
@@ -66,7 +67,7 @@ class FoldHeapTest {
     assertThat(
             measureMaxOpenFileCount(() -> views.stream().allMatch(this::isReady)) * SECTION_BYTES)
         .isPositive()
-        .isLessThanOrEqualTo(BUDGET.getWorkClassBytes() + BUDGET.getSmallStepBytes());
+        .isLessThanOrEqualTo(BUDGET.getAccount(HeapShare.REPLAY_FOLDS).getMaxBytes());
     views.forEach(this::assertHasAllEvents);
   }
 
@@ -79,7 +80,7 @@ class FoldHeapTest {
     long projectionBytes = featureCount * 1024L * (Long.BYTES + 2);
     assertThat(measureMaxOpenFileCount(() -> isReady("wide")) * projectionBytes)
         .isPositive()
-        .isLessThanOrEqualTo(BUDGET.getMaxFoldBytes());
+        .isLessThanOrEqualTo(BUDGET.getAccount(HeapShare.REPLAY_FOLDS).computeTaskBytes());
     assertHasAllEvents("wide");
   }
 

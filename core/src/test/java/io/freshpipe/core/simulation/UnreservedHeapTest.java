@@ -11,6 +11,7 @@ import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -29,7 +30,7 @@ class UnreservedHeapTest {
     HeapBudget budget = new HeapBudget(256 << 20);
     int featureCount = 250;
     String note = "x".repeat(8000);
-    startCluster(1, budget.heapBytes());
+    startCluster(1, budget.getHeapBytes());
     for (int segment = 0; segment < 20; segment++) {
       writeEvents(createEvents("c" + segment, note, 1), WriteStatus.ACCEPTED);
       fixture.timeline.runFor(SECOND);
@@ -50,7 +51,8 @@ class UnreservedHeapTest {
     // A fold has one open file for each section whose strings it holds.
     long sectionCount =
         measureMaximum(machine -> machine.getDisk().getFiles().getOpenHandleCount());
-    assertThat(sectionCount * featureCount * note.length()).isBetween(1L, budget.getMaxFoldBytes());
+    assertThat(sectionCount * featureCount * note.length())
+        .isBetween(1L, budget.getAccount(HeapShare.REPLAY_FOLDS).computeTaskBytes());
     fixture.waitUntilReady("notes", 1);
   }
 

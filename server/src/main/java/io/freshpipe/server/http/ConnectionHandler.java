@@ -1,6 +1,6 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.server.network.ConnectionLimiter;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -54,8 +54,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       Executor workers,
       RequestMetrics metrics,
       ConnectionLimiter connections,
-      HeapShare bufferedBytes,
-      HeapShare unsentBytes) {}
+      HeapBudget.Account bufferedBytes,
+      HeapBudget.Account unsentBytes) {}
 
   private enum State {
     IDLE,

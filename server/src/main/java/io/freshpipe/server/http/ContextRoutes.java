@@ -11,6 +11,7 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -56,16 +57,14 @@ final class ContextRoutes {
   private final RequestMetrics metrics;
   private final Executor workers;
   private final RequestMemory memory;
-  private final int maxEncodingBytes;
-  private final HeapShare encodingBytes;
+  private final HeapBudget.Account encodingBytes;
   private final Semaphore keyPermits = new Semaphore(HttpLimits.MAX_PENDING_READ_KEYS);
 
   ContextRoutes(
       FreshpipeClient client, RequestMetrics metrics, Executor workers, RequestMemory memory) {
     this.memory = memory;
-    maxEncodingBytes = (int) memory.getBudget().getQueueBytes();
-    encodingBytes = new HeapShare(memory.getBudget());
-    client.setMaxPendingAnswerBytes(maxEncodingBytes);
+    encodingBytes = memory.getBudget().getAccount(HeapShare.UNENCODED_ANSWERS);
+    client.setMaxPendingAnswerBytes(memory.getBudget().getBytes(HeapShare.PENDING_ANSWERS));
     this.workers = workers;
     this.client = client;
     this.metrics = metrics;
@@ -115,7 +114,7 @@ final class ContextRoutes {
     if (byteCount <= RequestBody.SMALL_BODY_BYTES) {
       return CompletableFuture.completedFuture(encodeContext(context, session, _ -> {}));
     }
-    long limitBytes = encodingBytes.computeLimitBytes(Limits.MAX_DECISION_BYTES, maxEncodingBytes);
+    long limitBytes = encodingBytes.computeLimitBytes();
     if (encodingBytes.addBytes(byteCount) > limitBytes) {
       encodingBytes.addBytes(-byteCount);
       throw ApiException.unavailable(

@@ -30,7 +30,9 @@ public record HttpLimits(
   static HttpLimits createDefault(HeapBudget budget) {
     return new HttpLimits(
         16 << 20,
-        budget.getNetworkBufferBytes(),
+        (long)
+            (budget.getAccount(HeapShare.HTTP_BODIES).getMaxBytes()
+                * HeapShare.LARGE_ITEM_FRACTION),
         4096,
         Duration.ofSeconds(60),
         Duration.ofMinutes(5),
@@ -41,18 +43,19 @@ public record HttpLimits(
    * Returns the total of bodies up to which one of {@code bodyBytes} is admitted. Small bodies have
    * a further quarter of the share, and the connections another quarter in equal parts.
    */
-  long computeBodyLimitBytes(HeapShare share, long bodyBytes) {
+  long computeBodyLimitBytes(HeapBudget.Account share, long bodyBytes) {
     if (bodyBytes > RequestBody.SMALL_BODY_BYTES) {
       return computeBufferLimitBytes(share);
     }
-    long extraBytes = maxBufferedBytes / 4;
-    return bodyBytes <= extraBytes / maxConnections
+    long extraBytes = computeBufferLimitBytes(share) / 4;
+    return bodyBytes <= maxBufferedBytes / 4 / maxConnections
         ? Long.MAX_VALUE
         : computeBufferLimitBytes(share) + extraBytes;
   }
 
-  /** Returns the current limit of bodies or responses. One maximal body fits beside small ones. */
-  long computeBufferLimitBytes(HeapShare share) {
-    return share.computeLimitBytes(maxBodyBytes + maxBodyBytes / 8L, maxBufferedBytes);
+  /** Returns the current limit of large bodies or responses. */
+  long computeBufferLimitBytes(HeapBudget.Account share) {
+    return Math.min(
+        maxBufferedBytes, (long) (share.computeLimitBytes() * HeapShare.LARGE_ITEM_FRACTION));
   }
 }

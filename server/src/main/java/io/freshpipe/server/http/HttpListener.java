@@ -46,8 +46,8 @@ final class HttpListener implements AutoCloseable {
             workers,
             metrics,
             new ConnectionLimiter(limits.maxConnections()),
-            new HeapShare(limits.heapBudget()),
-            new HeapShare(limits.heapBudget()));
+            limits.heapBudget().getAccount(HeapShare.HTTP_BODIES),
+            limits.heapBudget().getAccount(HeapShare.HTTP_RESPONSES));
     channels = new DefaultChannelGroup(eventLoop, true);
     Channel listener =
         PauseGuard.bindListener(

@@ -1,6 +1,6 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -23,13 +23,13 @@ final class RequestBody {
   static final int SMALL_BODY_BYTES = 32 << 10;
 
   private final HttpLimits limits;
-  private final HeapShare bufferedBytes;
+  private final HeapBudget.Account bufferedBytes;
   private final boolean isGzip;
   private byte[] bytes = new byte[0];
   private int length;
   private long reservedBytes;
 
-  RequestBody(HttpRequest request, HttpLimits limits, HeapShare bufferedBytes) {
+  RequestBody(HttpRequest request, HttpLimits limits, HeapBudget.Account bufferedBytes) {
     this.limits = limits;
     this.bufferedBytes = bufferedBytes;
     String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");

@@ -39,10 +39,10 @@ public final class RequestMemory {
     final Queue<Reservation> waiting =
         new PriorityQueue<>(
             (first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos));
-    final HeapShare share;
+    final HeapBudget.Account share;
 
-    Pool(HeapBudget budget) {
-      share = new HeapShare(budget);
+    Pool(HeapBudget.Account share) {
+      this.share = share;
     }
   }
 
@@ -54,7 +54,7 @@ public final class RequestMemory {
       super(
           "the request needs more than "
               + limitBytes
-              + " bytes of memory, a third of the node's Java heap; split it",
+              + " bytes of memory, its share of the node's Java heap; split it",
           null,
           false,
           false);
@@ -93,8 +93,8 @@ public final class RequestMemory {
      * @throws RetryException if it does not fit now
      */
     public void addBytes(long byteCount) {
-      if (usedBytes + byteCount > budget.getMaxRequestBytes()) {
-        throw new LimitException(budget.getMaxRequestBytes());
+      if (usedBytes + byteCount > largePool.share.getMaxBytes()) {
+        throw new LimitException(largePool.share.getMaxBytes());
       }
       usedBytes += byteCount;
       if (usedBytes > reservedBytes
@@ -108,8 +108,8 @@ public final class RequestMemory {
   public RequestMemory(HeapBudget budget, Duration maxWait) {
     this.budget = budget;
     this.maxWait = maxWait;
-    smallPool = new Pool(budget);
-    largePool = new Pool(budget);
+    smallPool = new Pool(budget.getAccount(HeapShare.SMALL_DECODED_REQUESTS));
+    largePool = new Pool(budget.getAccount(HeapShare.DECODED_REQUESTS));
   }
 
   /**
@@ -133,7 +133,8 @@ public final class RequestMemory {
 
   /** An estimate that is too high must not refuse a request that fits. */
   private long limitEstimate(long estimatedBytes, long requiredBytes) {
-    return Math.max(requiredBytes, Math.min(estimatedBytes, budget.computeAvailableRequestBytes()));
+    return Math.max(
+        requiredBytes, Math.min(estimatedBytes, largePool.share.computeIdleLimitBytes()));
   }
 
   private final class Request<T> {
@@ -155,7 +156,7 @@ public final class RequestMemory {
 
     /** {@code requiredBytes} is what the previous attempt had counted, or 0 for the first. */
     CompletableFuture<T> reserveAndRun(long estimatedBytes, long requiredBytes) {
-      if (requiredBytes > budget.computeAvailableRequestBytes()) {
+      if (requiredBytes > largePool.share.computeIdleLimitBytes()) {
         // In the queue, it would hold back the requests that fit.
         return CompletableFuture.completedFuture(onTimeout)
             .thenComposeAsync(Supplier::get, executor);
@@ -247,7 +248,7 @@ public final class RequestMemory {
       return false;
     }
     releaseBytes(reservation);
-    if (byteCount <= budget.computeAvailableRequestBytes() && tryReserve(byteCount)) {
+    if (byteCount <= largePool.share.computeIdleLimitBytes() && tryReserve(byteCount)) {
       reservation.reservedBytes = byteCount;
       return true;
     }
@@ -260,23 +261,11 @@ public final class RequestMemory {
   }
 
   private boolean tryReserve(long byteCount) {
-    HeapShare share = selectPool(byteCount).share;
+    HeapBudget.Account share = selectPool(byteCount).share;
     long usedBytes = share.getUsedBytes();
-    boolean fits = usedBytes == 0 || usedBytes + byteCount <= selectLimit(byteCount);
+    boolean fits = usedBytes == 0 || usedBytes + byteCount <= share.computeLimitBytes();
     share.addBytes(fits ? byteCount : 0);
     return fits;
-  }
-
-  private long selectLimit(long byteCount) {
-    if (byteCount <= MAX_SMALL_BYTES) {
-      return budget.getSmallStepBytes();
-    }
-    long availableBytes =
-        largePool.share.computeLimitBytes(
-            budget.getMaxRequestBytes() / 4, budget.computeAvailableRequestBytes());
-    return byteCount <= budget.getRequestBytes() / 2
-        ? Math.min(budget.getRequestBytes(), availableBytes)
-        : availableBytes;
   }
 
   private Pool selectPool(long byteCount) {

@@ -29,7 +29,7 @@ public final class ClientListener {
     return bindListener(loop, address, clusterId, security, budget, requestHandler);
   }
 
-  /** Listens with limits that yield to the other users of {@code budget}. */
+  /** Listens with the limits of {@code budget}. */
   public static Channel bindListener(
       NodeLoop loop,
       InetSocketAddress address,
@@ -38,11 +38,12 @@ public final class ClientListener {
       HeapBudget budget,
       BiConsumer<Request, Consumer<Response>> requestHandler)
       throws IOException {
+    // Frames are in direct memory, which the JVM limits to the size of the heap.
     ClientConnection.SharedMemory memory =
         new ClientConnection.SharedMemory(
-            new IncompleteFrames(budget.getIncompleteFrameBytes()),
+            new IncompleteFrames(budget.getHeapBytes() / 4),
             new UnansweredRequests(budget),
-            new AtomicLong(budget.getNetworkBufferBytes()));
+            new AtomicLong(computeMaxUnsentBytes(budget.getHeapBytes())));
     return PauseGuard.bindListener(
         loop.getEventLoop(),
         address,
@@ -56,5 +57,9 @@ public final class ClientListener {
                       new ClientConnection(
                           channel, loop, memory, clusterId, security, requestHandler));
             }));
+  }
+
+  static long computeMaxUnsentBytes(long directMemoryBytes) {
+    return Math.clamp(directMemoryBytes / 8, 32 << 20, 128 << 20);
   }
 }

@@ -1,6 +1,7 @@
 package io.freshpipe.server.network;
 
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +17,11 @@ final class UnansweredRequests {
   /** The heap of a waiting request beside its encoding. */
   static final int OVERHEAD_BYTES = 256;
 
-  private final HeapBudget budget;
-  private long usedBytes;
+  private final HeapBudget.Account share;
   private int connectionCount;
 
   UnansweredRequests(HeapBudget budget) {
-    this.budget = budget;
+    share = budget.getAccount(HeapShare.BINARY_REQUESTS);
   }
 
   Account openAccount() {
@@ -35,20 +35,21 @@ final class UnansweredRequests {
 
     /** Returns the error with which to refuse a request of {@code byteCount}, or null. */
     @Nullable ErrorCode findRefusal(Request request, int byteCount) {
-      long sharedBytes = budget.computeSharedBinaryRequestBytes();
+      long usedBytes = share.getUsedBytes();
+      long sharedBytes = share.computeLimitBytes() / 2;
       if (request instanceof Request.Write write && write.backfill()) {
         return usedBytes < sharedBytes / 2 ? null : ErrorCode.THROTTLED;
       }
-      long extraBytes = budget.getConnectionRequestBytes();
-      boolean isWithinEqualPart = (heldBytes + byteCount) * connectionCount <= extraBytes;
-      return usedBytes < sharedBytes + (isWithinEqualPart ? extraBytes : 0)
+      boolean isWithinEqualPart = (heldBytes + byteCount) * connectionCount <= sharedBytes;
+      // One maximal write can fill a reduced limit, and must not refuse all reads.
+      return usedBytes < (isWithinEqualPart ? share.getMaxBytes() : sharedBytes)
           ? null
           : ErrorCode.OVERLOADED;
     }
 
     void addBytes(int delta) {
       heldBytes += delta;
-      usedBytes += delta;
+      share.addBytes(delta);
     }
 
     /** Its requests count until they are answered. */

@@ -297,20 +297,6 @@ final class HttpListenerTest {
   }
 
   @Test
-  void onlyOneMaximalBodyFitsWhileOtherSharesHoldTheHeap() throws Exception {
-    String body = "x".repeat(40_000);
-    heapBudget.reservedBytes().addAndGet(heapBudget.heapBytes());
-    try (RawConnection connection = openConnection()) {
-      connection.sendRequest("POST /held", new byte[MAX_BODY_BYTES]);
-      assertThat(heldRequestArrived.await(1, TimeUnit.MINUTES)).isTrue();
-      assertThat(sendRequest("POST /echo", body).status()).isEqualTo(503);
-
-      heapBudget.reservedBytes().addAndGet(-heapBudget.heapBytes());
-      assertThat(sendRequest("POST /echo", body).status()).isEqualTo(200);
-    }
-  }
-
-  @Test
   void incompleteBodyTimesOut() throws IOException {
     try (HttpListener limited = createListener(0, 10, Duration.ofMillis(50), LONG_TIMEOUT);
         RawConnection connection = new RawConnection(limited.getPort())) {

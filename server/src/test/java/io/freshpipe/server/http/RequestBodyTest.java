@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class RequestBodyTest {
   private final HeapBudget budget = new HeapBudget(256 << 20);
   private final HttpLimits limits = HttpLimits.createDefault(budget);
-  private final HeapShare share = new HeapShare(budget);
+  private final HeapBudget.Account share = budget.getAccount(HeapShare.HTTP_BODIES);
 
   @Test
   void smallBodiesOfAllConnectionsHaveALimit() {
@@ -31,13 +31,23 @@ class RequestBodyTest {
 
   @Test
   void smallBodiesYieldWhileOtherSharesHoldTheHeap() {
-    new HeapShare(budget).addBytes(budget.heapBytes());
+    budget.getAccount(HeapShare.REPLAY_FOLDS).addBytes(budget.getHeapBytes());
     for (int index = 0; index < limits.maxConnections(); index++) {
       tryReceiveBody(RequestBody.SMALL_BODY_BYTES);
     }
 
-    assertThat(share.getUsedBytes()).isEqualTo((18 << 20) + limits.maxBufferedBytes() / 4);
+    assertThat(share.getUsedBytes()).isBetween(22L << 20, budget.getBytes(HeapShare.HTTP_BODIES));
     assertThat(tryReceiveBody(2000)).isTrue();
+  }
+
+  @Test
+  void onlyOneMaximalBodyFitsWhileOtherSharesHoldTheHeap() {
+    budget.getAccount(HeapShare.REPLAY_FOLDS).setUsedBytes(budget.getHeapBytes());
+    assertThat(tryReceiveBody(limits.maxBodyBytes())).isTrue();
+    assertThat(tryReceiveBody(limits.maxBodyBytes() / 4)).isFalse();
+
+    budget.getAccount(HeapShare.REPLAY_FOLDS).setUsedBytes(0);
+    assertThat(tryReceiveBody(limits.maxBodyBytes() / 4)).isTrue();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -147,7 +148,8 @@ class RequestHeapTest {
   private void assertTooLarge(String body) {
     ApiResponse response = writeEvents(body);
     assertThat(response.status().code()).isEqualTo(413);
-    assertThat(new String(response.body(), UTF_8)).contains(BUDGET.getMaxRequestBytes() + " bytes");
+    assertThat(new String(response.body(), UTF_8))
+        .contains(BUDGET.getAccount(HeapShare.DECODED_REQUESTS).getMaxBytes() + " bytes");
     assertThat(writeCount).hasValue(0);
   }
 

@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RequestMemoryTest {
-  private static final HeapBudget BUDGET = new HeapBudget(768 << 20);
-  private static final long HALF_SHARE_BYTES = BUDGET.getRequestBytes() / 2;
+  private final HeapBudget budget = new HeapBudget(768 << 20);
+  private final long halfShareBytes =
+      budget.getAccount(HeapShare.DECODED_REQUESTS).getMaxBytes() / 2;
 
-  private RequestMemory memory = new RequestMemory(BUDGET, Duration.ofMinutes(1));
+  private RequestMemory memory = new RequestMemory(budget, Duration.ofMinutes(1));
 
   private final class TestRequest {
     final CompletableFuture<String> write = new CompletableFuture<>();
@@ -63,44 +65,49 @@ class RequestMemoryTest {
   void requestThatCanNeverFitFailsAtOnceAndReleasesItsBytes() {
     assertThatThrownBy(
             () ->
-                new TestRequest(HALF_SHARE_BYTES, BUDGET.getMaxRequestBytes() + 1)
+                new TestRequest(
+                        halfShareBytes,
+                        budget.getAccount(HeapShare.DECODED_REQUESTS).getMaxBytes() + 1)
                     .result.getNow(""))
-        .hasMessageContaining(BUDGET.getMaxRequestBytes() + " bytes");
-    assertThat(new TestRequest(1000, BUDGET.getMaxRequestBytes()).isDecoded).isTrue();
+        .hasMessageContaining(
+            budget.getAccount(HeapShare.DECODED_REQUESTS).getMaxBytes() + " bytes");
+    assertThat(
+            new TestRequest(1000, budget.getAccount(HeapShare.DECODED_REQUESTS).getMaxBytes())
+                .isDecoded)
+        .isTrue();
   }
 
   @Test
   void residentDataRefusesOnlyARequestThatNeedsItsMemory() {
-    long[] residentBytes = {BUDGET.heapBytes() * 3 / 8};
-    memory =
-        new RequestMemory(
-            new HeapBudget(BUDGET.heapBytes(), () -> residentBytes[0]), Duration.ofMinutes(1));
-    long maxBytes = BUDGET.getMaxRequestBytes();
+    HeapBudget.Account ids = budget.getAccount(HeapShare.RECENT_IDS);
+    ids.setUsedBytes(ids.getMaxBytes());
+    long maxBytes = budget.getAccount(HeapShare.DECODED_REQUESTS).getMaxBytes();
 
     assertThat(new TestRequest(maxBytes, maxBytes).result).isCompletedWithValue("timeout");
-    TestRequest overestimated = new TestRequest(maxBytes, BUDGET.heapBytes() / 12);
+    TestRequest overestimated =
+        new TestRequest(maxBytes, budget.getBytes(HeapShare.DECODED_REQUESTS));
     assertThat(overestimated.isDecoded).isTrue();
 
     overestimated.write.complete("overestimated");
-    residentBytes[0] = 0;
+    ids.setUsedBytes(0);
     assertThat(new TestRequest(maxBytes, maxBytes).isDecoded).isTrue();
   }
 
   @Test
   void waitEndsAtTheTimeout() {
-    memory = new RequestMemory(BUDGET, Duration.ofMillis(10));
+    memory = new RequestMemory(budget, Duration.ofMillis(10));
     TestRequest first = fillShare();
-    TestRequest late = new TestRequest(HALF_SHARE_BYTES, 0);
+    TestRequest late = new TestRequest(halfShareBytes, 0);
 
     assertThat(late.result.join()).isEqualTo("timeout");
     first.write.complete("first");
     assertThat(late.attemptCount).isZero();
-    assertThat(new TestRequest(HALF_SHARE_BYTES, 0).isDecoded).isTrue();
+    assertThat(new TestRequest(halfShareBytes, 0).isDecoded).isTrue();
   }
 
   /** Returns one of the two requests that then hold the share. */
   private TestRequest fillShare() {
-    assertThat(new TestRequest(HALF_SHARE_BYTES, 0).isDecoded).isTrue();
-    return new TestRequest(HALF_SHARE_BYTES, 0);
+    assertThat(new TestRequest(halfShareBytes, 0).isDecoded).isTrue();
+    return new TestRequest(halfShareBytes, 0);
   }
 }

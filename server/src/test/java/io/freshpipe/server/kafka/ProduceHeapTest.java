@@ -30,7 +30,7 @@ class ProduceHeapTest {
 
   ProduceHeapTest() {
     backend.setPorts(1, 2, 3);
-    backend.memory = new RequestMemory(new HeapBudget(16 << 20), Duration.ofMinutes(1));
+    backend.memory = new RequestMemory(new HeapBudget(41 << 20), Duration.ofMinutes(1));
   }
 
   @Test
@@ -50,7 +50,7 @@ class ProduceHeapTest {
 
   @Test
   void requestThatGetsNoMemoryTimesOutAndClosesItsConnection() {
-    backend.memory = new RequestMemory(new HeapBudget(16 << 20), Duration.ofMillis(10));
+    backend.memory = new RequestMemory(new HeapBudget(41 << 20), Duration.ofMillis(10));
     backend.writeGate = new CompletableFuture<>();
     assertThat(startWrite(createBacklog(1, 5000))).isNotDone();
 

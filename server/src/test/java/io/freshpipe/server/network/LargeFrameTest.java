@@ -4,7 +4,6 @@ import static io.freshpipe.server.network.PeerNetworkingTest.readFrame;
 import static io.freshpipe.server.network.PeerNetworkingTest.writeFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Handshake;
 import io.freshpipe.protocol.message.Request;
@@ -74,7 +73,7 @@ class LargeFrameTest {
 
   @Test
   void connectionsShareOneLimitOnUnsentAnswers() throws IOException {
-    long limitBytes = new HeapBudget(Runtime.getRuntime().maxMemory()).getNetworkBufferBytes();
+    long limitBytes = ClientListener.computeMaxUnsentBytes(Runtime.getRuntime().maxMemory());
     long unsentBytes = 0;
     for (int i = 0; i < 12; i++) {
       unsentBytes +=
@@ -98,7 +97,7 @@ class LargeFrameTest {
     assertThat(readFrame(sendReads(10_000)).length)
         .as("a reading client's answer")
         .isGreaterThan(10_000);
-    long limitBytes = new HeapBudget(Runtime.getRuntime().maxMemory()).getNetworkBufferBytes();
+    long limitBytes = ClientListener.computeMaxUnsentBytes(Runtime.getRuntime().maxMemory());
     assertThat(allocator.usedDirectMemory() - startBytes).isLessThan(3 * limitBytes);
   }
 

@@ -1,0 +1,33 @@
+# One table of heap shares
+
+A review added up the heap's limits: 103% of 400 MiB, 112% of 1 GiB, and 108% of an 8 GiB machine's default heap. [Four fixes](bug-heap-shares-exceed-heap.md)
+had each added a formula by which some limits yield to others, but none had made the minimums fit.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Fixed shares that sum to 75% | Not built. By calculation, ids would get 20% of that default heap instead of 38%, and a request 3% instead of 33%. |
+| One pool, in order of arrival | Not built. A throttled replay could hold the bytes that ids need, and so refuse live writes. |
+| Minimums, and one pool with a fixed order | Chosen. |
+
+`HeapShare` lists a minimum and a maximum for each user. The minimums take 55% of the default heap and 70% of 400 MiB. The rest of 90% is borrowed:
+by ids first, then by the indexes of chains and the two caches, and then by work. The sum now includes chain indexes, unsent responses and
+features that await encoding, which the earlier test left out.
+
+A loan is not recalled. While ids grow, which takes 2 minutes, work can hold bytes that they take too. Only replays hold theirs for long, and
+`HeapShareSumTest` shows that such a loan fits in the last 10%. So do folds of maximal rows. Both together, with every other share full, do not.
+
+Each follower may store one resend beyond its memory limit, if a quorum needs it. All of a node's followers now share 1% for that. The one that
+fills it may finish, since incomplete resends of many partitions would commit nothing and free nothing.
+
+## Costs, by calculation
+
+| limit, MiB | 400 MiB before | now | 2,457 MiB before | now |
+| --- | --- | --- | --- | --- |
+| Ids, which limit the event rate | 109 | 79 | 932 | 868 |
+| Unsealed entries | 54 | 36 | 466 | 221 |
+| One decoded request | 133 | 91 | 819 | 819 |
+| One fold | 25 | 20 | 154 | 123 |
+
+The size limit of a row is unchanged. A node still starts with a heap under 270 MiB, where the shares exceed 90%, since tests and small trials use those.
