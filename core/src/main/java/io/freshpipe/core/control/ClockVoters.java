@@ -4,6 +4,9 @@ import io.freshpipe.core.transport.ClockVoterSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.function.IntPredicate;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -29,14 +32,14 @@ public final class ClockVoters {
    */
   public static ClockVoterSet selectVoters(ClusterMetadata metadata, int ownId) {
     Set<Integer> hostIds = metadata.findHostIds();
-    // A node that is down counts until it is replaced, or its failure could make a minority decide.
+    // A node that is down counts until a committed removal, or a minority could decide.
     List<NodeEntry> members =
         metadata.nodes().stream()
             .filter(
                 node ->
                     node.id() == ownId
                         || node.state() == NodeState.UP
-                        || hostIds.contains(node.id()))
+                        || node.keepsClockVote() || hostIds.contains(node.id()))
             .toList();
     List<List<NodeEntry>> machines =
         List.copyOf(
@@ -70,7 +73,13 @@ public final class ClockVoters {
         findOwnIndex(groups, ownId) * FULL_POLL_STEP_NANOS);
   }
 
-  private static int findOwnIndex(List<List<NodeEntry>> groups, int ownId) {
+  /** Returns whether removing the votes of the other machines would leave cluster time as it is. */
+static boolean areMostRunningClocksRight(ClusterMetadata metadata, IntPredicate hasRightClock) {
+Collection<Boolean> machineResults = metadata.nodes().stream().filter(node -> node.state() == NodeState.UP).collect(Collectors.toMap(node -> node.info().machine(), node -> hasRightClock.test(node.id()), Boolean::logicalOr)).values();
+return 2 * Collections.frequency(machineResults, true) > machineResults.size();
+}
+
+private static int findOwnIndex(List<List<NodeEntry>> groups, int ownId) {
     return IntStream.range(0, groups.size())
         .filter(index -> groups.get(index).stream().anyMatch(node -> node.id() == ownId))
         .findFirst()

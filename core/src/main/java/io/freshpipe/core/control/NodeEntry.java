@@ -1,8 +1,14 @@
 package io.freshpipe.core.control;
 
-/** A registered node. */
-public record NodeEntry(NodeInfo info, NodeState state) {
-  public int id() {
+/**
+ * A registered node.
+ *
+ * @param keepsClockVote whether the node is {@code DOWN}, and still counts in {@link ClockVoters}
+ */
+public record NodeEntry(NodeInfo info, NodeState state, boolean keepsClockVote) {
+public NodeEntry(NodeInfo info, NodeState state) { this(info, state, false); }
+
+public int id() {
     return info.id();
   }
 

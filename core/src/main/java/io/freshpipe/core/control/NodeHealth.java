@@ -11,15 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param startingReason why the node has not yet been ready since its start, or null
  * @param rejectedRecordCounts by stream name, in the groups that the node leads
  * @param clockProblem why wrong clocks make the node refuse reads, or null
+ * @param hasWrongClock whether the node's wall clock is not known to agree with cluster time
  * @param oversizedGroupIds the groups in which a read has met an oversized row
  */
 public record NodeHealth(
     @Nullable String startingReason,
     List<BlockedProducer> blockedProducers,
     Map<String, Integer> rejectedRecordCounts,
-    @Nullable String clockProblem,
+    @Nullable String clockProblem, boolean hasWrongClock,
     List<Integer> oversizedGroupIds,
     List<TopicReaderStatus> topicReaders) {
   public static final NodeHealth HEALTHY =
-      new NodeHealth(null, List.of(), Map.of(), null, List.of(), List.of());
+      new NodeHealth(null, List.of(), Map.of(), null, false, List.of(), List.of());
 }

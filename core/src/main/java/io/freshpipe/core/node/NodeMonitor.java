@@ -258,8 +258,7 @@ final class NodeMonitor {
         startingReason,
         producers.listBlockedProducers(),
         countRejectedRecords(),
-        findClockProblem(),
-        listOversizedGroupIds(),
+        findClockProblem(), !context.getClusterClock().isOwnClockRight(), listOversizedGroupIds(),
         topicReaders);
   }
 

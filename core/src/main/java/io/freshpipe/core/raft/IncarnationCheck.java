@@ -60,8 +60,8 @@ final class IncarnationCheck {
 
   private boolean hasReported(int peerId, Map<Integer, Long> expected) {
     Map<Integer, Long> reported = incarnationsByReporter.get(peerId);
-    // The previous release names no incarnations.
+    
     return reported != null
-        && (reported.isEmpty() || reported.entrySet().containsAll(expected.entrySet()));
+        && reported.entrySet().containsAll(expected.entrySet());
   }
 }

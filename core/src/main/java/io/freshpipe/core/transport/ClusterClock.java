@@ -112,7 +112,9 @@ public final class ClusterClock {
     return lossDetectedNanos;
   }
 
-  public void setVoters(ClockVoterSet newVoters) {
+  public boolean isOwnClockRight() { return isTrusted && Math.abs(ownErrorMillis) < AGREEMENT_MILLIS; }
+
+public void setVoters(ClockVoterSet newVoters) {
     if (!newVoters.equals(voters)) {
       voters = newVoters;
       refreshDeadlineNanos = 0;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class FinalizeDuringRollbackTest {
   private static final VersionRange NEXT_LEVELS =
-      new VersionRange(FeatureLevels.FIRST, FeatureLevels.SUPPORTED.max() + 1);
+      new VersionRange(FeatureLevels.SUPPORTED.min(), FeatureLevels.SUPPORTED.max() + 1);
 
   private final TestCluster cluster = new TestCluster(4, 3, 1);
 

@@ -23,10 +23,6 @@ final class ClockScenarios {
     context.runBetween(1000, 3000);
     machines.forEach(SimulatedMachine::killProcess);
     Collections.shuffle(machines, context.random);
-    // A spare node that is DOWN has no vote, so most voters would be wrong: see SpareNodeClockTest.
-    machines.sort(
-        Comparator.comparing(
-            machine -> machine.getWallErrorMillis() != 0 || isHost(context, machine.getId())));
     for (SimulatedMachine machine : machines) {
       context.traceStep(
           "node "
@@ -41,9 +37,4 @@ final class ClockScenarios {
     machines.forEach(machine -> machine.setWallErrorMillis(0));
   }
 
-  private static boolean isHost(ScenarioContext context, int nodeId) {
-    ClusterMetadata metadata = context.cluster.getNewestMetadata();
-    return Stream.concat(Stream.of(metadata.metadataPlacement()), metadata.partitions().stream())
-        .anyMatch(each -> each.hosts().contains(nodeId) || each.getReadHosts().contains(nodeId));
-  }
 }

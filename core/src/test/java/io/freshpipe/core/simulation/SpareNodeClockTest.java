@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.node.NodeInspector;
 import java.util.List;
+import io.freshpipe.core.partition.LogTuning;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seven nodes have one partition, so some of them host nothing. */
 class SpareNodeClockTest {
-  @AutoClose private final DirectedCluster nodes = new DirectedCluster(7, 1);
+  @AutoClose private final DirectedCluster nodes = new DirectedCluster(new SimulatedCluster.Shape(7, 0, 1, Timeline.MILLISECOND, 1L << 30, 1L << 30, 20_000, LogTuning.DEFAULT));
 
   @Test
   void threeWrongClocksOfSevenChangeNoTime() {
@@ -20,14 +21,27 @@ class SpareNodeClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node that hosts nothing loses its vote as soon as it is DOWN",
-      withExceptions = AssertionError.class)
   void threeWrongClocksOfSevenChangeNoTimeWhileTwoSpareNodesAreDown() {
     assertThat(computeTimeErrorMillis(2)).isBetween(-100L, 100L);
   }
 
-  private long computeTimeErrorMillis(int downCount) {
+  @Test void spareNodesLoseTheirVotesOnlyOnceMostRunningClocksAreRight() {
+computeTimeErrorMillis(2);
+nodes.timeline.runFor(30 * SECOND);
+assertThat(computeTimeErrorMillis(0)).isBetween(-100L, 100L);
+
+nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(0));
+nodes.timeline.runFor(15 * SECOND);
+
+// Three nodes are a majority of the five remaining voters, but not of seven.
+List<Integer> hostIds = nodes.cluster.getNewestMetadata().getPlacement(0).hosts();
+nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+hostIds.forEach(id -> getMachine(id).startProcess());
+nodes.timeline.runFor(10 * SECOND);
+assertThat(nodes.cluster.findProcess(hostIds.getFirst()).getNode().findUnreadyReason()).isNull();
+}
+
+private long computeTimeErrorMillis(int downCount) {
     Placement placement = nodes.cluster.getNewestMetadata().getPlacement(0);
     List<Integer> metadataIds = nodes.cluster.getNewestMetadata().metadataPlacement().hosts();
     nodes.listNodesExcept(placement.hosts()).stream()

@@ -33,8 +33,8 @@ class TwoMachinesTest {
       assertThat(((Response.Context) nodes.sendRequest(1 + i % 2, read)).boundNanos())
           .isLessThan(SECOND);
       assertThat(nodes.timeline.getNowNanos() - startNanos)
-          .as("read %d; only the first may wait for an election", i)
-          .isLessThan(i == 0 ? SECOND : 15 * MILLISECOND);
+          .as("read %d; only a client's first may wait for an election", i)
+          .isLessThan(i < clients.size() ? SECOND : 15 * MILLISECOND);
       nodes.timeline.runFor(17 * MILLISECOND);
     }
   }

@@ -42,7 +42,7 @@ public final class CatalogCodec {
 
   public static void write(Catalog catalog, ByteWriter output) {
     output.writeByte(FORMAT_VERSION);
-    // Released clients find a stream at the index id - 1, so a dropped one leaves a placeholder.
+    // A stream's index is its id - 1, so a dropped one leaves a placeholder.
     output.writeList(
         IntStream.range(1, catalog.nextStreamId()).boxed().toList(),
         id ->

@@ -18,7 +18,7 @@ class MissingHistoryMetricTest {
   @CsvSource({"the node has not yet heard from the cluster, NaN", ", 0"})
   void isZeroOnlyOnceTheNodeHasBeenReady(String startingReason, double expectedValue) {
     NodeHealth health =
-        new NodeHealth(startingReason, List.of(), Map.of(), null, List.of(), List.of());
+        new NodeHealth(startingReason, List.of(), Map.of(), null, false, List.of(), List.of());
     NodeMetrics sample =
         new NodeMetrics(
             List.of(),
