@@ -1,4 +1,4 @@
-# A spare node that is down loses its vote on the time (open)
+# A spare node that is down loses its vote on the time
 
 **Found by** the simulator, in seed 48860 of 100,000. It was not run on separate processes.
 
@@ -13,7 +13,12 @@ That takes only ordinary failures, while this bug takes several clocks with one 
 
 A node that starts has no means to tell a spare that will return from a node that is gone. A timeout would need the time of the failure in the metadata, and only delay the case.
 
-**The scenario.** `HALF_OF_CLOCKS_WRONG` assumed that every machine votes. It now starts the spare nodes with right clocks first. Its errors, delays and checks are unchanged,
-and the case that it no longer reaches is the expected failure.
+**Fix.** The metadata records `keepsClockVote` when it marks a node `DOWN`. The leader clears it after the replacement delay, and only while most running
+machines agree with cluster time. So a removal never moves the time, and a dead node blocks no later cold start. Requiring a majority of the former voters
+would keep the votes forever once half of the machines are switched off. Nodes that an earlier release marked `DOWN` have no flag, and block no upgrade.
+
+**Cost.** A cold start within that delay needs a majority that counts the spare nodes.
+
+**The scenario.** While the bug was open, `HALF_OF_CLOCKS_WRONG` started the spare nodes first. Its order is random again.
 
 **Test.** `SpareNodeClockTest`.

@@ -125,7 +125,7 @@ class PipelineChangeTest {
   }
 
   @Test
-  void advancesTheSequenceThatEarlierReleasesRead() {
+  void advancesTheSequenceOfTheStreamsId() {
     assertThat(writeBatch(createSequencedBatch(0))).isEqualTo(Errors.NONE);
 
     assertThat(
