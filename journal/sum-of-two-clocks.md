@@ -18,6 +18,7 @@ a reading before the proof to one after the start of the read. Nothing is subtra
 | Half the sum of three clocks. | It gives 1.5 times the age, but waits for the slowest replica. |
 
 **Costs.** Reads go stale 1 s after the last proof, not 2 s. Readiness and the lag allowed to inactive groups follow that limit.
+With no second machine in reach, a read takes one more round trip than the node's check did.
 An old baseline adds its whole age, where it added 0.1% before. Two followers, or an index node and a replica that does not feed it, could
 be silent for seconds. A node now requests a frame from such a peer after 50 to 100 ms.
 

@@ -2,13 +2,13 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.transport.ClockVoterSet;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.function.IntPredicate;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,7 +39,8 @@ public final class ClockVoters {
                 node ->
                     node.id() == ownId
                         || node.state() == NodeState.UP
-                        || node.keepsClockVote() || hostIds.contains(node.id()))
+                        || node.keepsClockVote()
+                        || hostIds.contains(node.id()))
             .toList();
     List<List<NodeEntry>> machines =
         List.copyOf(
@@ -74,12 +75,20 @@ public final class ClockVoters {
   }
 
   /** Returns whether removing the votes of the other machines would leave cluster time as it is. */
-static boolean areMostRunningClocksRight(ClusterMetadata metadata, IntPredicate hasRightClock) {
-Collection<Boolean> machineResults = metadata.nodes().stream().filter(node -> node.state() == NodeState.UP).collect(Collectors.toMap(node -> node.info().machine(), node -> hasRightClock.test(node.id()), Boolean::logicalOr)).values();
-return 2 * Collections.frequency(machineResults, true) > machineResults.size();
-}
+  static boolean areMostRunningClocksRight(ClusterMetadata metadata, IntPredicate hasRightClock) {
+    Collection<Boolean> machineResults =
+        metadata.nodes().stream()
+            .filter(node -> node.state() == NodeState.UP)
+            .collect(
+                Collectors.toMap(
+                    node -> node.info().machine(),
+                    node -> hasRightClock.test(node.id()),
+                    Boolean::logicalOr))
+            .values();
+    return 2 * Collections.frequency(machineResults, true) > machineResults.size();
+  }
 
-private static int findOwnIndex(List<List<NodeEntry>> groups, int ownId) {
+  private static int findOwnIndex(List<List<NodeEntry>> groups, int ownId) {
     return IntStream.range(0, groups.size())
         .filter(index -> groups.get(index).stream().anyMatch(node -> node.id() == ownId))
         .findFirst()

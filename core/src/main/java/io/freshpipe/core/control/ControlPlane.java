@@ -79,6 +79,8 @@ public final class ControlPlane {
   private final ReplayProgress progress = new ReplayProgress();
   private final DowntimeTracker downtimes = new DowntimeTracker();
   private final FetchBackoff fetches = new FetchBackoff();
+  // For peers that may only be able to send, so that they delay no request to the others.
+  private final FetchBackoff unconfirmedFetches = new FetchBackoff();
   private final Set<Integer> metadataReplicaIds = new HashSet<>();
   private @Nullable Controller controller;
   private @Nullable String clusterIdConflict;
@@ -322,7 +324,7 @@ public final class ControlPlane {
   }
 
   /** Handles the stamp of an admitted frame, and fetches the peer's metadata if that is newer. */
-  public void onPeerMetadata(int peerId, MetadataStamp stamp) {
+  public void onPeerMetadata(int peerId, MetadataStamp stamp, boolean hasRecentEcho) {
     ClusterMetadata metadata = store.getMetadata();
     if (metadata == null) {
       firstMetadataRule.recordStamp(peerId, stamp);
@@ -332,7 +334,8 @@ public final class ControlPlane {
     }
     if (stamp.version() > store.getVersion()
         && (metadata == null || canFetchMetadata(peerId, stamp, metadata))
-        && fetches.tryStartFetch(peerId, runtime.clock().getMonotonicNanos())) {
+        && (hasRecentEcho ? fetches : unconfirmedFetches)
+            .tryStartFetch(peerId, runtime.clock().getMonotonicNanos())) {
       channel.sendMessage(peerId, new Fetch());
     }
   }
@@ -560,6 +563,7 @@ public final class ControlPlane {
       checkFeatureLevel(metadata);
       publishedVersion = metadata.version();
       fetches.resetBackoff();
+      unconfirmedFetches.resetBackoff();
       updateNodes(metadata);
       progress.removeDroppedViews(metadata.catalog());
       host.onMetadataChanged(metadata);

@@ -6,9 +6,11 @@ package io.freshpipe.core.control;
  * @param keepsClockVote whether the node is {@code DOWN}, and still counts in {@link ClockVoters}
  */
 public record NodeEntry(NodeInfo info, NodeState state, boolean keepsClockVote) {
-public NodeEntry(NodeInfo info, NodeState state) { this(info, state, false); }
+  public NodeEntry(NodeInfo info, NodeState state) {
+    this(info, state, false);
+  }
 
-public int id() {
+  public int id() {
     return info.id();
   }
 

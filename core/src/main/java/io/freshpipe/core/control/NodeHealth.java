@@ -18,7 +18,8 @@ public record NodeHealth(
     @Nullable String startingReason,
     List<BlockedProducer> blockedProducers,
     Map<String, Integer> rejectedRecordCounts,
-    @Nullable String clockProblem, boolean hasWrongClock,
+    @Nullable String clockProblem,
+    boolean hasWrongClock,
     List<Integer> oversizedGroupIds,
     List<TopicReaderStatus> topicReaders) {
   public static final NodeHealth HEALTHY =

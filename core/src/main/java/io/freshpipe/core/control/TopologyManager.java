@@ -222,7 +222,9 @@ final class TopologyManager {
       NodeInfo info =
           registrations.getOrDefault(
               node.id(), addresses.eraseWithheldAddress(node.info(), metadata));
-      NodeEntry updated = new NodeEntry(info, state, state == NodeState.DOWN && keepsClockVote(node, metadata, nowNanos));
+      NodeEntry updated =
+          new NodeEntry(
+              info, state, state == NodeState.DOWN && keepsClockVote(node, metadata, nowNanos));
       if (!updated.equals(node)) {
         changedNodes.add(updated);
       }
@@ -237,16 +239,19 @@ final class TopologyManager {
   }
 
   /** A node that is gone for good must lose its vote, or a cold start could find no majority. */
-private boolean keepsClockVote(NodeEntry downNode, ClusterMetadata metadata, long nowNanos) {
-return downNode.state() == NodeState.UP || (downNode.keepsClockVote() && (tracker.getAbsenceNanos(downNode.id(), nowNanos) <= replacementDelayNanos || !ClockVoters.areMostRunningClocksRight(metadata, this::hasRightClock)));
-}
+  private boolean keepsClockVote(NodeEntry downNode, ClusterMetadata metadata, long nowNanos) {
+    return downNode.state() == NodeState.UP
+        || (downNode.keepsClockVote()
+            && (tracker.getAbsenceNanos(downNode.id(), nowNanos) <= replacementDelayNanos
+                || !ClockVoters.areMostRunningClocksRight(metadata, this::hasRightClock)));
+  }
 
-private boolean hasRightClock(int nodeId) {
-IndexedReport report = tracker.getReports().get(nodeId);
-return report != null && !report.getReport().health().hasWrongClock();
-}
+  private boolean hasRightClock(int nodeId) {
+    IndexedReport report = tracker.getReports().get(nodeId);
+    return report != null && !report.getReport().health().hasWrongClock();
+  }
 
-private PlacementPlanner.Input createInput(
+  private PlacementPlanner.Input createInput(
       ClusterMetadata metadata, long delayNanos, long nowNanos) {
     Set<Integer> unresponsiveNodeIds = new TreeSet<>();
     Set<Integer> expiredIds = new TreeSet<>();

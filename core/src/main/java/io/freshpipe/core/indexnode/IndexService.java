@@ -96,7 +96,8 @@ public final class IndexService {
       }
       if (reason == null
           && copy.index().getMark().watermark().computeBoundNanos(host.getNowNanos())
-              > FreshnessBudget.MAX_PROOF_AGE_NANOS) { reason = "the watermark is older than the budget";
+              > FreshnessBudget.MAX_PROOF_AGE_NANOS) {
+        reason = "the watermark is older than the budget";
       }
       if (reason != null) {
         return "partition " + copy.partition() + ": " + reason;

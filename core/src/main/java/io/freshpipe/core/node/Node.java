@@ -540,7 +540,7 @@ public final class Node {
       context
           .getPeerVersions()
           .recordFrame(stamp, metadata.version(), context.getMetadataVersion());
-      control.onPeerMetadata(stamp.senderId(), metadata);
+      control.onPeerMetadata(stamp.senderId(), metadata, stamp.hasRecentEcho());
       sources.onFrame(stamp);
     }
 

@@ -258,7 +258,9 @@ final class NodeMonitor {
         startingReason,
         producers.listBlockedProducers(),
         countRejectedRecords(),
-        findClockProblem(), !context.getClusterClock().isOwnClockRight(), listOversizedGroupIds(),
+        findClockProblem(),
+        !context.getClusterClock().isOwnClockRight(),
+        listOversizedGroupIds(),
         topicReaders);
   }
 

@@ -19,7 +19,7 @@ public final class VersionReservations {
 
   /**
    * Replaces the oldest reservations by one range of numbers for each view, in which no definition
-   * is accepted. 
+   * is accepted.
    */
   public static Catalog mergeOldest(Catalog catalog) {
     List<DroppedVersion> reservations = catalog.droppedVersions();

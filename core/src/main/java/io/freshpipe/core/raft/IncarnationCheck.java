@@ -60,8 +60,7 @@ final class IncarnationCheck {
 
   private boolean hasReported(int peerId, Map<Integer, Long> expected) {
     Map<Integer, Long> reported = incarnationsByReporter.get(peerId);
-    
-    return reported != null
-        && reported.entrySet().containsAll(expected.entrySet());
+
+    return reported != null && reported.entrySet().containsAll(expected.entrySet());
   }
 }

@@ -112,9 +112,11 @@ public final class ClusterClock {
     return lossDetectedNanos;
   }
 
-  public boolean isOwnClockRight() { return isTrusted && Math.abs(ownErrorMillis) < AGREEMENT_MILLIS; }
+  public boolean isOwnClockRight() {
+    return isTrusted && Math.abs(ownErrorMillis) < AGREEMENT_MILLIS;
+  }
 
-public void setVoters(ClockVoterSet newVoters) {
+  public void setVoters(ClockVoterSet newVoters) {
     if (!newVoters.equals(voters)) {
       voters = newVoters;
       refreshDeadlineNanos = 0;

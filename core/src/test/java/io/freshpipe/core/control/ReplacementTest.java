@@ -43,7 +43,13 @@ class ReplacementTest {
       node = cluster.restartNode(node);
       node.health =
           new NodeHealth(
-              becomesReady ? null : "catching up", List.of(), Map.of(), null, false, List.of(), List.of());
+              becomesReady ? null : "catching up",
+              List.of(),
+              Map.of(),
+              null,
+              false,
+              List.of(),
+              List.of());
       cluster.runFor(2000);
     }
 

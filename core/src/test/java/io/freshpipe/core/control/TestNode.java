@@ -177,7 +177,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
             recipient.senderIds.add(info.id());
             recipient.receivedBytes += payload.length;
             recipient.control.onMessage(info.id(), payload);
-            recipient.control.onPeerMetadata(info.id(), metadata);
+            recipient.control.onPeerMetadata(info.id(), metadata, true);
           });
     }
   }
@@ -344,7 +344,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         this,
         peerId,
         recipient -> {
-          recipient.control.onPeerMetadata(info.id(), metadata);
+          recipient.control.onPeerMetadata(info.id(), metadata, true);
           recipient.control.recordMetadataReplica(info.id());
           FrameStamp stamp = new FrameStamp(info.id(), sentNanos, sentNanos, getNowNanos());
           if (recipient.group != null) {

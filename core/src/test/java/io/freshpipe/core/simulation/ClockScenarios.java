@@ -1,11 +1,8 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.control.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Scenarios with several wrong wall clocks. */
 final class ClockScenarios {
@@ -36,5 +33,4 @@ final class ClockScenarios {
     context.runBetween(1000, 2000);
     machines.forEach(machine -> machine.setWallErrorMillis(0));
   }
-
 }

@@ -74,6 +74,7 @@ class MissedCommandTest {
 
     Response response = test.sendRequest(nodeId, createLatestRead(Catalog.ACTIVE_VERSION));
 
+    assertThat(response).isInstanceOf(Response.Context.class);
     assertThat(((Response.Context) response).viewId())
         .isEqualTo(getMetadata().catalog().findView("cards", 2).definition().id());
   }

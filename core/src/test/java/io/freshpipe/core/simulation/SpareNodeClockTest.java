@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.node.NodeInspector;
-import java.util.List;
 import io.freshpipe.core.partition.LogTuning;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seven nodes have one partition, so some of them host nothing. */
 class SpareNodeClockTest {
-  @AutoClose private final DirectedCluster nodes = new DirectedCluster(new SimulatedCluster.Shape(7, 0, 1, Timeline.MILLISECOND, 1L << 30, 1L << 30, 20_000, LogTuning.DEFAULT));
+  @AutoClose
+  private final DirectedCluster nodes =
+      new DirectedCluster(
+          new SimulatedCluster.Shape(
+              7, 0, 1, Timeline.MILLISECOND, 1L << 30, 1L << 30, 20_000, LogTuning.DEFAULT));
 
   @Test
   void threeWrongClocksOfSevenChangeNoTime() {
@@ -25,23 +28,25 @@ class SpareNodeClockTest {
     assertThat(computeTimeErrorMillis(2)).isBetween(-100L, 100L);
   }
 
-  @Test void spareNodesLoseTheirVotesOnlyOnceMostRunningClocksAreRight() {
-computeTimeErrorMillis(2);
-nodes.timeline.runFor(30 * SECOND);
-assertThat(computeTimeErrorMillis(0)).isBetween(-100L, 100L);
+  @Test
+  void spareNodesLoseTheirVotesOnlyOnceMostRunningClocksAreRight() {
+    computeTimeErrorMillis(2);
+    nodes.timeline.runFor(30 * SECOND);
+    assertThat(computeTimeErrorMillis(0)).isBetween(-100L, 100L);
 
-nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(0));
-nodes.timeline.runFor(15 * SECOND);
+    nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(0));
+    nodes.timeline.runFor(15 * SECOND);
 
-// Three nodes are a majority of the five remaining voters, but not of seven.
-List<Integer> hostIds = nodes.cluster.getNewestMetadata().getPlacement(0).hosts();
-nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
-hostIds.forEach(id -> getMachine(id).startProcess());
-nodes.timeline.runFor(10 * SECOND);
-assertThat(nodes.cluster.findProcess(hostIds.getFirst()).getNode().findUnreadyReason()).isNull();
-}
+    // Three nodes are a majority of the five remaining voters, but not of seven.
+    List<Integer> hostIds = nodes.cluster.getNewestMetadata().getPlacement(0).hosts();
+    nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    hostIds.forEach(id -> getMachine(id).startProcess());
+    nodes.timeline.runFor(10 * SECOND);
+    assertThat(nodes.cluster.findProcess(hostIds.getFirst()).getNode().findUnreadyReason())
+        .isNull();
+  }
 
-private long computeTimeErrorMillis(int downCount) {
+  private long computeTimeErrorMillis(int downCount) {
     Placement placement = nodes.cluster.getNewestMetadata().getPlacement(0);
     List<Integer> metadataIds = nodes.cluster.getNewestMetadata().metadataPlacement().hosts();
     nodes.listNodesExcept(placement.hosts()).stream()

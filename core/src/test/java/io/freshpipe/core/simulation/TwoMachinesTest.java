@@ -2,12 +2,14 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.protocol.message.ReadArguments;
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -23,18 +25,35 @@ class TwoMachinesTest {
     nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
     nodes.waitUntilReady("card", 1);
 
+    List<SimulatedClient> clients =
+        List.of(
+            new SimulatedClient(nodes.cluster, 200, 1), new SimulatedClient(nodes.cluster, 201, 2));
+    nodes.timeline.runFor(SECOND);
     getMachine(3).killProcess();
 
     for (int i = 0; i < 200; i++) {
       long startNanos = nodes.timeline.getNowNanos();
-      Request read =
-          new Request.Read(
-              1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 50, 750, false, ReadArguments.NONE);
+      // This is the request that a client sends when it has no second clock.
+      Request read = new Request.Read(1, 0, "card", 1, new byte[] {'c'}, 0, true, 750);
       assertThat(((Response.Context) nodes.sendRequest(1 + i % 2, read)).boundNanos())
           .isLessThan(SECOND);
       assertThat(nodes.timeline.getNowNanos() - startNanos)
-          .as("read %d; only a client's first may wait for an election", i)
-          .isLessThan(i < clients.size() ? SECOND : 15 * MILLISECOND);
+          .as("read %d; only the first may wait for an election", i)
+          .isLessThan(i == 0 ? SECOND : 15 * MILLISECOND);
+
+      List<DecisionContext> contexts = new ArrayList<>();
+      SimulatedClient client = clients.get(i % 2);
+      client.runOnLoop(
+          () ->
+              client
+                  .getCore()
+                  .read(List.of(new KeyRead("card", "c")), ReadOptions.DEFAULT, contexts::add));
+      while (contexts.isEmpty()) {
+        nodes.timeline.runFor(MILLISECOND);
+      }
+
+      assertThat(contexts.getFirst().results().getFirst().stalenessBoundMillis().orElseThrow())
+          .isLessThan(1000);
       nodes.timeline.runFor(17 * MILLISECOND);
     }
   }

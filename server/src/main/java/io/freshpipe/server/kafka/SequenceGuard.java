@@ -43,7 +43,8 @@ final class SequenceGuard {
    *
    * @param sequence identifies the topic by its name, since a producer continues its numbers when
    *     the stream is created again
-   * @param streamSequence identifies it by the stream's id, which shows that the stream was created again
+   * @param streamSequence identifies it by the stream's id, which shows that the stream was created
+   *     again
    */
   record Range(
       ProducerSequence sequence,

@@ -10,19 +10,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class IdentityVersionTest {
-@TempDir private Path root;
+  @TempDir private Path root;
 
-@Test void openingRaisesTheVersionThatEarlierReleasesRequire() throws IOException {
-Path file = Files.writeString(root.resolve("identity"), "format_version=1 cluster_id=c node_id=1");
+  @Test
+  void openingRaisesTheVersionThatEarlierReleasesRequire() throws IOException {
+    Path file =
+        Files.writeString(root.resolve("identity"), "format_version=1 cluster_id=c node_id=1");
 
-DataDirectory.openDirectory(root, "c", 1).close();
+    DataDirectory.openDirectory(root, "c", 1).close();
 
-assertThat(file).hasContent("format_version=2 cluster_id=c node_id=1");
-}
+    assertThat(file).hasContent("format_version=2 cluster_id=c node_id=1");
+  }
 
-@Test void laterVersionIsRefused() throws IOException {
-Files.writeString(root.resolve("identity"), "format_version=3 cluster_id=c node_id=1");
+  @Test
+  void laterVersionIsRefused() throws IOException {
+    Files.writeString(root.resolve("identity"), "format_version=3 cluster_id=c node_id=1");
 
-assertThatThrownBy(() -> DataDirectory.openDirectory(root, "c", 1)).hasMessageContaining("format_version=3");
-}
+    assertThatThrownBy(() -> DataDirectory.openDirectory(root, "c", 1))
+        .hasMessageContaining("format_version=3");
+  }
 }

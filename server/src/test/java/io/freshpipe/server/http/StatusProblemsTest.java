@@ -44,7 +44,8 @@ class StatusProblemsTest {
     assertThat(
             describeState(
                 NodeState.UP,
-                new NodeHealth("catching up", List.of(), Map.of(), null, false, List.of(), List.of())))
+                new NodeHealth(
+                    "catching up", List.of(), Map.of(), null, false, List.of(), List.of())))
         .isEqualTo("STARTING");
     assertThat(describeState(NodeState.UP, NodeHealth.HEALTHY)).isEqualTo("UP");
   }
