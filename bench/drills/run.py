@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 import backup
+import bursts
 import membership
 import overload
 import recovery
@@ -20,7 +21,7 @@ from harness import Drill
 
 DRILLS = {
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
-    **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS,
+    **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS,
 }
 
 

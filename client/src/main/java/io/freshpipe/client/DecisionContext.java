@@ -2,14 +2,21 @@ package io.freshpipe.client;
 
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answers to one decision's reads, in request order.
  *
  * @param waitedMillis a lower bound on the time from the call to the instant at which the bounds
  *     hold
+ * @param write the result of the decision's event, or null if it has none
  */
-public record DecisionContext(List<ReadResult> results, long waitedMillis) {
+public record DecisionContext(
+    List<ReadResult> results, long waitedMillis, @Nullable WriteResult write) {
+  public DecisionContext(List<ReadResult> results, long waitedMillis) {
+    this(results, waitedMillis, null);
+  }
+
   public DecisionContext(List<ReadResult> results) {
     this(results, 0);
   }

@@ -1,6 +1,7 @@
 package io.freshpipe.client;
 
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +173,14 @@ public final class EncodedEvent {
   /** Returns whether the event is provisional, and {@code catalog} lacks its stream. */
   public boolean hasUnknownStream(Catalog catalog) {
     return input != null && catalog.findStream(input.stream()) == null;
+  }
+
+  /** Returns the event's stream, or null if it names none of {@code catalog}. */
+  public @Nullable StreamSchema findStream(Catalog catalog) {
+    if (layout != null) {
+      return layout.getSchema();
+    }
+    return input == null ? null : catalog.findStream(input.stream());
   }
 
   /** Returns whether the event's records, if it has any, keep their meaning in {@code catalog}. */

@@ -167,20 +167,44 @@ public final class EventBuilder {
             value != null
                 && !value.equals(values[i])
                 && !(value instanceof Long && values[i] instanceof Number);
-        if (value instanceof String text) {
-          setString(i, text);
-        } else if (value instanceof Long number) {
-          setLong(i, number);
-        } else if (value instanceof Double number) {
-          setDouble(i, number);
-        } else if (value instanceof Boolean flag) {
-          setBoolean(i, flag);
-        }
+        setValue(i, value);
       }
     } catch (InvalidInputException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }
     return encodeEvent(hasConvertedValue);
+  }
+
+  /**
+   * See {@link EventEncoder#encodeValidFields}. Throws {@link IllegalArgumentException} without a
+   * key.
+   */
+  List<EncodedEvent.KeyRecord> encodeValidFields(@Nullable Object[] values) {
+    begin("", encoder.getClusterTimeMillis());
+    recordWriter.beginEvent(new byte[0], eventTime);
+    for (int i = 0; i < isPresent.length; i++) {
+      try {
+        setValue(i, mapping.getProperties().get(i).convertValue(values[i]));
+        clearEmptyKeys();
+        encodeField(i);
+      } catch (IllegalArgumentException e) {
+        isPresent[i] = false;
+        encodeField(i);
+      }
+    }
+    return encodeRecords();
+  }
+
+  private void setValue(int fieldIndex, @Nullable Object value) {
+    if (value instanceof String text) {
+      setString(fieldIndex, text);
+    } else if (value instanceof Long number) {
+      setLong(fieldIndex, number);
+    } else if (value instanceof Double number) {
+      setDouble(fieldIndex, number);
+    } else if (value instanceof Boolean flag) {
+      setBoolean(fieldIndex, flag);
+    }
   }
 
   private static long parseTimeField(

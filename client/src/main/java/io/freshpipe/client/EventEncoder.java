@@ -4,6 +4,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -91,6 +92,26 @@ public final class EventEncoder {
         ? event
         : event.applySelection(
             encode(input.stream(), input.properties(), input.importStartMillis()));
+  }
+
+  /**
+   * Returns the records from which a decision takes its keys and request fields. For an invalid
+   * event, they have the fields that are valid, and must not be written.
+   */
+  public List<EncodedEvent.KeyRecord> encodeValidFields(EncodedEvent event) {
+    EncodedEvent.Input input = event.getError() == null ? null : event.getInput();
+    StreamSchema schema = input == null ? null : findStream(input.stream());
+    if (input == null || schema == null) {
+      return event.getRecords();
+    }
+    InputMapping mapping = getMapping(schema);
+    try {
+      return newEventBuilder(mapping, OptionalLong.empty())
+          .encodeValidFields(mapping.matchNames(input.properties()).values());
+    } catch (IllegalArgumentException e) {
+      // The event has no usable key, and its result says why.
+      return List.of();
+    }
   }
 
   /** Throws {@link IllegalArgumentException} if the catalog has no such stream. */

@@ -30,6 +30,10 @@ final class EventLayout {
     lastCompatibleSchema = schema;
   }
 
+  StreamSchema getSchema() {
+    return schema;
+  }
+
   StreamFingerprint computeFingerprint() {
     return StreamFingerprint.of(schema, schema.fields().size());
   }

@@ -406,6 +406,37 @@ public final class FreshpipeClient implements AutoCloseable {
     return readBlocking(reads, ReadOptions.DEFAULT);
   }
 
+  /**
+   * Writes an event and reads its context, in one round trip. A read of one of the event's keys is
+   * answered just before the event, unless {@link ReadResult#beforeWrite} is false. The event does
+   * not wait for earlier writes that are unacknowledged. It is not sent if a read is invalid.
+   */
+  public CompletableFuture<DecisionContext> decide(
+      EncodedEvent event, List<KeyRead> reads, ReadOptions options) {
+    return submitDecision(event, false, reads, options);
+  }
+
+  public CompletableFuture<DecisionContext> decide(EncodedEvent event, List<KeyRead> reads) {
+    return decide(event, reads, ReadOptions.DEFAULT);
+  }
+
+  public DecisionContext decideBlocking(
+      EncodedEvent event, List<KeyRead> reads, ReadOptions options) {
+    return awaitResult(decide(event, reads, options));
+  }
+
+  /** Like {@link #decide}, but a duplicate gets its first copy's context while that is fresh. */
+  public CompletableFuture<DecisionContext> retryDecision(
+      EncodedEvent event, List<KeyRead> reads, ReadOptions options) {
+    return submitDecision(event, true, reads, options);
+  }
+
+  private CompletableFuture<DecisionContext> submitDecision(
+      EncodedEvent event, boolean isRetry, List<KeyRead> reads, ReadOptions options) {
+    List<KeyRead> copy = List.copyOf(reads);
+    return driver.submit(future -> core.decide(event, isRetry, copy, options, future::complete));
+  }
+
   /** Asks every replica of a partition for its status, and waits at most 500 ms. */
   public CompletableFuture<List<ReplicaInspection>> inspectPartition(int partition) {
     return driver.submit(future -> core.inspectPartition(partition, future::complete));

@@ -15,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param version a view version, or {@link Catalog#ACTIVE_VERSION}
  * @param group a string, number or boolean for each part of the view's {@code group_by}
  * @param features the names of the features to return, or empty for all
+ * @param usesEventKey whether the key and the group come from the event of {@link
+ *     FreshpipeClient#decide}
  */
 public record KeyRead(
     String view,
     int version,
     @Nullable String key,
     List<@Nullable Object> group,
-    List<String> features) {
+    List<String> features,
+    boolean usesEventKey) {
   /** Throws {@link IllegalArgumentException} for a negative version or an invalid name or key. */
   public KeyRead {
     if (version < 0) {
@@ -47,6 +50,15 @@ public record KeyRead(
             : Collections.unmodifiableList(new ArrayList<>(group));
   }
 
+  public KeyRead(
+      String view,
+      int version,
+      @Nullable String key,
+      List<@Nullable Object> group,
+      List<String> features) {
+    this(view, version, key, group, features, false);
+  }
+
   public KeyRead(String view, int version, @Nullable String key) {
     this(view, version, key, Collections.emptyList(), List.of());
   }
@@ -56,12 +68,21 @@ public record KeyRead(
     this(view, Catalog.ACTIVE_VERSION, key);
   }
 
+  /** Reads the view's active version by the key of the decision's event. */
+  public static KeyRead ofEvent(String view) {
+    return ofEvent(view, Catalog.ACTIVE_VERSION);
+  }
+
+  public static KeyRead ofEvent(String view, int version) {
+    return new KeyRead(view, version, null, Collections.emptyList(), List.of(), true);
+  }
+
   public KeyRead withGroup(@Nullable Object... parts) {
-    return new KeyRead(view, version, key, Arrays.asList(parts), features);
+    return new KeyRead(view, version, key, Arrays.asList(parts), features, usesEventKey);
   }
 
   public KeyRead withFeatures(String... names) {
-    return new KeyRead(view, version, key, group, List.of(names));
+    return new KeyRead(view, version, key, group, List.of(names), usesEventKey);
   }
 
   public boolean hasNullKeyPart() {

@@ -5,10 +5,12 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.ReadArguments;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,24 @@ public final class ReadArgumentEncoder {
   public static ReadArguments encode(
       ViewDefinition view, KeyRead read, Map<String, @Nullable Object> request) {
     return new ReadArguments(
-        convertGroup(view, read.group()), convertRequest(view, request), read.features());
+        read.usesEventKey() && read.group().isEmpty()
+            ? List.of()
+            : convertGroup(view, read.group()),
+        convertRequest(view, request),
+        read.features());
+  }
+
+  /** Returns an error if {@code read} selects a feature that {@code view} lacks. */
+  public static @Nullable String describeUnknownFeature(ViewDefinition view, KeyRead read) {
+    Set<String> names =
+        read.features().isEmpty() ? Set.of() : new HashSet<>(view.listAnswerNames());
+    for (String name : read.features()) {
+      if (!names.contains(name)) {
+        return "version %d of view '%s' has no feature '%s'"
+            .formatted(view.version(), read.view(), name);
+      }
+    }
+    return null;
   }
 
   private static List<Object> convertGroup(ViewDefinition view, List<@Nullable Object> parts) {

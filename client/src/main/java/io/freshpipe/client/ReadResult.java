@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param cause null if {@code FRESH} or {@code SKIPPED}
  * @param error describes {@code cause}, and names the partition and the stage or source
  * @param group the parts of the key that follow {@code key}
+ * @param beforeWrite whether the answer is at the position just before the decision's event
  */
 public record ReadResult(
     String view,
@@ -32,7 +33,8 @@ public record ReadResult(
     Features features,
     @Nullable ReadCause cause,
     @Nullable String error,
-    List<@Nullable Object> group) {
+    List<@Nullable Object> group,
+    boolean beforeWrite) {
   /** Creates the result for a view without {@code group_by}. */
   public ReadResult(
       String view,
@@ -60,6 +62,7 @@ public record ReadResult(
         features,
         cause,
         error,
-        Collections.emptyList());
+        Collections.emptyList(),
+        false);
   }
 }

@@ -78,7 +78,8 @@ record Answer(
             new byte[0],
             context.viewFingerprint(),
             context.clockLimits(),
-            context.historyId());
+            context.historyId(),
+            context.group());
     return new Answer(nodeId, view, header, nodeBoundNanos, sentAt, receivedAt);
   }
 }

@@ -9,12 +9,14 @@ import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.StoredKeys;
+import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,11 +38,13 @@ final class Decision {
   private final CoreContext context;
   private final ReplicaSelector selector;
   private final AnswerBudget budget;
+  private final @Nullable DecisionWrite write;
   private final List<KeyRead> reads;
   private final ReadOptions options;
   private final Session session;
   private Consumer<DecisionContext> callback;
-  private final long deadline;
+  private final long startedAt;
+  private long deadline;
   private final Scheduler.Timer advanceTimer;
   private final Runnable refreshWaiter = this::resumeAfterRefresh;
   // By index in reads. A read of an unknown view has no entry.
@@ -57,6 +61,7 @@ final class Decision {
       CoreContext context,
       ReplicaSelector selector,
       AnswerBudget budget,
+      @Nullable DecisionWrite write,
       List<KeyRead> reads,
       ReadOptions options,
       Session session,
@@ -64,11 +69,13 @@ final class Decision {
     this.context = context;
     this.selector = selector;
     this.budget = budget;
-    this.reads = reads;
+    this.write = write;
+    this.reads = new ArrayList<>(reads);
     this.options = options;
     this.session = session;
     this.callback = callback;
-    deadline = context.scheduler().getNow() + options.timeout().toNanos();
+    startedAt = context.scheduler().getNow();
+    deadline = startedAt + options.timeout().toNanos();
     advanceTimer = context.scheduler().createTimeout(this::deliverOrSendReads);
   }
 
@@ -99,11 +106,12 @@ final class Decision {
         Features.EMPTY,
         cause,
         error,
-        read.group());
+        read.group(),
+        false);
   }
 
   void start() {
-    if (isTableSufficient()) {
+    if (isTableSufficient() && (write == null || !write.needsRefresh())) {
       startReads();
     } else {
       awaitRefresh();
@@ -111,7 +119,7 @@ final class Decision {
   }
 
   private boolean isTableSufficient() {
-    return areViewsKnown() && tryEnterHistory(null);
+    return isCatalogSufficient() && tryEnterHistory(null);
   }
 
   private boolean tryEnterHistory(@Nullable HistoryId discardedId) {
@@ -135,8 +143,14 @@ final class Decision {
     }
   }
 
-  private boolean areViewsKnown() {
-    return reads.stream().allMatch(read -> findView(read) != null);
+  private boolean isCatalogSufficient() {
+    for (KeyRead read : reads) {
+      ViewEntry view = findView(read);
+      if (view == null || (write != null && write.findReadError(read, view.definition()) != null)) {
+        return false;
+      }
+    }
+    return write == null || (context.routing().findTable() != null && !write.hasUnknownStream());
   }
 
   private @Nullable ViewEntry findView(KeyRead read) {
@@ -147,6 +161,19 @@ final class Decision {
   private void startReads() {
     isStarted = true;
     RoutingTable table = context.routing().findTable();
+    if (write != null) {
+      write.encodeEvent();
+      for (int i = 0; i < reads.size(); i++) {
+        ViewEntry view = findView(reads.get(i));
+        if (view != null) {
+          reads.set(i, write.resolveKey(reads.get(i), view.definition()));
+          String error = write.findReadError(reads.get(i), view.definition());
+          if (error != null) {
+            errorsByInvalidRead.put(reads.get(i), error);
+          }
+        }
+      }
+    }
     if (table != null && !reads.stream().allMatch(KeyRead::hasNullKeyPart)) {
       historyId = table.history().getCurrentId();
       isSessionReset = session.takeUnreportedReset();
@@ -154,11 +181,30 @@ final class Decision {
     Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
     for (int i = 0; i < reads.size() && !isSessionReset; i++) {
       ViewEntry view = findView(reads.get(i));
-      if (view != null && !reads.get(i).hasNullKeyPart()) {
+      if (view != null && !reads.get(i).hasNullKeyPart() && !isInvalid(reads.get(i))) {
         startRead(i, view.definition(), lastReadByKey);
       }
     }
+    if (write != null && !write.isStarted()) {
+      startWrite(write);
+    }
     requestAdvance();
+  }
+
+  private boolean isInvalid(KeyRead read) {
+    return !errorsByInvalidRead.isEmpty() && errorsByInvalidRead.containsKey(read);
+  }
+
+  /** A decision that is refused at once writes nothing, so that its repetition is no duplicate. */
+  private void startWrite(DecisionWrite event) {
+    for (int i = 0; i < reads.size(); i++) {
+      String error = pendingReads.containsKey(i) ? null : refuseUnroutedRead(reads.get(i)).error();
+      if (error != null) {
+        event.failUnsentEvent(isSessionReset ? WriteStatus.UNKNOWN : WriteStatus.REJECTED, error);
+        return;
+      }
+    }
+    event.sendEvent(session, options.timeout(), this::requestAdvance);
   }
 
   private void startRead(
@@ -194,6 +240,9 @@ final class Decision {
             session,
             lastReadByKey.get(key),
             this::requestAdvance);
+    if (write != null) {
+      write.addRead(pendingRead, view.entity(), storedKey, deadline);
+    }
     pendingReads.put(index, pendingRead);
     lastReadByKey.put(key, pendingRead);
   }
@@ -235,9 +284,10 @@ final class Decision {
           unsettledReads.add(read);
         }
       }
+      deadline = write == null ? deadline : write.updateDeadline(deadline, now);
       isComplete =
           refusal != null
-              || unsettledReads.isEmpty()
+              || (unsettledReads.isEmpty() && (write == null || write.isSettled()))
               || now >= deadline
               || context.scheduler().isClosed();
       for (int i = 0; isComplete && i < reads.size(); i++) {
@@ -249,11 +299,12 @@ final class Decision {
       budget.releaseBytes();
       pendingReads.values().forEach(PendingRead::releaseFeatures);
       context.routing().cancelWaiter(refreshWaiter);
-      long waitedNanos = now - (deadline - options.timeout().toNanos());
+      long waitedNanos = now - startedAt;
       callback.accept(
           new DecisionContext(
               Collections.unmodifiableList(results),
-              (waitedNanos - waitedNanos / Answer.DRIFT_DIVISOR) / Scheduler.MILLISECOND));
+              (waitedNanos - waitedNanos / Answer.DRIFT_DIVISOR) / Scheduler.MILLISECOND,
+              write == null ? null : write.finishWrite(Duration.ofNanos(deadline - startedAt))));
       // An unanswered attempt refers to this decision, and the callback to the results.
       callback = decision -> {};
       return;
@@ -301,7 +352,7 @@ final class Decision {
   }
 
   private ReadResult refuseUnroutedRead(KeyRead read) {
-    if (read.hasNullKeyPart() && findView(read) != null) {
+    if (isStarted && read.hasNullKeyPart() && findView(read) != null && !isInvalid(read)) {
       return createSkippedResult(read);
     }
     if (isSessionReset) {

@@ -49,6 +49,7 @@ final class PartitionWriter {
   private final WriteRouter router;
   private final WriteRouter.Profile profile;
   private final int partition;
+  private final Route route;
   private final Deque<PendingRecord> queuedRecords = new ArrayDeque<>();
   private final Set<Integer> probedNodes = new HashSet<>();
   private final Scheduler.Timer probeTimer;
@@ -67,12 +68,22 @@ final class PartitionWriter {
   private int leaderId;
   private long backoff;
   private boolean isActive;
-  // The follower through which the last batch was acknowledged.
-  private int forwarderId = NodeAddress.NO_NODE;
+
   // Halved while the leader refuses batches as invalid, until the invalid record is alone.
   private int maxBatchRecords = Integer.MAX_VALUE;
   private @Nullable Batch batch;
   private String lastError = NO_RESPONSE;
+
+  /** What the concurrent writers of a partition have last learned. */
+  static final class Route {
+    private int leaderId;
+    // The follower through which the last batch was acknowledged.
+    private int forwarderId = NodeAddress.NO_NODE;
+
+    Route(int leaderId) {
+      this.leaderId = leaderId;
+    }
+  }
 
   private static final class Batch {
     final List<PendingRecord> records;
@@ -124,18 +135,29 @@ final class PartitionWriter {
       WriteRouter router,
       WriteRouter.Profile profile,
       int partition,
+      Route route,
       @Nullable PartitionWriter mainWriter) {
+    this.route = route;
     this.mainWriter = mainWriter;
     this.context = context;
     this.router = router;
     this.profile = profile;
     this.partition = partition;
     sizer = new BatchSizer(profile.minBatchBytes(), profile.maxBatchBytes());
-    leaderId = context.routing().getReplicas(partition).get(0);
+    leaderId = route.leaderId;
     probeTimer = context.scheduler().createTimer(this::probeReplicas);
     backoffTimer = context.scheduler().createTimer(this::endBackoff);
     forwardingTimer = context.scheduler().createTimer(this::reuseForwarder);
     releaseTimer = context.scheduler().createTimer(this::releaseHeldRecords);
+  }
+
+  Route getRoute() {
+    return route;
+  }
+
+  /** Returns {@link Scheduler#DISTANT_PAST} if the writer has no batch. */
+  long getBatchFormedAt() {
+    return batch == null ? Scheduler.DISTANT_PAST : batch.formedAt;
   }
 
   String getLastError() {
@@ -159,6 +181,7 @@ final class PartitionWriter {
     if (!isActive) {
       waitingSince = context.scheduler().getNow();
       drainRate.startBacklog(waitingSince);
+      leaderId = route.leaderId;
       startNextBatch();
     }
   }
@@ -196,6 +219,10 @@ final class PartitionWriter {
     }
     while (batch.records.get(batch.abandonedPrefixLength).isAbandoned()) {
       if (++batch.abandonedPrefixLength == batch.records.size()) {
+        // With timeouts below the probe interval, the writer would never leave a silent leader.
+        if (profile.isDecision() && !context.scheduler().isClosed()) {
+          probeReplicas();
+        }
         startNextBatch();
         return;
       }
@@ -225,6 +252,9 @@ final class PartitionWriter {
       return 0;
     }
     sentBatch.pendingNodes.add(nodeId);
+    if (profile.isDecision()) {
+      sentBatch.records.forEach(record -> record.prepareSend(nodeId));
+    }
     sendAttempt(
         sentBatch,
         nodeId,
@@ -233,7 +263,7 @@ final class PartitionWriter {
           sentBatch.pendingNodes.remove(nodeId);
           router.getNodeQueue(nodeId).releaseBytes(sentBatch.bytes.length);
           if (response instanceof Response.Written) {
-            forwarderId = NodeAddress.NO_NODE;
+            route.forwarderId = NodeAddress.NO_NODE;
           }
           onResponse(sentBatch, nodeId, response);
         });
@@ -249,7 +279,7 @@ final class PartitionWriter {
     long waitedNanos = context.scheduler().getNow() - waitingSince;
     Set<Integer> pendingForwarders = batch == null ? Set.of() : batch.pendingForwarders;
     // A follower may not reach the leader either, so the next one gets a copy after another delay.
-    int delayCount = pendingForwarders.size() + (forwarderId == NodeAddress.NO_NODE ? 1 : 0);
+    int delayCount = pendingForwarders.size() + (route.forwarderId == NodeAddress.NO_NODE ? 1 : 0);
     int targetId = leaderId;
     if (followerId == targetId
         || pendingForwarders.contains(followerId)
@@ -269,15 +299,15 @@ final class PartitionWriter {
         response -> {
           sentBatch.pendingForwarders.remove(followerId);
           if (response instanceof Response.Written && sentBatch.equals(batch)) {
-            forwarderId = followerId;
+            route.forwarderId = followerId;
           }
           onResponse(sentBatch, targetId, response);
         });
   }
 
   private void reuseForwarder() {
-    if (isActive && context.routing().getReplicas(partition).contains(forwarderId)) {
-      forwardIfUnreachable(forwarderId);
+    if (isActive && context.routing().getReplicas(partition).contains(route.forwarderId)) {
+      forwardIfUnreachable(route.forwarderId);
     }
   }
 
@@ -302,7 +332,8 @@ final class PartitionWriter {
                     mainWriter == null && !profile.isBackfill(),
                     sentBatch.streams,
                     targetId,
-                    sentBatch.computeId()),
+                    sentBatch.computeId(),
+                    profile.isDecision()),
             handler);
   }
 
@@ -355,7 +386,7 @@ final class PartitionWriter {
     if (batch == null || !batch.pendingNodes.contains(nodeId)) {
       router.getNodeQueue(nodeId).addWriter(this);
     }
-    if (forwarderId != NodeAddress.NO_NODE) {
+    if (route.forwarderId != NodeAddress.NO_NODE) {
       Endpoint leader = context.pool().getEndpoint(nodeId, profile.isBackfill());
       forwardingTimer.scheduleAfter(
           Math.max(0, RECONNECT_WAIT_NANOS - leader.getUnansweredNanos()));
@@ -367,6 +398,7 @@ final class PartitionWriter {
     if (nodeId != leaderId) {
       router.getNodeQueue(leaderId).removeWriter(this);
       leaderId = nodeId;
+      route.leaderId = nodeId;
     }
   }
 
@@ -409,11 +441,7 @@ final class PartitionWriter {
     waitingSince = context.scheduler().getNow();
     drainRate.recordAcknowledgment(sentBatch.records.size(), waitingSince);
     router.recordAcknowledgment(waitingSince - sentBatch.formedAt);
-    long offset =
-        written.lastOffset()
-            - sentBatch.records.size()
-            + written.duplicates().cardinality()
-            + written.deferred().cardinality();
+    long offset = written.computePreviousOffset(sentBatch.records.size());
     List<RecordOutcome> outcomes =
         RecordOutcome.classifyRecords(
             sentBatch.records,
@@ -433,7 +461,8 @@ final class PartitionWriter {
 
   private void deferRecords(Batch sentBatch, BitSet indexes) {
     if (deferredWriter == null) {
-      deferredWriter = new PartitionWriter(context, router, profile, partition, this);
+      deferredWriter =
+          new PartitionWriter(context, router, profile, partition, new Route(leaderId), this);
     }
     if (!deferredWriter.isActive) {
       deferredWriter.setLeader(leaderId);
@@ -561,6 +590,11 @@ final class PartitionWriter {
     }
     if (response instanceof Response.Failure failure) {
       context.routing().observeVersion(nodeId, failure.metadataVersion());
+    } else if (response instanceof Response.ReplicaStatus status
+        && probedBatch != null
+        && probedBatch.abandonedPrefixLength == probedBatch.records.size()
+        && context.pool().hasNode(status.leaderId())) {
+      route.leaderId = status.leaderId();
     } else if (response instanceof Response.ReplicaStatus status
         && isActive
         && Objects.equals(probedBatch, batch)

@@ -7,6 +7,7 @@ import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.Limits;
 import io.freshpipe.client.OnStale;
+import io.freshpipe.client.ReadArgumentEncoder;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
@@ -18,6 +19,8 @@ import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadArguments;
+import io.freshpipe.protocol.message.ReadEvent;
+import io.freshpipe.protocol.message.ReadEvent.Position;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -32,6 +35,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingRead {
   // How long a stale answer waits for a silent replica that might be fresh.
-  private static final long GRACE_PERIOD_NANOS = 100 * MILLISECOND;
+  static final long GRACE_PERIOD_NANOS = 100 * MILLISECOND;
   static final long OVERDUE_DELAY_NANOS = 15 * MILLISECOND;
   private static final long MIN_BACKOFF_NANOS = 5 * MILLISECOND;
   private static final long MAX_BACKOFF_NANOS = 50 * MILLISECOND;
@@ -68,7 +72,7 @@ final class PendingRead {
   private final Session.KeyFloor floor;
   private final DeliveredAnswers.Entry equalReads;
   private final long sessionOffset;
-  private final boolean isLatest;
+
   // The decision's previous read of the same key, whose offset this one must not be below.
   private final @Nullable PendingRead previousRead;
   private final Map<Integer, ReadAttempt> pendingAttempts = new TreeMap<>();
@@ -78,6 +82,10 @@ final class PendingRead {
   private final BoundArguments initialArguments;
   private BoundArguments arguments;
   private @Nullable Answer bestAnswer;
+  private boolean isLatest;
+  private byte @Nullable [] eventRecord;
+  private @Nullable PositionRead positionRead;
+  private boolean hasNullGroup;
   private boolean isRowTooLarge;
   private boolean hasEnded;
   private ReadCause failureCause = ReadCause.UNAVAILABLE;
@@ -122,12 +130,35 @@ final class PendingRead {
     isLatest = options.consistency() == Consistency.LATEST || knownOffset.isEmpty();
   }
 
+  /** Lets the nodes take the group and request fields from a record of the decision's event. */
+  void setEventRecord(byte[] record) {
+    eventRecord = record;
+  }
+
+  void requireLatest() {
+    isLatest = true;
+  }
+
+  /** Makes this read's own attempts a fallback for those of the result. */
+  PositionRead createPositionRead(long deadline) {
+    positionRead = new PositionRead(context, selector, this, deadline, changeListener);
+    return positionRead;
+  }
+
+  int getPartition() {
+    return partition;
+  }
+
+  long getMaxStalenessNanos() {
+    return options.maxStaleness().toNanos();
+  }
+
   int getAnswerBytes() {
     int byteCount = bestAnswer == null ? 0 : bestAnswer.context().features().length;
     for (ReadAttempt attempt : pendingAttempts.values()) {
       byteCount = Math.max(byteCount, attempt.getAnswerBytes());
     }
-    return byteCount;
+    return byteCount + (positionRead == null ? 0 : positionRead.getAnswerBytes());
   }
 
   boolean isSent() {
@@ -149,11 +180,14 @@ final class PendingRead {
    */
   boolean checkSettled(long now) {
     if (previousRead != null) {
-      Answer previousAnswer = previousRead.bestAnswer;
+      Answer previousAnswer = previousRead.selectAnswer(now);
       previousReadOffset =
           previousAnswer == null
               ? previousRead.previousReadOffset
-              : previousAnswer.context().offset();
+              : Math.max(previousRead.previousReadOffset, previousAnswer.context().offset());
+    }
+    if (hasNullGroup || (positionRead != null && !positionRead.needsLatestRead(now))) {
+      return true;
     }
     adoptOvertakingAnswer(now);
     // Another client of the session may have seen a restore.
@@ -253,7 +287,14 @@ final class PendingRead {
             now,
             deadline,
             options.maxStaleness().toNanos(),
-            (id, isFallback) -> createRequest(id, sentArguments.values(), deadline, isFallback),
+            (id, isFallback) ->
+                createRequest(
+                    id,
+                    sentArguments.values(),
+                    Position.CURRENT,
+                    getMinOffset(),
+                    deadline,
+                    isFallback),
             response -> onResponse(nodeId, sentArguments, response));
     pendingAttempts.put(nodeId, attempt);
     if (!isLatest) {
@@ -262,10 +303,44 @@ final class PendingRead {
     attempt.sendRequest();
   }
 
+  /** Sends an attempt of the {@link PositionRead}. */
+  ReadAttempt sendPositionAttempt(
+      int nodeId,
+      Position position,
+      long minOffset,
+      long deadline,
+      BiConsumer<BoundArguments, Response> handler) {
+    long now = context.scheduler().getNow();
+    BoundArguments sentArguments = arguments;
+    ClockReadings readings = new ClockReadings(context, now);
+    if (position == Position.BEFORE_STORED_COPY) {
+      readings.requestPeerClocks(partition, nodeId);
+    }
+    ReadAttempt attempt =
+        new ReadAttempt(
+            context.scheduler(),
+            context.pool().getEndpoint(nodeId),
+            readings,
+            now,
+            deadline,
+            getMaxStalenessNanos(),
+            (id, isFallback) ->
+                createRequest(id, sentArguments.values(), position, minOffset, deadline, false),
+            response -> handler.accept(sentArguments, response));
+    attempt.sendRequest();
+    return attempt;
+  }
+
   private Request.Read createRequest(
-      long requestId, ReadArguments values, long deadline, boolean isFallback) {
+      long requestId,
+      ReadArguments values,
+      Position position,
+      long minOffset,
+      long deadline,
+      boolean isFallback) {
+    boolean readsLatest = isLatest && position == Position.CURRENT;
     long remainingNanos = Math.max(0, deadline - context.scheduler().getNow());
-    long maxWaitMillis = isLatest ? MAX_LATEST_WAIT_MILLIS : MAX_SESSION_WAIT_MILLIS;
+    long maxWaitMillis = readsLatest ? MAX_LATEST_WAIT_MILLIS : MAX_SESSION_WAIT_MILLIS;
     int waitMillis =
         (int)
             (Math.min(remainingNanos, isFallback ? BUDGET_NANOS : maxWaitMillis * MILLISECOND)
@@ -276,31 +351,53 @@ final class PendingRead {
         read.view(),
         read.version(),
         key,
-        getMinOffset(),
-        isLatest || isFallback,
+        minOffset,
+        readsLatest || isFallback,
         waitMillis,
         0,
         false,
-        values);
+        values,
+        eventRecord == null ? null : new ReadEvent(eventRecord, position));
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
   ReadResult deliver(long now, AnswerBudget.@Nullable Refusal refusal) {
+    boolean isBeforeWrite = findPositionAnswer(now) != null;
+    bestAnswer = selectAnswer(now);
     ReadResult result;
-    if (refusal != null) {
+    if (hasNullGroup) {
+      result = Decision.createSkippedResult(read);
+    } else if (refusal != null) {
       result = Decision.createRefusal(read, partition, refusal.cause(), refusal.error());
     } else {
-      result = bestAnswer == null ? createRefusal() : classifyFreshness(bestAnswer, now);
+      result =
+          bestAnswer == null ? createRefusal() : classifyFreshness(bestAnswer, isBeforeWrite, now);
     }
-    if (result.status() != ReadStatus.REFUSED) {
+    boolean hasFeatures = !hasNullGroup && result.status() != ReadStatus.REFUSED;
+    if (hasFeatures) {
       floor.recordDelivery(result.offset());
     }
     floor.release();
     boolean isShareable =
-        result.status() != ReadStatus.REFUSED
+        hasFeatures
+            && eventRecord == null
             && initialArguments.matchesView(Objects.requireNonNull(bestAnswer).view());
     equalReads.endRead(isShareable ? bestAnswer : null);
     return result;
+  }
+
+  private @Nullable Answer selectAnswer(long now) {
+    Answer positionAnswer = findPositionAnswer(now);
+    return positionAnswer == null ? bestAnswer : positionAnswer;
+  }
+
+  /** Returns the answer before the event, unless only the latest read is fresh. */
+  private @Nullable Answer findPositionAnswer(long now) {
+    Answer answer = positionRead == null ? null : positionRead.findAnswer();
+    if (answer == null || !answer.context().historyId().equals(session.getHistoryId())) {
+      return null;
+    }
+    return !isFresh(answer, now) && bestAnswer != null && isFresh(bestAnswer, now) ? null : answer;
   }
 
   /** Ends the read without a result. */
@@ -315,6 +412,9 @@ final class PendingRead {
    * answers the {@link AnswerBudget} no longer counts.
    */
   void releaseFeatures() {
+    if (positionRead != null) {
+      positionRead.cancel();
+    }
     hasEnded = true;
     pendingAttempts.forEach(
         (nodeId, attempt) -> {
@@ -363,7 +463,8 @@ final class PendingRead {
     changeListener.run();
   }
 
-  private void onAnswer(
+  /** Returns null if the response is not an answer to this read in the client's catalog. */
+  @Nullable Answer verifyAnswer(
       int nodeId,
       BoundArguments sentArguments,
       Response.Context response,
@@ -373,7 +474,7 @@ final class PendingRead {
       context.routing().requestRefresh(nodeId);
       errorsByNode.put(nodeId, "its history id differs from the client's");
       selector.recordFailure(nodeId, partition, now);
-      return;
+      return null;
     }
     long sentAt = attempt.getSentAt();
     long nodeBound =
@@ -387,19 +488,34 @@ final class PendingRead {
         || !view.definition().name().equals(read.view())) {
       errorsByNode.put(
           nodeId, "view id " + response.viewId() + " does not match the client's catalog");
-      return;
+      return null;
     }
     if (!matchesFingerprint(response, view)) {
       errorsByNode.put(
           nodeId,
           "its view definition or partition count differs from the client's;"
               + " create a new client after a cluster is rebuilt");
-      return;
+      return null;
     }
     if (!sentArguments.matchesView(view.definition())) {
       bindArgumentsAgain(nodeId, view.definition());
+      return null;
+    }
+    return new Answer(nodeId, view.definition(), response, summedBound, sentAt, now);
+  }
+
+  private void onAnswer(
+      int nodeId,
+      BoundArguments sentArguments,
+      Response.Context response,
+      ReadAttempt attempt,
+      long now) {
+    Answer answer = verifyAnswer(nodeId, sentArguments, response, attempt, now);
+    if (answer == null) {
       return;
     }
+    long summedBound = answer.nodeBoundNanos();
+    long nodeBound = summedBound - attempt.getPeerElapsedNanos();
     // A declared source delays every replica alike.
     boolean isLimitedByReplica = response.limitingSource() == null;
     if (isLimitedByReplica) {
@@ -409,7 +525,7 @@ final class PendingRead {
     }
     secondAnswerDeadline = 0;
     if (bestAnswer == null) {
-      recordFirstAnswer(sentAt, now);
+      recordFirstAnswer(answer.sentAt(), now);
       if (isLimitedByReplica
           && nodeBound > ReplicaSelector.LAG_THRESHOLD_NANOS
           && hasFresherReplica(nodeBound, now)
@@ -417,7 +533,6 @@ final class PendingRead {
         secondAnswerDeadline = now + selector.getHedgeDelay(isLatest);
       }
     }
-    Answer answer = new Answer(nodeId, view.definition(), response, summedBound, sentAt, now);
     if (bestAnswer == null
         || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
       bestAnswer = hasEnded ? answer.withoutFeatures() : answer;
@@ -468,6 +583,7 @@ final class PendingRead {
             code == ErrorCode.UNKNOWN_VIEW ? ReadCause.UNKNOWN_VIEW : ReadCause.VIEW_NOT_READY;
         graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD_NANOS);
       }
+      case NULL_GROUP -> hasNullGroup = true;
       case ROW_TOO_LARGE -> isRowTooLarge = true;
       case BEHIND -> {
         // No penalty: the offset may come from a forged token, and other sessions share the
@@ -482,7 +598,7 @@ final class PendingRead {
    * often be overtaken again.
    */
   private void adoptOvertakingAnswer(long now) {
-    Answer other = equalReads.findAnswer();
+    Answer other = eventRecord == null ? equalReads.findAnswer() : null;
     if (other == null
         || !other.context().historyId().equals(session.getHistoryId())
         || other.context().offset() < getMinOffset()
@@ -535,23 +651,14 @@ final class PendingRead {
     return Math.max(Math.max(sessionOffset, previousReadOffset), floor.getOffset());
   }
 
-  private boolean isFresh(Answer answer, long now) {
+  boolean isFresh(Answer answer, long now) {
     return answer.computeBoundMillis(now) <= options.maxStaleness().toMillis();
   }
 
-  private ReadResult classifyFreshness(Answer answer, long now) {
-    if (!read.features().isEmpty()) {
-      Set<String> names = new HashSet<>(answer.view().listAnswerNames());
-      for (String name : read.features()) {
-        if (!names.contains(name)) {
-          return Decision.createRefusal(
-              read,
-              partition,
-              ReadCause.INVALID_REQUEST,
-              "version %d of view '%s' has no feature '%s'"
-                  .formatted(answer.view().version(), read.view(), name));
-        }
-      }
+  private ReadResult classifyFreshness(Answer answer, boolean isBeforeWrite, long now) {
+    String featureError = ReadArgumentEncoder.describeUnknownFeature(answer.view(), read);
+    if (featureError != null) {
+      return Decision.createRefusal(read, partition, ReadCause.INVALID_REQUEST, featureError);
     }
     long boundMillis = answer.computeBoundMillis(now);
     ReadStatus status = ReadStatus.FRESH;
@@ -586,7 +693,10 @@ final class PendingRead {
             : new Features(answer.view(), answer.context().features(), read.features()),
         error == null ? null : ReadCause.BOUND_EXCEEDED,
         error,
-        read.group());
+        answer.context().group().isEmpty()
+            ? read.group()
+            : new ArrayList<@Nullable Object>(answer.context().group()),
+        isBeforeWrite && !isRefused);
   }
 
   private ReadResult createRefusal() {

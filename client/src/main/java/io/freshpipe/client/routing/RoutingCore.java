@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client's logic, with no I/O and no threads. Given the same clock readings, random numbers and
@@ -51,6 +52,7 @@ public final class RoutingCore {
   private final EventEncoder encoder;
   private final WriteRouter liveWrites;
   private final WriteRouter backfillWrites;
+  private final WriteRouter decisionWrites;
   private final ReplicaSelector selector;
   private final RandomGenerator random;
   private final int preferredNodeId;
@@ -105,6 +107,7 @@ public final class RoutingCore {
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
     liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
     backfillWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());
+    decisionWrites = new WriteRouter(context, WriteRouter.DECISION, encoder, Duration.ZERO);
     selector = new ReplicaSelector(context, random, config.preferredNodeId());
   }
 
@@ -163,6 +166,7 @@ public final class RoutingCore {
     liveWrites.write(
         events,
         options.session() == null ? options.withSession(defaultSession) : options,
+        RecordListener.NONE,
         callback);
   }
 
@@ -172,7 +176,7 @@ public final class RoutingCore {
   public void writeBackfill(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     checkOpen();
-    backfillWrites.write(events, options, callback);
+    backfillWrites.write(events, options, RecordListener.NONE, callback);
   }
 
   /** Sends another client's write once to its target node. The response has the write's id. */
@@ -183,6 +187,34 @@ public final class RoutingCore {
 
   /** Reads one decision. Throws {@link IllegalArgumentException} for too many reads. */
   public void read(List<KeyRead> reads, ReadOptions options, Consumer<DecisionContext> callback) {
+    for (KeyRead read : reads) {
+      if (read.usesEventKey()) {
+        throw new IllegalArgumentException(
+            "a read of view '" + read.view() + "' needs a key, since the call has no event");
+      }
+    }
+    startDecision(null, reads, options, callback);
+  }
+
+  /** Like {@link #read}, but writes {@code event} too, and reads its keys just before it. */
+  public void decide(
+      EncodedEvent event,
+      boolean isRetry,
+      List<KeyRead> reads,
+      ReadOptions options,
+      Consumer<DecisionContext> callback) {
+    startDecision(
+        new DecisionWrite(context, decisionWrites, encoder, event, isRetry, reads.size()),
+        reads,
+        options,
+        callback);
+  }
+
+  private void startDecision(
+      @Nullable DecisionWrite write,
+      List<KeyRead> reads,
+      ReadOptions options,
+      Consumer<DecisionContext> callback) {
     checkOpen();
     if (reads.size() > Limits.MAX_READS_PER_DECISION) {
       throw new IllegalArgumentException(
@@ -196,7 +228,8 @@ public final class RoutingCore {
             context,
             selector,
             new AnswerBudget(answerBytes),
-            List.copyOf(reads),
+            write,
+            reads,
             options,
             session == null ? defaultSession : session,
             callback)

@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +37,7 @@ final class WriteOperation {
   private WriteOptions options;
   private final Counters counters;
   private final EventEncoder encoder;
+  private RecordListener recordListener;
   private Consumer<List<WriteResult>> callback;
   private final Scheduler.Timer timeoutTimer;
   private List<PendingRecord> records = new ArrayList<>();
@@ -54,6 +55,8 @@ final class WriteOperation {
   /** One record of the operation, and its outcome. */
   final class PendingRecord {
     private final int eventIndex;
+    // Set by the router.
+    @Nullable PartitionWriter writer;
     private EncodedEvent.KeyRecord record;
     // The event that has the record, and the last metadata version that it was checked against.
     private EncodedEvent event;
@@ -109,6 +112,7 @@ final class WriteOperation {
       if (catalog.findStream(openCursor().getStreamId()) == null) {
         // All of the stream's records in this call fail alike, and other streams' go on.
         error = reason;
+        recordListener.onFailed(record.entity());
         countResolvedRecord();
       } else {
         fail(reason, false);
@@ -147,10 +151,7 @@ final class WriteOperation {
     }
 
     private RecordCursor openCursor() {
-      RecordCursor cursor = new RecordCursor();
-      cursor.reset(record.bytes(), 0, record.bytes().length);
-      cursor.next();
-      return cursor;
+      return RecordCursor.openRecord(record.bytes());
     }
 
     private EntityKey readKey() {
@@ -178,6 +179,10 @@ final class WriteOperation {
       return isComplete;
     }
 
+    void prepareSend(int nodeId) {
+      recordListener.onSend(record.entity(), nodeId);
+    }
+
     boolean isSettled() {
       return isAcknowledged || error != null || isComplete;
     }
@@ -194,12 +199,17 @@ final class WriteOperation {
       sourceTime = newSourceTime;
       historyId = attemptId;
       outcome = newOutcome;
+      recordListener.onAcknowledged(
+          record.entity(),
+          offset,
+          outcome.isAdded() || (hasAmbiguousAttempt && outcome != RecordOutcome.CONFLICT));
       countResolvedRecord();
     }
 
     void fail(String reason, boolean neverApplied) {
       error = reason;
       isNeverApplied = neverApplied && !hasAmbiguousAttempt;
+      recordListener.onFailed(record.entity());
       if (!neverApplied) {
         firstFailedRecords.merge(
             readKey(),
@@ -215,12 +225,14 @@ final class WriteOperation {
       WriteOptions options,
       CoreContext context,
       EventEncoder encoder,
+      RecordListener recordListener,
       Consumer<WriteOperation> timeoutHandler,
       Consumer<List<WriteResult>> callback) {
     this.events = new ArrayList<>(events);
     this.options = options;
     this.callback = callback;
     this.encoder = encoder;
+    this.recordListener = recordListener;
     counters = context.counters();
     routing = context.routing();
     timeoutTimer = context.scheduler().createTimeout(() -> timeoutHandler.accept(this));
@@ -316,10 +328,10 @@ final class WriteOperation {
   }
 
   /** Reports {@code UNKNOWN} for every event that has no outcome. */
-  void expire(String routingError, IntFunction<String> errorByPartition) {
+  void expire(String routingError, Function<PendingRecord, String> errorByRecord) {
     for (PendingRecord record : records) {
       if (!record.isAcknowledged && record.error == null) {
-        record.error = errorByPartition.apply(record.getPartition());
+        record.error = errorByRecord.apply(record);
       }
     }
     complete(
@@ -369,6 +381,7 @@ final class WriteOperation {
     records = List.of();
     firstFailedRecords.clear();
     options = WriteOptions.DEFAULT;
+    recordListener = RecordListener.NONE;
     callback = results -> {};
   }
 

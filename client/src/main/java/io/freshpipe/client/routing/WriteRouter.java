@@ -11,6 +11,7 @@ import io.freshpipe.client.routing.WriteOperation.PendingRecord;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -21,15 +22,18 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Routes one class of writes, live or backfill: in submission order to partitions, and then in
- * frames to nodes.
- */
+/** Routes one class of writes: in submission order to partitions, and then in frames to nodes. */
 final class WriteRouter {
   // A partition moves one batch in each round trip, so the size limits the rate of a busy key.
-  static final Profile LIVE = new Profile(false, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
+  static final Profile LIVE =
+      new Profile(false, false, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
+  static final Profile DECISION =
+      new Profile(false, true, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
   static final Profile BACKFILL =
-      new Profile(true, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
+      new Profile(true, false, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
+
+  // Concurrent decisions have no order, so none waits for another's batch, up to this many.
+  private static final int MAX_DECISION_WRITERS_PER_PARTITION = 32;
 
   // Holds a busy client near 1,000 frames a second, until the linger reaches its limit.
   private static final long LINGER_PER_NODE_NANOS = MILLISECOND;
@@ -50,7 +54,7 @@ final class WriteRouter {
   private final EventEncoder encoder;
   private final long maxLingerNanos;
   private final Deque<QueuedOperation> queuedOperations = new ArrayDeque<>();
-  private final Map<Integer, PartitionWriter> writers = new HashMap<>();
+  private final Map<Integer, List<PartitionWriter>> writersByPartition = new HashMap<>();
   private final Map<Integer, NodeQueue> nodeQueues = new HashMap<>();
   private BooleanSupplier isBufferHalfFull = () -> false;
   // The records of the operations that have no result yet.
@@ -70,6 +74,7 @@ final class WriteRouter {
    */
   record Profile(
       boolean isBackfill,
+      boolean isDecision,
       int minBatchBytes,
       int maxBatchBytes,
       int targetNodeBytes,
@@ -178,8 +183,11 @@ final class WriteRouter {
     evictionTimer = context.scheduler().createTimer(this::runEviction);
   }
 
-  void write(
-      List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
+  WriteOperation write(
+      List<EncodedEvent> events,
+      WriteOptions options,
+      RecordListener recordListener,
+      Consumer<List<WriteResult>> callback) {
     int recordCount = events.stream().mapToInt(event -> event.getRecords().size()).sum();
     pendingRecordCount += recordCount;
     WriteOperation operation =
@@ -188,6 +196,7 @@ final class WriteRouter {
             options,
             context,
             encoder,
+            recordListener,
             this::onTimeout,
             results -> {
               pendingRecordCount -= recordCount;
@@ -205,6 +214,7 @@ final class WriteRouter {
       context.routing().awaitRefresh(queued, queued::acceptUnconfirmedTable);
     }
     dispatchQueuedOperations();
+    return operation;
   }
 
   /** Returns {@code recordCount} as a multiple of the mean partition's pending records. */
@@ -237,8 +247,8 @@ final class WriteRouter {
   void evictStalledRecords(Set<Integer> blockedPartitions) {
     long now = context.scheduler().getNow();
     if (blockedPartitions.stream()
-        .map(writers::get)
-        .anyMatch(writer -> writer == null || !writer.isStalledSince(now))) {
+        .map(this::selectWriter)
+        .anyMatch(writer -> !writer.isStalledSince(now))) {
       lastBlockedAt = now;
       evictionTimer.scheduleNoLaterThan(now + profile.probeInterval());
     }
@@ -250,7 +260,8 @@ final class WriteRouter {
     if (stallStart < lastBlockedAt) {
       evictionTimer.scheduleAfter(profile.probeInterval());
     }
-    for (PartitionWriter writer : List.copyOf(writers.values())) {
+    for (PartitionWriter writer :
+        writersByPartition.values().stream().flatMap(List::stream).toList()) {
       if (writer.isStalledSince(stallStart)) {
         writer.evictNewestRecords(isBufferHalfFull);
       }
@@ -287,7 +298,7 @@ final class WriteRouter {
       }
     }
     for (PendingRecord record : records) {
-      PartitionWriter writer = getWriter(record.getPartition());
+      PartitionWriter writer = getWriter(record);
       if (writer.isStalledSince(stallStart)) {
         writer.failStalledRecord(record);
       } else {
@@ -298,7 +309,7 @@ final class WriteRouter {
 
   /** Returns why the event of {@code record} goes to none of its partitions, or null. */
   private @Nullable String findRefusal(PendingRecord record, long maxDelayNanos, long stallStart) {
-    PartitionWriter writer = getWriter(record.getPartition());
+    PartitionWriter writer = getWriter(record);
     if (writer.estimateQueueDelayNanos() > maxDelayNanos) {
       return "the event was not sent: partition "
           + record.getPartition()
@@ -330,23 +341,53 @@ final class WriteRouter {
       operation.startTimeout(lastThrottledAt);
       return;
     }
-    String expiry = scheduler.describeExpiry(operation.getTimeout());
+    expireOperation(operation, operation.getTimeout());
+  }
+
+  void expireOperation(WriteOperation operation, Duration timeout) {
+    String expiry = context.scheduler().describeExpiry(timeout);
     List<PendingRecord> records = operation.getRecords();
     operation.expire(
         "no routing table arrived " + expiry + ": " + context.routing().getLastError(),
-        partition ->
+        record ->
             "partition "
-                + partition
+                + record.getPartition()
                 + " did not acknowledge "
                 + expiry
                 + ": "
-                + getWriter(partition).getLastError());
-    records.forEach(record -> getWriter(record.getPartition()).dropAbandonedRecords());
+                + getWriter(record).getLastError());
+    records.forEach(record -> getWriter(record).dropAbandonedRecords());
     dispatchQueuedOperations();
   }
 
-  private PartitionWriter getWriter(int partition) {
-    return writers.computeIfAbsent(
-        partition, key -> new PartitionWriter(context, this, profile, key, null));
+  private PartitionWriter getWriter(PendingRecord record) {
+    if (record.writer == null) {
+      record.writer = selectWriter(record.getPartition());
+    }
+    return record.writer;
+  }
+
+  /** Returns a writer that has no batch in flight, if the profile allows another. */
+  private PartitionWriter selectWriter(int partition) {
+    List<PartitionWriter> writers =
+        writersByPartition.computeIfAbsent(partition, key -> new ArrayList<>(1));
+    PartitionWriter oldestWriter = null;
+    for (PartitionWriter writer : writers) {
+      if (oldestWriter == null || writer.getBatchFormedAt() < oldestWriter.getBatchFormedAt()) {
+        oldestWriter = writer;
+      }
+    }
+    if (oldestWriter != null
+        && (oldestWriter.getBatchFormedAt() == Scheduler.DISTANT_PAST
+            || !profile.isDecision()
+            || writers.size() == MAX_DECISION_WRITERS_PER_PARTITION)) {
+      return oldestWriter;
+    }
+    PartitionWriter.Route route =
+        oldestWriter == null
+            ? new PartitionWriter.Route(context.routing().getReplicas(partition).get(0))
+            : oldestWriter.getRoute();
+    writers.add(new PartitionWriter(context, this, profile, partition, route, null));
+    return writers.get(writers.size() - 1);
   }
 }

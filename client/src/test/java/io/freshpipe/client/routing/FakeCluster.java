@@ -248,7 +248,8 @@ final class FakeCluster implements ClientTransport {
                   table.catalog(),
                   table.replicas().size()),
               read.latest() ? ClockLimits.NONE : createClockLimits(node),
-              historyId);
+              historyId,
+              List.of());
     } else if (request instanceof Request.ReadClock) {
       return new Response.Clock(id, node.id + node.restartCount, now - node.lostClockTime);
     } else if (request instanceof Request.Write write) {

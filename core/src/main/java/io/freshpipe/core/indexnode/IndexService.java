@@ -65,7 +65,9 @@ public final class IndexService {
 
   /** Handles a read or an inspection of one of this node's copies; returns false for all else. */
   public boolean tryHandleRequest(Request request, Consumer<Response> reply) {
-    if (request instanceof Request.Read read && copies.containsKey(read.partition())) {
+    if (request instanceof Request.Read read
+        && !read.isBeforeEvent()
+        && copies.containsKey(read.partition())) {
       copies.get(read.partition()).getReads().submitRead(read, reply);
       return true;
     }

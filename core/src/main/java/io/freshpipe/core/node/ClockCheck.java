@@ -24,7 +24,7 @@ record ClockCheck(ShardContext context, Read request, long arrivalNanos) {
 
   /** Returns the peers' last clock readings from before the proof instant of {@code watermark}. */
   ClockLimits createClockLimits(Watermark watermark) {
-    if (request.latest() || watermark.proofNanos() >= arrivalNanos) {
+    if ((request.latest() && !request.isBeforeEvent()) || watermark.proofNanos() >= arrivalNanos) {
       // The answer has every event from before the read, whatever any clock has counted.
       return ClockLimits.NONE;
     }

@@ -216,9 +216,7 @@ public final class Node {
               write.partition(),
               reply,
               replica ->
-                  replica
-                      .getLog()
-                      .submitWrite(write, monitor.getProducers().observeWrite(write, reply)));
+                  replica.submitWrite(write, monitor.getProducers().observeWrite(write, reply)));
       case Request.Read read ->
           withReplica(
               read,

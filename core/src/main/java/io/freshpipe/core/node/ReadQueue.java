@@ -15,11 +15,13 @@ import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.message.ViewFingerprint;
 import io.freshpipe.protocol.message.WireCodec;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers a replica's reads from its index, and holds those that must wait for it to advance. */
 final class ReadQueue implements ReadHandler {
-  private static final int MAX_WAITING_READS = 8192;
+  static final int MAX_WAITING_READS = 8192;
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   /** Added to a read's own timeout, which covers only the wait for the index. */
@@ -51,15 +53,30 @@ final class ReadQueue implements ReadHandler {
   // The unanswered reads that have exceeded the size of a small answer.
   private final Set<PendingRead> largeReads = new HashSet<>();
 
-  /** A read whose answer needs a proof instant after {@code minProofNanos}. */
+  // In the order of their offsets, since a cached row only moves forward.
+  private final List<PendingRead> positionReads = new ArrayList<>();
+  private final Runnable positionListener = this::answerPositionReads;
+
+  /**
+   * A read whose answer needs a proof instant after {@code minProofNanos}.
+   *
+   * @param position where the read is answered, or null for the index's watermark
+   */
   private record PendingRead(
       Read request,
       Consumer<Response> reply,
       long minProofNanos,
       long deadlineNanos,
-      ClockCheck clockCheck) {
+      ClockCheck clockCheck,
+      @Nullable Watermark position) {
     boolean isSatisfiedBy(Watermark watermark) {
       return watermark.proofNanos() > minProofNanos && watermark.offset() >= request.minOffset();
+    }
+  }
+
+  private record ViewKey(String view, int version, ByteBuffer key) {
+    ViewKey(Read request) {
+      this(request.view(), request.version(), ByteBuffer.wrap(request.key()));
     }
   }
 
@@ -86,9 +103,9 @@ final class ReadQueue implements ReadHandler {
             request,
             reply,
             request.latest() ? nowNanos : Watermark.NO_PROOF,
-            nowNanos
-                + TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS)),
-            new ClockCheck(context, request, nowNanos));
+            computeDeadline(request, nowNanos),
+            new ClockCheck(context, request, nowNanos),
+            null);
     if (tryAnswer(read, nowNanos)) {
       return;
     }
@@ -102,8 +119,63 @@ final class ReadQueue implements ReadHandler {
     }
   }
 
+  static long computeDeadline(Read request, long startNanos) {
+    return startNanos
+        + TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS));
+  }
+
+  /** Queues a read of the rows at {@code position}, for {@link #answerPositionReads}. */
+  void addPositionRead(
+      Read request, Consumer<Response> reply, Watermark position, long arrivalNanos) {
+    PendingRead read =
+        new PendingRead(
+            request,
+            reply,
+            Watermark.NO_PROOF,
+            computeDeadline(request, context.getNowNanos()),
+            new ClockCheck(context, request, arrivalNanos),
+            position);
+    if (positionReads.size() >= MAX_WAITING_READS) {
+      fail(read, ErrorCode.OVERLOADED, MAX_WAITING_READS + " reads already wait for their rows");
+      return;
+    }
+    int index = positionReads.size();
+    while (index > 0 && getPositionOffset(index - 1) > position.offset()) {
+      index--;
+    }
+    positionReads.add(index, read);
+    stages.index().setMinReadOffset(getPositionOffset(0));
+  }
+
+  /** A read that waits holds back the later ones of its key and view, which share its row. */
+  void answerPositionReads() {
+    if (positionReads.isEmpty()) {
+      return;
+    }
+    long nowNanos = context.getNowNanos();
+    Set<ViewKey> waitingKeys = new HashSet<>();
+    positionReads.removeIf(
+        read -> {
+          boolean isAnswered =
+              (waitingKeys.isEmpty() || !waitingKeys.contains(new ViewKey(read.request())))
+                  && tryAnswer(read, nowNanos);
+          if (!isAnswered) {
+            waitingKeys.add(new ViewKey(read.request()));
+          }
+          return isAnswered;
+        });
+    stages
+        .index()
+        .setMinReadOffset(positionReads.isEmpty() ? RowStore.NEWEST_OFFSET : getPositionOffset(0));
+  }
+
+  private long getPositionOffset(int readIndex) {
+    return Objects.requireNonNull(positionReads.get(readIndex).position()).offset();
+  }
+
   @Override
   public void answerWaitingReads(long nowNanos) {
+    answerPositionReads();
     if (!waitingReads.isEmpty()) {
       waitingReads.removeIf(read -> tryAnswer(read, nowNanos));
     }
@@ -125,7 +197,8 @@ final class ReadQueue implements ReadHandler {
                   read.reply(),
                   read.minProofNanos() - MAX_POLLED_PROOF_AGE_NANOS,
                   read.deadlineNanos(),
-                  read.clockCheck());
+                  read.clockCheck(),
+                  null);
           if (!tryAnswer(released, context.getNowNanos())) {
             waitingReads.add(released);
           }
@@ -151,11 +224,13 @@ final class ReadQueue implements ReadHandler {
   }
 
   public boolean hasWaitingReads() {
-    return !waitingReads.isEmpty();
+    return !waitingReads.isEmpty() || !positionReads.isEmpty();
   }
 
   @Override
   public void failAll() {
+    waitingReads.addAll(positionReads);
+    positionReads.clear();
     waitingReads.forEach(read -> fail(read, ErrorCode.NOT_REPLICA, "the replica has moved"));
     waitingReads.clear();
   }
@@ -284,6 +359,10 @@ final class ReadQueue implements ReadHandler {
       fail(read, ErrorCode.UNAVAILABLE, blockedReason);
       return true;
     }
+    Watermark position = read.position();
+    if (position != null) {
+      return tryAnswerAtPosition(read, view, groups, position, nowNanos);
+    }
     Watermark watermark = getWatermark(groups.getFirst());
     boolean hasOneOffset = true;
     for (RowStore rows : groups) {
@@ -297,6 +376,40 @@ final class ReadQueue implements ReadHandler {
     }
     fail(read, ErrorCode.BEHIND, describeLag(read, view, nowNanos));
     return true;
+  }
+
+  private boolean tryAnswerAtPosition(
+      PendingRead read,
+      ViewDefinition view,
+      List<RowStore> groups,
+      Watermark position,
+      long nowNanos) {
+    boolean isReached = true;
+    for (RowStore rows : groups) {
+      if (position.offset() < rows.getMinOffset()
+          || position.sourceTime() < rows.getEvictionTime()) {
+        fail(
+            read,
+            ErrorCode.POSITION_UNAVAILABLE,
+            "the replica no longer has the rows of view "
+                + view.name()
+                + " at offset "
+                + position.offset());
+        return true;
+      }
+      isReached &= getWatermark(rows).offset() >= position.offset();
+    }
+    if (isReached) {
+      return tryAnswerFromRows(read, view, groups, position, nowNanos);
+    }
+    boolean isOverdue = nowNanos >= read.deadlineNanos();
+    if (isOverdue) {
+      fail(
+          read,
+          ErrorCode.BEHIND,
+          "the rows of view " + view.name() + " have not reached offset " + position.offset());
+    }
+    return isOverdue;
   }
 
   private String describeLag(PendingRead read, ViewDefinition view, long nowNanos) {
@@ -321,14 +434,27 @@ final class ReadQueue implements ReadHandler {
       List<RowStore> groups,
       Watermark watermark,
       long nowNanos) {
-    byte[] key = RowKeys.encode(read.request().key(), read.request().arguments().group());
+    ReadArguments arguments;
+    try {
+      arguments =
+          EventArguments.completeArguments(
+              read.request(), view, groups.getFirst().getProgram(), context.getCatalog());
+    } catch (EventArguments.ArgumentException e) {
+      fail(read, e.code, String.valueOf(e.getMessage()));
+      return true;
+    }
+    Runnable listener = read.position() == null ? new RowListener(this, read) : positionListener;
+    byte[] key = RowKeys.encode(read.request().key(), arguments.group());
     AnswerComposer composer = context.getComposers().findComposer(view.id());
     boolean isPrepared = true;
     long evaluatedAt =
-        Math.max(
-            context.getClusterClock().getTimeMillis(), stages.index().getMark().getSourceTime());
+        read.position() != null
+            ? watermark.sourceTime()
+            : Math.max(
+                context.getClusterClock().getTimeMillis(),
+                stages.index().getMark().getSourceTime());
     for (RowStore rows : groups) {
-      isPrepared &= rows.prepareRow(key, watermark.offset(), new RowListener(this, read));
+      isPrepared &= rows.prepareRow(key, watermark.offset(), listener);
       evaluatedAt = Math.max(evaluatedAt, rows.getEvictionTime());
     }
     if (context.getClusterClock().isInFuture(evaluatedAt)) {
@@ -358,7 +484,7 @@ final class ReadQueue implements ReadHandler {
     int maxBytes = hasPermit ? WireCodec.MAX_FEATURE_BYTES : LargeAnswerBudget.SMALL_ANSWER_BYTES;
     long startNanos = context.getNowNanos();
     ByteWriter groupFeatures = context.takeScratchBuffer();
-    composer.beginAnswer(read.request().arguments());
+    composer.beginAnswer(arguments);
     for (int i = 0; i < groups.size(); i++) {
       if (!groups
           .get(i)
@@ -397,7 +523,16 @@ final class ReadQueue implements ReadHandler {
           "the key's features in view %s exceed the limit of %d bytes; use fewer or shorter values"
               .formatted(read.request().view(), WireCodec.MAX_FEATURE_BYTES));
     } else {
-      sendResponse(read, createAnswer(read, view, watermark, evaluatedAt, features, nowNanos));
+      sendResponse(
+          read,
+          createAnswer(
+              read,
+              view,
+              read.request().arguments().group().isEmpty() ? arguments.group() : List.of(),
+              watermark,
+              evaluatedAt,
+              features,
+              nowNanos));
     }
     return true;
   }
@@ -426,6 +561,7 @@ final class ReadQueue implements ReadHandler {
   private Response createAnswer(
       PendingRead read,
       ViewDefinition view,
+      List<Object> eventGroup,
       Watermark watermark,
       long evaluatedAt,
       ByteWriter features,
@@ -439,13 +575,16 @@ final class ReadQueue implements ReadHandler {
             : oldestSource.instant().computeAgeNanos(SourceGossip.readClocks(context));
     // A stalled index holds the sources' claims back too, and is then the cause to name.
     boolean isSourceLimiting = sourceAgeNanos > 2 * boundNanos;
+    // The client adds the time since it sent the read, which covers a later proof instant.
+    boolean isCoveredByClient =
+        read.position() != null && watermark.proofNanos() >= read.clockCheck().arrivalNanos();
     return new Response.Context(
         read.request().requestId(),
         context.getMetadataVersion(),
         view.id(),
         watermark.offset(),
         evaluatedAt,
-        Math.max(boundNanos, sourceAgeNanos),
+        Math.max(isCoveredByClient ? 0 : boundNanos, sourceAgeNanos),
         context.getNetwork().getIncarnation(),
         nowNanos,
         findSlowestStage(nowNanos),
@@ -453,7 +592,8 @@ final class ReadQueue implements ReadHandler {
         features.toByteArray(),
         ViewFingerprint.computeHash(view, context.getCatalog(), context.getPartitionCount()),
         read.clockCheck().createClockLimits(watermark),
-        context.getLocalHistory().getId());
+        context.getLocalHistory().getId(),
+        eventGroup);
   }
 
   private void fail(PendingRead read, ErrorCode code, String message) {

@@ -48,6 +48,7 @@ final class Replica implements PartitionLog.Downstream {
   private final PartitionStages stages;
   private final ReadQueue reads;
   private final RejectedRecordReader rejectedRecords;
+  private final PositionFinder positions;
   private @Nullable IndexBatch processed;
   private @Nullable IndexBatch committed;
   private boolean isScheduled;
@@ -92,6 +93,7 @@ final class Replica implements PartitionLog.Downstream {
                         .scheduleReplica(this, context.getNowNanos())));
     reads = new ReadQueue(context, stages);
     rejectedRecords = new RejectedRecordReader(context, log);
+    positions = new PositionFinder(context, log, reads, this::onPositionFound);
     views.addPartition(stages);
     feeds.addPartition(stages, this::scheduleStages);
   }
@@ -138,10 +140,16 @@ final class Replica implements PartitionLog.Downstream {
     hasPendingWork = true;
     if (isScheduled
         || reads.hasWaitingReads()
+        || positions.hasSearches()
         || context.hasIndexNodes()
         || !liveScheduler.allowsInlineBatch(log.getMark().getOffset() - scheduledOffset)) {
       scheduleStages();
     }
+  }
+
+  private void onPositionFound() {
+    needsTicks = true;
+    scheduleStages();
   }
 
   private void scheduleStages() {
@@ -237,9 +245,12 @@ final class Replica implements PartitionLog.Downstream {
     if (isDeleted) {
       return 0;
     }
+    positions.searchStoredCopies(nowNanos);
     if (committed != null) {
       updateBacklog(nowNanos);
       reads.answerWaitingReads(nowNanos);
+    } else {
+      reads.answerPositionReads();
     }
     int fedCount = feeds.sendBatches(partition, nowNanos);
     isScheduled = processed != null || committed != null || fedCount > 0;
@@ -304,7 +315,19 @@ final class Replica implements PartitionLog.Downstream {
     return hasBacklog;
   }
 
+  void submitWrite(Request.Write write, Consumer<Response> reply) {
+    log.submitWrite(write, positions.observeWrite(write, reply));
+  }
+
   void submitRead(Request.Read read, Consumer<Response> reply) {
+    if (read.isBeforeEvent()) {
+      positions.submitRead(read, reply);
+      needsTicks = true;
+      if (positions.hasSearches()) {
+        scheduleStages();
+      }
+      return;
+    }
     refreshWatermarks(context.getNowNanos());
     reads.submitRead(read, reply);
     needsTicks |= reads.hasWaitingReads();
@@ -313,6 +336,7 @@ final class Replica implements PartitionLog.Downstream {
   void onTick(long nowNanos) {
     log.onTick(nowNanos);
     rejectedRecords.onTick(nowNanos);
+    positions.failOverdueReads(nowNanos);
     runPendingWork(nowNanos);
     liveScheduler.getDeferredScheduler().scheduleReplica(this, nowNanos);
     checkBacklog(nowNanos);
@@ -322,6 +346,7 @@ final class Replica implements PartitionLog.Downstream {
             || context.hasIndexNodes()
             || reads.hasWaitingReads()
             || rejectedRecords.hasPendingQueries()
+            || positions.needsTicks()
             || !log.isQuiescent(nowNanos);
   }
 
@@ -338,6 +363,7 @@ final class Replica implements PartitionLog.Downstream {
   void delete(Runnable onDeleted) {
     isDeleted = true;
     reads.failAll();
+    positions.failAll();
     views.removePartition(partition);
     feeds.removePartition(partition);
     log.delete(onDeleted);

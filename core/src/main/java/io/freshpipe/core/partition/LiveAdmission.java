@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * <p>A write passes if the node's {@link RecentIdPacer} has an allowance for it, or else on the
  * partition's guaranteed rate. Only small writes wait for that rate, in order of arrival. A client
  * has one write in flight and halves one that is refused, so producers take turns, whatever their
- * batch sizes.
+ * batch sizes. The write of a decision always passes.
  */
 final class LiveAdmission {
   private static final double BURST_SECONDS = 1;
@@ -49,8 +49,13 @@ final class LiveAdmission {
   void submitWrite(PendingWrite write) {
     write.resetCursor(cursor);
     write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(cursor, host.getClusterClock());
-    waiting.addLast(write);
-    admitWrites();
+    if (write.request.isDecision()) {
+      limits.getIdPacer().tryReserveIds(write.recordCount, host.getNowNanos());
+      nextStage.accept(write);
+    } else {
+      waiting.addLast(write);
+      admitWrites();
+    }
   }
 
   /** Passes on the writes that are admitted, and fails those that have waited too long. */

@@ -89,6 +89,7 @@ final class LogArchiver {
         group.getBytesBetween(0, mark.index())
             > host.getLimits().getTuning().sealBytes() * MAX_UNCOMPACTED_SEALS;
     if (!isNeeded || isLarge || host.getLimits().findExceededLiveLimit() != null) {
+      log.getRecentEntries().retainEntriesThrough(mark.index());
       group.compact(
           mark.index(),
           SnapshotStateCodec.encodeState(mark, log.getStarts().getStart(mark.index())));

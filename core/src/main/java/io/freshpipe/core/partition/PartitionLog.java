@@ -51,6 +51,7 @@ public final class PartitionLog implements RaftListener {
   private final Map<Integer, Long> lastRejectedOffsets = new HashMap<>();
 
   private @Nullable OfferedSnapshot offeredSnapshot;
+  private final RecentEntries recentEntries;
   private IndexedWatermark mark;
   private long lastOffset;
   private long lastSourceTime;
@@ -107,6 +108,7 @@ public final class PartitionLog implements RaftListener {
 
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
     starts = new LogStartTracker(group, host.getLocalHistory(), host.getRuntime().random());
+    recentEntries = new RecentEntries(group);
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
     recentIds = new RecentIdsMaintainer(this, host);
@@ -140,6 +142,10 @@ public final class PartitionLog implements RaftListener {
   /** Returns whether the replica has the recent event ids, without which it can lead no write. */
   public boolean hasLoadedRecentIds() {
     return recentIds.isLoaded();
+  }
+
+  public RecentEntries getRecentEntries() {
+    return recentEntries;
   }
 
   public StageGate<?> getGate() {
@@ -236,7 +242,8 @@ public final class PartitionLog implements RaftListener {
       archiver.sealIfDue(mark, nowNanos);
       archiver.compactIfDue(sampledProcessedIndex);
     }
-    accountMemory(getTailBytes(), recentIds.getMemoryBytes());
+    recentEntries.discardExpired(nowNanos, host.getLimits().canKeepCompactedEntries());
+    accountMemory(getTailBytes() + recentEntries.getCompactedBytes(), recentIds.getMemoryBytes());
   }
 
   /** Stops the replica, and deletes its log and files. */
@@ -324,6 +331,9 @@ public final class PartitionLog implements RaftListener {
       requestTicks();
     }
     if (commit.readableIndex() > mark.index() || proofNanos > mark.watermark().proofNanos()) {
+      if (commit.readableIndex() > mark.index()) {
+        recentEntries.addCheckpoint(mark, nowNanos);
+      }
       if (mark.index() < lastBatchIndex && lastBatchIndex <= commit.readableIndex()) {
         // Decoding the entries would miss the CPU cache several times for each.
         mark =

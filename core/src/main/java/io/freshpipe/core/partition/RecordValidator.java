@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a client's records at the leader, so that no later stage meets a malformed one. */
-final class RecordValidator {
+public final class RecordValidator {
   private static final int MAX_KEY_BYTES = 4096;
   private static final int MAX_RECORD_BYTES = 2 << 20;
   // The client validates times once for all keys of an event. This limit only stops a broken
@@ -81,6 +81,11 @@ final class RecordValidator {
           ? null
           : "entity id 0 is reserved for invalid Kafka records";
     }
+    return findFieldProblem(record, stream);
+  }
+
+  /** Returns why the record's entity or fields are not those of {@code stream}, or null. */
+  public static @Nullable String findFieldProblem(RecordCursor record, StreamSchema stream) {
     boolean hasEntity = false;
     for (StreamSchema.KeyBinding key : stream.keys()) {
       hasEntity |= key.entityId() == record.getEntityId();

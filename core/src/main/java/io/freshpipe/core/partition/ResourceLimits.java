@@ -114,6 +114,11 @@ public final class ResourceLimits {
     return activeSealCount < (tailBytes > tailLimitBytes / 2 ? 2 : 1);
   }
 
+  /** Returns whether {@link RecentEntries} may keep entries that are in history. */
+  boolean canKeepCompactedEntries() {
+    return tailBytes <= tailLimitBytes / 2;
+  }
+
   void addActiveSeals(int delta) {
     activeSealCount += delta;
   }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadResult;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** What the clients sent and got back, checked against the true log, promise by promise. */
@@ -28,6 +30,7 @@ final class ClientHistory {
   private final Map<String, Long> offsetByClientAndKey = new HashMap<>();
   private final Map<Integer, Integer> lastAnsweringNodeByClient = new HashMap<>();
   private IntPredicate isPartitionAvailable = _ -> false;
+  private int positionCount;
   private long availableSinceNanos = Long.MAX_VALUE;
 
   private record Acknowledgment(
@@ -146,6 +149,50 @@ final class ClientHistory {
         acknowledgedOffsetByKey.getOrDefault(key, 0L), deliveredOffsetByKey.getOrDefault(key, 0L));
   }
 
+  /** Returns the recorder for a decision on {@code event} that is sent now. */
+  Consumer<DecisionContext> beginDecision(
+      int clientId, Map<String, Object> event, EncodedEvent encoded) {
+    Map<String, Long> latestOffsets = new HashMap<>();
+    for (String entity : SimulatedPipeline.ENTITIES) {
+      String key = (String) event.get(entity);
+      latestOffsets.put(key, getAcknowledgedOffset(key));
+    }
+    return decision -> {
+      recordWrite(event, encoded, decision.write(), new HashMap<>(latestOffsets));
+      for (ReadResult result : decision.results()) {
+        if (result.status() == ReadStatus.SKIPPED) {
+          continue;
+        }
+        boolean mayBeRetry =
+            result.beforeWrite() && decision.write().status() != WriteStatus.ACCEPTED;
+        recordRead(clientId, result, mayBeRetry ? 0 : latestOffsets.getOrDefault(result.key(), 0L));
+        if (result.beforeWrite() && observer.isChecked(result.partition())) {
+          checkPosition(event, result);
+        }
+      }
+    };
+  }
+
+  private void checkPosition(Map<String, Object> event, ReadResult result) {
+    List<TrueRecord> log = observer.getRecords(result.partition());
+    TrueRecord next = result.offset() < log.size() ? log.get((int) result.offset()) : null;
+    if (next == null
+        || next.isAlias()
+        || !next.eventId().equals(event.get("event_id"))
+        || !next.key().equals(result.key())
+        || !SimulatedPipeline.isInGroup(next, result.group())
+        || next.sourceTime() != result.evaluatedAt()) {
+      throw new InvariantViolation(
+          "a decision reads just before its committed event",
+          event + " got " + result + ", which precedes " + next);
+    }
+    positionCount++;
+  }
+
+  int getPositionCount() {
+    return positionCount;
+  }
+
   void recordRead(int clientId, ReadResult result, long requiredOffset) {
     if (result.cause() == ReadCause.CLUSTER_RESTORED && !observer.mayHaveLostEntries()) {
       throw new InvariantViolation("only a loss of entries resets a session", result.toString());
@@ -163,8 +210,9 @@ final class ClientHistory {
           "expected offset " + requiredOffset + " in " + result);
     }
     deliveredOffsetByKey.merge(result.key(), result.offset(), Math::max);
-    Long previousOffset = offsetByClientAndKey.put(clientId + "/" + result.key(), result.offset());
-    if (previousOffset != null && result.offset() < previousOffset) {
+    long previousOffset =
+        offsetByClientAndKey.merge(clientId + "/" + result.key(), result.offset(), Math::max);
+    if (result.offset() < previousOffset && !result.beforeWrite()) {
       throw new InvariantViolation(
           "monotonic prefix",
           "client " + clientId + " saw offset " + previousOffset + " before " + result);

@@ -90,7 +90,10 @@ final class ScaleSimulation {
     cluster.getObserver().checkWatermarks();
     history.checkAgainstLog(cluster.getShape().partitionCount());
     return new Simulation.Summary(
-        timeline.getActionCount(), history.getAcknowledgmentCount(), history.getAnswerCount());
+        timeline.getActionCount(),
+        history.getAcknowledgmentCount(),
+        history.getAnswerCount(),
+        history.getPositionCount());
   }
 
   private void createView(String entity) {

@@ -37,7 +37,7 @@ final class Simulation {
   private final Workload workload;
 
   /** How much a run did. Equal seeds give equal summaries. */
-  record Summary(long actionCount, int acknowledgmentCount, int answerCount) {}
+  record Summary(long actionCount, int acknowledgmentCount, int answerCount, int positionCount) {}
 
   private Simulation(SimulatedCluster cluster, Consumer<String> output) {
     this.cluster = cluster;
@@ -87,7 +87,10 @@ final class Simulation {
     cluster.getObserver().checkWatermarks();
     history.checkAgainstLog(cluster.getShape().partitionCount());
     return new Summary(
-        timeline.getActionCount(), history.getAcknowledgmentCount(), history.getAnswerCount());
+        timeline.getActionCount(),
+        history.getAcknowledgmentCount(),
+        history.getAnswerCount(),
+        history.getPositionCount());
   }
 
   private void checkProgress() {

@@ -20,6 +20,7 @@ public final class SimulationRunner {
   private final LongAdder passCount = new LongAdder();
   private final LongAdder acknowledgmentCount = new LongAdder();
   private final LongAdder answerCount = new LongAdder();
+  private final LongAdder positionCount = new LongAdder();
 
   private SimulationRunner() {}
 
@@ -56,7 +57,9 @@ public final class SimulationRunner {
             + runner.acknowledgmentCount
             + " acknowledgments and "
             + runner.answerCount
-            + " answers");
+            + " answers, of which "
+            + runner.positionCount
+            + " precede a write");
     System.out.println(runner.passCount + " passed, " + runner.failureCount + " failed");
     System.exit(runner.failureCount.get() == 0 ? 0 : 1);
   }
@@ -75,6 +78,7 @@ public final class SimulationRunner {
         passCount.increment();
         acknowledgmentCount.add(summary.acknowledgmentCount());
         answerCount.add(summary.answerCount());
+        positionCount.add(summary.positionCount());
       } catch (RuntimeException | InvariantViolation e) {
         failureCount.incrementAndGet();
         System.out.println("seed " + seed + " (" + scenario + "): " + e);

@@ -64,6 +64,7 @@ class SimulationTest {
   private static void assertProgress(Simulation.Summary summary) {
     assertThat(summary.acknowledgmentCount()).isPositive();
     assertThat(summary.answerCount()).isPositive();
+    assertThat(summary.positionCount()).isPositive();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 import io.freshpipe.client.Consistency;
+import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.OnStale;
@@ -71,6 +72,7 @@ final class Workload {
     repeatAction(
         random.nextLong(10, 60) * MILLISECOND,
         () -> readKeys(cluster.pickOne(clients), pickDecision(), random.nextInt(3) == 0, _ -> {}));
+    repeatAction(random.nextLong(40, 300) * MILLISECOND, this::decideOnPayments);
     repeatAction(random.nextLong(100, 500) * MILLISECOND, this::writeRestampedPayment);
     repeatAction(random.nextLong(300, 3000) * MILLISECOND, this::backfillEvents);
     repeatAction(random.nextLong(200, 1500) * MILLISECOND, operator::operateViews);
@@ -196,14 +198,13 @@ final class Workload {
   private List<KeyRead> pickDecision() {
     Map<String, KeyRead> readsByKey = new LinkedHashMap<>();
     for (int count = random.nextInt(4) == 0 ? 3 : 1; count > 0; count--) {
-      KeyRead read = pickRead();
+      KeyRead read = pickVersion(cluster.pickOne(listAllReads()));
       readsByKey.put(read.key(), read);
     }
     return List.copyOf(readsByKey.values());
   }
 
-  private KeyRead pickRead() {
-    KeyRead read = cluster.pickOne(listAllReads());
+  private KeyRead pickVersion(KeyRead read) {
     List<ViewEntry> versions =
         operator.listVersions(read.view()).stream()
             .filter(view -> view.state() == ViewState.READY)
@@ -283,6 +284,51 @@ final class Workload {
       events.add(pickPayment(timeline.getWallMillis() - lagMillis));
     }
     writeEvents(SimulatedPipeline.PAYMENTS, events, false, _ -> {});
+  }
+
+  /** Decides on concurrent payments of one card, and sends some of them again later. */
+  private void decideOnPayments() {
+    String card = "c-" + random.nextInt(CARD_COUNT);
+    for (int count = random.nextInt(4) == 0 ? 4 : 1; count > 0 && !isPingBackfillOnly; count--) {
+      long lagMillis = random.nextInt(10) == 0 ? random.nextLong(-200_000, 3_000_000) : 0;
+      Map<String, Object> payment = createEvent(timeline.getWallMillis() - lagMillis);
+      payment.put("card", card);
+      decideOnPayment(payment, false);
+      if (random.nextBoolean()) {
+        timeline.schedule(
+            random.nextLong(random.nextBoolean() ? 20 * MILLISECOND : 2500 * MILLISECOND),
+            () -> {
+              if (!isStopped && !isPaused && !isPingBackfillOnly) {
+                decideOnPayment(payment, random.nextInt(4) > 0);
+              }
+            });
+      }
+    }
+  }
+
+  private void decideOnPayment(Map<String, Object> payment, boolean isRetry) {
+    SimulatedClient client = cluster.pickOne(clients);
+    List<KeyRead> reads = new ArrayList<>();
+    for (String entity : SimulatedPipeline.ENTITIES) {
+      KeyRead read = pickVersion(new KeyRead(entity, (String) payment.get(entity)));
+      reads.add(random.nextBoolean() ? read : KeyRead.ofEvent(entity, read.version()));
+    }
+    if (!operator.listVersions(SimulatedPipeline.GROUPED_VIEW).isEmpty()) {
+      reads.add(KeyRead.ofEvent(SimulatedPipeline.GROUPED_VIEW));
+    }
+    EncodedEvent event = client.encodePayment(payment);
+    ReadOptions options =
+        ReadOptions.DEFAULT
+            .withOnStale(random.nextBoolean() ? OnStale.MARK : OnStale.REFUSE)
+            .withTimeout(Duration.ofSeconds(random.nextInt(1, 4)));
+    Consumer<DecisionContext> recorder = history.beginDecision(client.getId(), payment, event);
+    pendingWriteCount++;
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .decide(
+                    event, isRetry, reads, options, recorder.andThen(_ -> pendingWriteCount--)));
   }
 
   /** Writes a new payment, or resends a recent one with a new event time. */

@@ -147,5 +147,16 @@ public record ViewDefinition(
   public record Derived(String name, String expression) {}
 
   /** A SQL expression over an event, which has {@code type} in each of the view's streams. */
-  public record GroupPart(String expression, FieldType type) {}
+  public record GroupPart(String expression, FieldType type) {
+    /** Returns the field of {@code stream} that has this part's name and type, or -1. */
+    public int findFieldIndex(StreamSchema stream) {
+      for (int i = 0; i < stream.fields().size(); i++) {
+        StreamSchema.Field field = stream.fields().get(i);
+        if (field.name().equalsIgnoreCase(expression) && field.type() == type) {
+          return i;
+        }
+      }
+      return -1;
+    }
+  }
 }

@@ -32,6 +32,10 @@ public enum ErrorCode implements CodedEnum {
   REDIRECTED(30, NOT_LEADER),
   /** The key's row has exceeded the size limit, and lacks events. Other keys are not affected. */
   ROW_TOO_LARGE(20, BEHIND),
+  /** The replica cannot answer at the position before the read's event. */
+  POSITION_UNAVAILABLE(21),
+  /** A part of the view's {@code group_by} is null for the read's event. */
+  NULL_GROUP(22),
   /** The request's {@link HistoryId} is not the node's. It had no effect; refresh the table. */
   OTHER_HISTORY(40, UNAVAILABLE),
   /**

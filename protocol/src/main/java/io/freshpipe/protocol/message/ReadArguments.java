@@ -52,7 +52,7 @@ public record ReadArguments(
   }
 
   public void writeTo(ByteWriter output) {
-    output.writeList(group, part -> ScalarValues.writeValue(part, output));
+    writeGroup(group, output);
     output.writeList(
         request.entrySet(),
         field -> {
@@ -64,14 +64,7 @@ public record ReadArguments(
 
   /** Reads what {@link #writeTo} wrote, or throws {@link MalformedDataException}. */
   public static ReadArguments readFrom(ByteReader input) {
-    List<Object> group = new ArrayList<>();
-    for (int remainingCount = readCount(input); remainingCount > 0; remainingCount--) {
-      Object part = ScalarValues.readValue(input.readByte(), input);
-      if (part == null) {
-        throw new MalformedDataException("part " + group.size() + " of a read's group is null");
-      }
-      group.add(part);
-    }
+    List<Object> group = readGroup(input);
     Map<String, @Nullable Object> request = new LinkedHashMap<>();
     for (int remainingCount = readCount(input); remainingCount > 0; remainingCount--) {
       request.put(input.readString(), ScalarValues.readValue(input.readByte(), input));
@@ -81,6 +74,22 @@ public record ReadArguments(
       features.add(input.readString());
     }
     return new ReadArguments(group, request, features);
+  }
+
+  static void writeGroup(List<Object> group, ByteWriter output) {
+    output.writeList(group, part -> ScalarValues.writeValue(part, output));
+  }
+
+  static List<Object> readGroup(ByteReader input) {
+    List<Object> group = new ArrayList<>();
+    for (int remainingCount = readCount(input); remainingCount > 0; remainingCount--) {
+      Object part = ScalarValues.readValue(input.readByte(), input);
+      if (part == null) {
+        throw new MalformedDataException("part " + group.size() + " of a read's group is null");
+      }
+      group.add(part);
+    }
+    return group;
   }
 
   private static int readCount(ByteReader input) {

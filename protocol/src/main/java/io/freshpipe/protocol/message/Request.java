@@ -39,6 +39,7 @@ public sealed interface Request {
    * @param targetNodeId the leader to which the receiver forwards the write, since the client
    *     cannot reach it, or {@code NO_NODE}
    * @param batchId see {@link RecordBatch#batchId}
+   * @param isDecision whether decisions wait for the records, which are then never paced
    */
   record Write(
       long requestId,
@@ -51,7 +52,8 @@ public sealed interface Request {
       boolean allowsDeferral,
       List<StreamFingerprint> streams,
       int targetNodeId,
-      int batchId)
+      int batchId,
+      boolean isDecision)
       implements Request {
     public Write(
         long requestId,
@@ -75,7 +77,8 @@ public sealed interface Request {
           allowsDeferral,
           streams,
           targetNodeId,
-          RecordBatch.NO_BATCH_ID);
+          RecordBatch.NO_BATCH_ID,
+          false);
     }
 
     public Write(
@@ -133,7 +136,8 @@ public sealed interface Request {
           allowsDeferral,
           streams,
           newTargetNodeId,
-          batchId);
+          batchId,
+          isDecision);
     }
   }
 
@@ -159,7 +163,8 @@ public sealed interface Request {
       int waitMillis,
       int clockCheckMillis,
       boolean checksClockLimits,
-      ReadArguments arguments)
+      ReadArguments arguments,
+      @Nullable ReadEvent event)
       implements Request {
 
     public Read(
@@ -182,7 +187,13 @@ public sealed interface Request {
           waitMillis,
           0,
           false,
-          ReadArguments.NONE);
+          ReadArguments.NONE,
+          null);
+    }
+
+    /** Returns whether only a replica of the log can answer, at the position before the event. */
+    public boolean isBeforeEvent() {
+      return event != null && event.position() != ReadEvent.Position.CURRENT;
     }
 
     /** Returns a read that waits for {@code offset} in place of the latest writes. */
@@ -198,7 +209,8 @@ public sealed interface Request {
           waitMillis,
           clockCheckMillis,
           checksClockLimits,
-          arguments);
+          arguments,
+          event);
     }
 
     public Read withArguments(ReadArguments newArguments) {
@@ -213,7 +225,8 @@ public sealed interface Request {
           waitMillis,
           clockCheckMillis,
           checksClockLimits,
-          newArguments);
+          newArguments,
+          event);
     }
   }
 

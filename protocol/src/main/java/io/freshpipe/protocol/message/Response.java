@@ -48,6 +48,15 @@ public sealed interface Response {
     public Written(long requestId, long lastOffset, long sourceTime, BitSet duplicates) {
       this(requestId, lastOffset, sourceTime, duplicates, List.of(), new BitSet());
     }
+
+    public boolean isAppended(int recordIndex) {
+      return !duplicates.get(recordIndex) && !deferred.get(recordIndex);
+    }
+
+    /** Returns the offset before the appended records of a write of {@code recordCount} records. */
+    public long computePreviousOffset(int recordCount) {
+      return lastOffset - recordCount + duplicates.cardinality() + deferred.cardinality();
+    }
   }
 
   /**
@@ -71,6 +80,7 @@ public sealed interface Response {
    * @param viewFingerprint see {@link ViewFingerprint}
    * @param clockLimits what the client must check before it uses {@code boundNanos}
    * @param historyId the node's current id
+   * @param group the parts of the key that the node took from the read's event
    */
   record Context(
       long requestId,
@@ -86,7 +96,8 @@ public sealed interface Response {
       byte[] features,
       long viewFingerprint,
       ClockLimits clockLimits,
-      HistoryId historyId)
+      HistoryId historyId,
+      List<Object> group)
       implements Response {
     /** The bound of an answer whose age the node cannot prove: 50 years. */
     public static final long UNPROVEN_BOUND_NANOS = TimeUnit.DAYS.toNanos(50 * 365);
@@ -118,7 +129,8 @@ public sealed interface Response {
           features,
           ViewFingerprint.NONE,
           ClockLimits.NONE,
-          HistoryId.INITIAL);
+          HistoryId.INITIAL,
+          List.of());
     }
 
     /** Returns this answer for a client that could not check its {@code clockLimits}. */
@@ -137,7 +149,8 @@ public sealed interface Response {
           features,
           viewFingerprint,
           ClockLimits.NONE,
-          historyId);
+          historyId,
+          group);
     }
 
     /**

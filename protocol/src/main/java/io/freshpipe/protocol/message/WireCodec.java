@@ -65,6 +65,9 @@ public final class WireCodec {
   private static final int WRITE_STREAMS_TAG = 3;
   private static final int WRITE_TARGET_NODE_TAG = 4;
   private static final int WRITE_BATCH_ID_TAG = 5;
+  private static final int WRITE_DECISION_TAG = 6;
+  private static final int READ_EVENT_TAG = 4;
+  private static final int CONTEXT_GROUP_TAG = 3;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
 
   private static final Stage[] STAGES = Stage.values();
@@ -95,6 +98,10 @@ public final class WireCodec {
       if (read.checksClockLimits()) {
         writer.writeField(READ_CHECKS_CLOCK_LIMITS_TAG, () -> {});
       }
+      ReadEvent event = read.event();
+      if (event != null) {
+        writer.writeField(READ_EVENT_TAG, () -> event.writeTo(writer));
+      }
     } else if (request instanceof Request.ReadClock) {
       writeHeader(READ_CLOCK, request.requestId(), writer);
     } else if (request instanceof Request.Write write) {
@@ -120,6 +127,9 @@ public final class WireCodec {
       }
       if (write.batchId() != RecordBatch.NO_BATCH_ID) {
         writer.writeField(WRITE_BATCH_ID_TAG, () -> writer.writeVarLong(write.batchId()));
+      }
+      if (write.isDecision()) {
+        writer.writeField(WRITE_DECISION_TAG, () -> {});
       }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
@@ -181,7 +191,8 @@ public final class WireCodec {
             reader.readVarInt(),
             seekField.test(READ_CLOCK_CHECK_TAG) ? reader.readVarInt() : 0,
             seekField.test(READ_CHECKS_CLOCK_LIMITS_TAG),
-            arguments);
+            arguments,
+            reader.seekField(READ_EVENT_TAG) ? ReadEvent.readFrom(reader) : null);
       }
       case READ_CLOCK -> new Request.ReadClock(requestId);
       case WRITE ->
@@ -198,7 +209,8 @@ public final class WireCodec {
                   ? reader.readList(() -> readFingerprint(reader))
                   : List.of(),
               seekField.test(WRITE_TARGET_NODE_TAG) ? reader.readVarInt() : NodeAddress.NO_NODE,
-              seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID);
+              seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID,
+              reader.seekField(WRITE_DECISION_TAG));
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(
@@ -268,6 +280,9 @@ public final class WireCodec {
     }
     if (context.clockLimits().isCheckRequired()) {
       writer.writeField(CONTEXT_CLOCK_LIMITS_TAG, () -> context.clockLimits().writeTo(writer));
+    }
+    if (!context.group().isEmpty()) {
+      writer.writeField(CONTEXT_GROUP_TAG, () -> ReadArguments.writeGroup(context.group(), writer));
     }
   }
 
@@ -470,7 +485,8 @@ public final class WireCodec {
         reader.seekField(CONTEXT_CLOCK_LIMITS_TAG)
             ? ClockLimits.readFrom(reader)
             : ClockLimits.NONE,
-        historyId);
+        historyId,
+        reader.seekField(CONTEXT_GROUP_TAG) ? ReadArguments.readGroup(reader) : List.of());
   }
 
   private static Response readFailure(long requestId, ByteReader reader) {

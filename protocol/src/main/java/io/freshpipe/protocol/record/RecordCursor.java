@@ -41,6 +41,14 @@ public final class RecordCursor implements FieldValues {
   // A long, the bits of a double, or a string's start and length in the high and low 32 bits.
   private long[] values = new long[16];
 
+  /** Returns a cursor at the first record of {@code records}. */
+  public static RecordCursor openRecord(byte[] records) {
+    RecordCursor cursor = new RecordCursor();
+    cursor.reset(records, 0, records.length);
+    cursor.next();
+    return cursor;
+  }
+
   /** Positions the cursor before the first of some records that are not yet in a log. */
   public void reset(byte[] array, int start, int length) {
     records.reset(array, start, length);

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.record.RecordWriter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,18 @@ class WireCodecTest {
             new Request.GetRouting(1, -1),
             new Request.Write(2, 3, 4, new HistoryId(3, -9), true, new byte[] {5}),
             new Request.Write(
-                2, 3, 4, new HistoryId(3, -9), true, new byte[] {5}, false, false, List.of(), 6, 7),
+                2,
+                3,
+                4,
+                new HistoryId(3, -9),
+                true,
+                new byte[] {5},
+                false,
+                false,
+                List.of(),
+                6,
+                7,
+                true),
             new Request.GetRouting(1, 4, new HistoryId(3, -9)),
             new Request.Write(2, 3, 4, new HistoryId(3, -9), false, new byte[] {5}, true, true),
             new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11),
@@ -49,7 +61,8 @@ class WireCodecTest {
                 11,
                 13,
                 true,
-                new ReadArguments(List.of("m", 1L, 1.5), Map.of("flag", true), List.of("count"))),
+                new ReadArguments(List.of("m", 1L, 1.5), Map.of("flag", true), List.of("count")),
+                new ReadEvent(createRecord(), ReadEvent.Position.BEFORE_STORED_COPY)),
             new Request.Inspect(12, 13))
         .forEach(request -> checkCodec(request, WireCodec::writeRequest, WireCodec::readRequest));
   }
@@ -77,5 +90,14 @@ class WireCodecTest {
             new Response.Failure(1, ErrorCode.BEHIND, 2, 3, "message"))
         .forEach(
             response -> checkCodec(response, WireCodec::writeResponse, WireCodec::readResponse));
+  }
+
+  private static byte[] createRecord() {
+    RecordWriter record = new RecordWriter();
+    record.beginEvent(new byte[] {1}, 2);
+    record.addLong(3);
+    ByteWriter output = new ByteWriter();
+    record.writeRecord(4, 5, new byte[] {9}, output);
+    return output.toByteArray();
   }
 }

@@ -72,14 +72,7 @@ final class AccessGuard {
     if (isPublicRoute(request.method(), match.template()) && !hasBody) {
       return match;
     }
-    String token = findToken(request);
-    Principal principal = authenticator.findPrincipal(token);
-    if (principal == null) {
-      throw new ApiException(
-          HttpResponseStatus.UNAUTHORIZED,
-          Authenticator.describeInvalidToken(token)
-              + "; send 'Authorization: Bearer TOKEN', or set FRESHPIPE_TOKEN for a command");
-    }
+    Principal principal = authenticateRequest(request);
     Role role = findRequiredRole(request.method(), match.template());
     String refusal = role == null ? null : principal.findRefusal(role);
     String action = role == Role.ADMIN ? describeAction(request, principal, remoteAddress) : null;
@@ -95,6 +88,26 @@ final class AccessGuard {
             match.template(),
             apiRequest -> runLoggedAction(action, match.handler(), apiRequest),
             match.parameters());
+  }
+
+  /** Throws {@link ApiException} unless the request's token has {@code role}. */
+  void checkRole(HttpRequest request, Role role) {
+    String reason = authenticateRequest(request).findRefusal(role);
+    if (reason != null) {
+      throw new ApiException(HttpResponseStatus.FORBIDDEN, reason);
+    }
+  }
+
+  private Principal authenticateRequest(HttpRequest request) {
+    String token = findToken(request);
+    Principal principal = authenticator.findPrincipal(token);
+    if (principal == null) {
+      throw new ApiException(
+          HttpResponseStatus.UNAUTHORIZED,
+          Authenticator.describeInvalidToken(token)
+              + "; send 'Authorization: Bearer TOKEN', or set FRESHPIPE_TOKEN for a command");
+    }
+    return principal;
   }
 
   /** Logs before the action too, since the node may crash between its effect and its response. */

@@ -1,7 +1,9 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.server.security.Role;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param executor the thread on which to encode the response: the connection's event loop, or a
  *     worker for a large request
  * @param receivedNanos the {@link System#nanoTime} at which the node had read the request
+ * @param roleCheck throws {@link ApiException} unless the token has a role that the body requires
  */
 @SuppressWarnings("ArrayRecordComponent") // The body is handed over, not copied or compared.
 record ApiRequest(
-    Map<String, String> parameters, byte[] body, Executor executor, long receivedNanos) {
+    Map<String, String> parameters,
+    byte[] body,
+    Executor executor,
+    long receivedNanos,
+    Consumer<Role> roleCheck) {
   @Nullable String findString(String name) {
     return parameters.get(name);
   }

@@ -236,7 +236,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                             match.parameters(),
                             current.body().decodeBytes(),
                             executor,
-                            receivedNanos)),
+                            receivedNanos,
+                            role -> shared.accessGuard().checkRole(current.request(), role))),
             executor)
         .exceptionally(ConnectionHandler::describeHandlerFailure)
         .thenAcceptAsync(

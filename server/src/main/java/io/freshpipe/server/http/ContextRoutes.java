@@ -2,6 +2,7 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.Limits;
@@ -11,14 +12,18 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.ReadArguments;
+import io.freshpipe.server.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +43,7 @@ final class ContextRoutes {
   private static final List<String> REQUEST_PROPERTIES =
       List.of(
           "reads",
+          "write",
           "request",
           "max_staleness_ms",
           "on_stale",
@@ -53,6 +59,7 @@ final class ContextRoutes {
   /** The same with the buffers of its JSON. */
   private static final long HEAP_BYTES_PER_BYTE = 6;
 
+  private final NodeGateway node;
   private final FreshpipeClient client;
   private final RequestMetrics metrics;
   private final Executor workers;
@@ -61,7 +68,12 @@ final class ContextRoutes {
   private final Semaphore keyPermits = new Semaphore(HttpLimits.MAX_PENDING_READ_KEYS);
 
   ContextRoutes(
-      FreshpipeClient client, RequestMetrics metrics, Executor workers, RequestMemory memory) {
+      NodeGateway node,
+      FreshpipeClient client,
+      RequestMetrics metrics,
+      Executor workers,
+      RequestMemory memory) {
+    this.node = node;
     this.memory = memory;
     encodingBytes = memory.getBudget().getAccount(HeapShare.UNENCODED_ANSWERS);
     client.setMaxPendingAnswerBytes(memory.getBudget().getBytes(HeapShare.PENDING_ANSWERS));
@@ -85,9 +97,14 @@ final class ContextRoutes {
 
   private CompletableFuture<ApiResponse> readContext(ApiRequest request) {
     JsonObjectReader body = JsonObjectReader.parseBody(request.body(), REQUEST_PROPERTIES);
+    if (body.hasProperty("write")) {
+      request.roleCheck().accept(Role.WRITE);
+    }
+    DecisionEvent write =
+        body.hasProperty("write") ? DecisionEvent.parseWrite(body, request.body()) : null;
     List<KeyRead> reads =
         body.getObjects("reads", Limits.MAX_READS_PER_DECISION, READ_PROPERTIES).stream()
-            .map(ContextRoutes::parseRead)
+            .map(read -> parseRead(read, write != null))
             .toList();
     String token = body.hasProperty("session_token") ? body.getString("session_token") : "";
     Session session = openSession(token);
@@ -101,9 +118,29 @@ final class ContextRoutes {
               + " keys in pending reads");
     }
     return CompletableFuture.completedFuture(reads)
-        .thenCompose(keys -> client.read(keys, options))
+        .thenCompose(
+            keys ->
+                write == null ? client.read(keys, options) : decideOnEvent(write, keys, options))
         .thenComposeAsync(context -> scheduleEncoding(context, session), request.executor())
         .whenComplete((_, _) -> keyPermits.release(reads.size()));
+  }
+
+  private CompletableFuture<DecisionContext> decideOnEvent(
+      DecisionEvent write, List<KeyRead> reads, ReadOptions options) {
+    return ClusterRouting.getStream(node, client, write.stream(), null)
+        .thenCompose(
+            _ -> {
+              EncodedEvent event = write.encodeEvent(client);
+              metrics.recordUnknownFields(write.stream(), event.getUnknownFieldCount());
+              return write.isRetry()
+                  ? client.retryDecision(event, reads, options)
+                  : client.decide(event, reads, options);
+            })
+        .thenApply(
+            context -> {
+              metrics.recordDecision(write.stream(), context);
+              return context;
+            });
   }
 
   /** Encodes a large answer on a worker, so that it delays no other connection. */
@@ -146,19 +183,28 @@ final class ContextRoutes {
     }
   }
 
-  private static KeyRead parseRead(JsonObjectReader read) {
+  private static KeyRead parseRead(JsonObjectReader read, boolean hasEvent) {
+    boolean usesEventKey = hasEvent && !read.namesProperty("key");
     int version =
         read.hasProperty("version")
             ? read.getInt("version", 1, Integer.MAX_VALUE)
             : Catalog.ACTIVE_VERSION;
-    List<@Nullable Object> parts = read.getKeyParts("key", 1 + ViewDefinition.MAX_GROUP_PARTS);
+    List<@Nullable Object> parts =
+        usesEventKey
+            ? Collections.<@Nullable Object>singletonList(null)
+            : read.getKeyParts("key", 1 + ViewDefinition.MAX_GROUP_PARTS);
     List<String> features =
         read.hasProperty("features")
             ? read.getStrings("features", ReadArguments.MAX_ELEMENTS)
             : List.of();
     try {
       return new KeyRead(
-              read.getString("view"), version, (String) parts.getFirst(), List.of(), features)
+              read.getString("view"),
+              version,
+              (String) parts.getFirst(),
+              List.of(),
+              features,
+              usesEventKey)
           .withGroup(parts.subList(1, parts.size()).toArray());
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
@@ -192,7 +238,10 @@ final class ContextRoutes {
 
   private ApiResponse encodeContext(
       DecisionContext context, Session session, LongConsumer heapCounter) {
-    for (ReadResult result : context.results()) {
+    WriteResult write = context.write();
+    // An error response has no write result, so it must mean that nothing was stored.
+    boolean mayBeStored = write != null && write.status() != WriteStatus.REJECTED;
+    for (ReadResult result : mayBeStored ? List.<ReadResult>of() : context.results()) {
       if (result.cause() == ReadCause.UNKNOWN_VIEW) {
         throw ApiException.notFound(String.valueOf(result.error()));
       }
@@ -215,17 +264,21 @@ final class ContextRoutes {
               .findFirst()
               .ifPresent(result -> json.writeStringProperty("error", result.error()));
           json.writeStringProperty("session_token", session.toToken());
+          if (write != null) {
+            json.writeName("write");
+            EventRoutes.writeResult(json, write, null);
+          }
           json.writeArrayPropertyStart("results");
           for (ReadResult result : context.results()) {
             metrics.recordRead(result.status().name());
             result.stalenessBoundMillis().ifPresent(metrics::recordBound);
-            writeResult(json, result);
+            writeResult(json, result, write != null);
           }
           json.writeEndArray();
         });
   }
 
-  static void writeResult(JsonGenerator json, ReadResult result) {
+  static void writeResult(JsonGenerator json, ReadResult result, boolean hasWrite) {
     json.writeStartObject();
     json.writeStringProperty("view", result.view());
     if (result.version() != Catalog.ACTIVE_VERSION) {
@@ -240,6 +293,9 @@ final class ContextRoutes {
       json.writeEndArray();
     }
     json.writeStringProperty("status", result.status().name());
+    if (hasWrite) {
+      json.writeBooleanProperty("before_write", result.beforeWrite());
+    }
     writeBound(json, result.stalenessBoundMillis());
     if (result.status() == ReadStatus.FRESH || result.status() == ReadStatus.STALE) {
       json.writeNumberProperty("evaluated_at", result.evaluatedAt());

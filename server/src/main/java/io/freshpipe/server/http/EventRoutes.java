@@ -225,7 +225,7 @@ final class EventRoutes {
         });
   }
 
-  private static void writeResult(
+  static void writeResult(
       JsonGenerator json, WriteResult result, @Nullable List<Integer> pendingPartitions) {
     json.writeStartObject();
     json.writeStringProperty("status", result.status().name());

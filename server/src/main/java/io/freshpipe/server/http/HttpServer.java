@@ -70,7 +70,7 @@ public final class HttpServer implements AutoCloseable {
       Executor workers,
       RequestMemory memory) {
     Router router = new Router();
-    new ContextRoutes(client, metrics, workers, memory).addRoutes(router);
+    new ContextRoutes(node, client, metrics, workers, memory).addRoutes(router);
     new EventRoutes(node, client, metrics, memory).addRoutes(router);
     new SourceRoutes(node, client).addRoutes(router);
     new RejectedRoutes(node, client).addRoutes(router);

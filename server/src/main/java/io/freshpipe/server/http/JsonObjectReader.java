@@ -96,14 +96,30 @@ final class JsonObjectReader {
 
   /** Returns an object with any properties. */
   Map<String, @Nullable Object> getMap(String name) {
+    checkObject(name);
     JsonNode value = getValue(name);
-    if (!value.isObject()) {
-      throw describeMismatch(name, "an object", value);
-    }
     Map<String, @Nullable Object> members = new HashMap<>();
     value.forEachEntry(
         (key, member) -> members.put(key, Json.MAPPER.treeToValue(member, Object.class)));
     return members;
+  }
+
+  void checkObject(String name) {
+    if (!getValue(name).isObject()) {
+      throw describeMismatch(name, "an object", getValue(name));
+    }
+  }
+
+  JsonObjectReader getObject(String name, List<String> properties) {
+    return new JsonObjectReader(getValue(name), pathPrefix + name, properties);
+  }
+
+  boolean getBoolean(String name) {
+    JsonNode value = getValue(name);
+    if (!value.isBoolean()) {
+      throw describeMismatch(name, "true or false", value);
+    }
+    return value.booleanValue();
   }
 
   List<String> getStrings(String name, int maxCount) {

@@ -1,11 +1,14 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The metrics of the HTTP listener. Label values are route templates, statuses and stream names,
@@ -60,6 +63,13 @@ public final class RequestMetrics {
           .labelNames("status")
           .withoutExemplars()
           .register(registry);
+  private final Counter decisionReads =
+      Counter.builder()
+          .name("freshpipe_http_decision_reads")
+          .help("Keys answered in HTTP decisions with a write, by the result's before_write.")
+          .labelNames("before_write")
+          .withoutExemplars()
+          .register(registry);
   private final Histogram bounds =
       Histogram.builder()
           .name("freshpipe_http_staleness_bound_seconds")
@@ -72,6 +82,7 @@ public final class RequestMetrics {
   RequestMetrics() {
     // Prometheus computes no rate from the first sample of a series.
     reads.initLabelValues(ReadStatus.REFUSED.name());
+    decisionReads.initLabelValues("false");
   }
 
   void recordRequest(String route, int statusCode, long durationNanos) {
@@ -89,6 +100,15 @@ public final class RequestMetrics {
 
   void recordLateEvents(String stream, String source, long count) {
     lateEvents.labelValues(stream, source).inc(count);
+  }
+
+  void recordDecision(String stream, DecisionContext context) {
+    recordEvent(stream, Objects.requireNonNull(context.write()).status().name());
+    for (ReadResult result : context.results()) {
+      if (result.status() == ReadStatus.FRESH || result.status() == ReadStatus.STALE) {
+        decisionReads.labelValues(Boolean.toString(result.beforeWrite())).inc();
+      }
+    }
   }
 
   void recordRead(String status) {

@@ -200,13 +200,13 @@ paths:
   /v1/context:
     post:
       operationId: readContext
-      summary: Reads one decision's context.
+      summary: Reads one decision's context, and optionally writes its event.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ContextRequest"}}}
       responses:
         "200":
-          description: No result is REFUSED.
+          description: No result is REFUSED. The write, if any, has its own status.
           content: {application/json: {schema: {$ref: "#/components/schemas/ContextAnswer"}}}
         "503":
           description: At least one result is REFUSED. A node at one of its limits answers with only an `error`.
@@ -509,19 +509,19 @@ components:
       required: [results, session_token]
       properties:
         session_token: {type: string}
-        results:
-          type: array
-          items:
-            type: object
-            required: [status]
-            properties:
-              status: {type: string, enum: [ACCEPTED, DUPLICATE, REJECTED, UNKNOWN]}
-              source_time: {type: integer, format: int64}
-              offsets: {type: object, additionalProperties: {type: integer, format: int64}}
-              conflict: {type: boolean, description: True if a DUPLICATE's fields differ from the stored copy's; otherwise absent.}
-              pending_partitions: {type: array, items: {type: integer}, description: The partitions that have not acknowledged a declared source's UNKNOWN event.}
-              late: {type: boolean, description: True if the event is at or below its source's watermark; otherwise absent.}
-              error: {type: string}
+        results: {type: array, items: {$ref: "#/components/schemas/WriteResult"}}
+
+    WriteResult:
+      type: object
+      required: [status]
+      properties:
+        status: {type: string, enum: [ACCEPTED, DUPLICATE, REJECTED, UNKNOWN]}
+        source_time: {type: integer, format: int64}
+        offsets: {type: object, additionalProperties: {type: integer, format: int64}}
+        conflict: {type: boolean, description: True if a DUPLICATE's fields differ from the stored copy's; otherwise absent.}
+        pending_partitions: {type: array, items: {type: integer}, description: The partitions that have not acknowledged a declared source's UNKNOWN event.}
+        late: {type: boolean, description: True if the event is at or below its source's watermark; otherwise absent.}
+        error: {type: string}
 
     ContextRequest:
       type: object
@@ -534,21 +534,31 @@ components:
           maxItems: 1000
           items:
             type: object
-            required: [view, key]
+            required: [view]
             additionalProperties: false
             properties:
               view: {type: string}
               key:
                 description: >-
                   An integer means its decimal text. For a view with group_by, an array of the entity's key and each
-                  part. A null key or part gives a SKIPPED result.
+                  part. A null key or part gives a SKIPPED result. Required without write; with it, the default is the
+                  event's.
                 type: [string, integer, array, "null"]
                 minItems: 1
                 maxItems: 9
                 items: {type: [string, integer, number, boolean, "null"]}
               features: {type: array, minItems: 1, maxItems: 2048, items: {type: string}, description: The default is all features.}
               version: {type: integer, minimum: 1, description: The default is the active version.}
-        request: {type: object, additionalProperties: true, description: "The views' request fields. A missing one is null."}
+        write:
+          description: An event to append. Reads of its keys are answered just before it. The token needs the role write too.
+          type: object
+          required: [stream, event]
+          additionalProperties: false
+          properties:
+            stream: {type: string}
+            event: {$ref: "#/components/schemas/Event"}
+            retry: {type: boolean, default: false, description: Whether a duplicate gets its first copy's context.}
+        request: {type: object, additionalProperties: true, description: "The views' request fields. A missing one comes from the written event, or is null."}
         max_staleness_ms: {type: integer, minimum: 0, maximum: 2000, default: 2000}
         on_stale: {type: string, enum: [refuse, mark], default: refuse}
         timeout_ms: {type: integer, minimum: 1, maximum: 120000, default: 1000}
@@ -566,6 +576,7 @@ components:
         waited_ms: {type: integer, format: int64, description: The bounds hold at least this long after the request arrived.}
         error: {type: string, description: The error of the first REFUSED result.}
         session_token: {type: string}
+        write: {$ref: "#/components/schemas/WriteResult"}
         results: {type: array, items: {$ref: "#/components/schemas/ReadResult"}}
 
     ReadResult:
@@ -576,6 +587,7 @@ components:
         version: {type: integer}
         key: {type: [string, array, "null"], items: {type: [string, integer, number, boolean, "null"]}}
         status: {$ref: "#/components/schemas/ReadStatus"}
+        before_write: {type: boolean, description: Whether the result is at the position just before the written event. Absent without write.}
         staleness_bound_ms: {type: integer, format: int64, description: Absent if no replica answered.}
         evaluated_at: {type: integer, format: int64}
         offset: {type: integer, format: int64}
@@ -591,7 +603,7 @@ components:
           description: The reason for each feature that is null because it could not be evaluated.
           type: object
           additionalProperties: {type: string}
-        cause: {type: string, enum: [BOUND_EXCEEDED, UNAVAILABLE, VIEW_NOT_READY, FORBIDDEN, CLUSTER_RESTORED]}
+        cause: {type: string, enum: [BOUND_EXCEEDED, UNAVAILABLE, VIEW_NOT_READY, FORBIDDEN, CLUSTER_RESTORED, UNKNOWN_VIEW, INVALID_REQUEST]}
         error: {type: string, description: Why the result is REFUSED.}
         warning: {type: string, description: Why the result is STALE.}
 

@@ -95,6 +95,15 @@ final class HttpSecurityTest {
   }
 
   @Test
+  void aDecisionWithAWriteNeedsBothRoles() throws IOException {
+    String body = "{\"write\":{\"stream\":\"s\",\"event\":{}},\"reads\":[{\"view\":\"v\"}]}";
+    for (String token : List.of("read", "write")) {
+      assertThat(getStatus("POST /v1/context", body, "Authorization: Bearer " + token))
+          .isEqualTo(403);
+    }
+  }
+
+  @Test
   void everyConnectionHasALimitOnHeaderLines() throws IOException {
     String[] headers = Stream.generate(() -> "a:").limit(300).toArray(String[]::new);
     try (RawConnection connection = new RawConnection(server.getPort())) {

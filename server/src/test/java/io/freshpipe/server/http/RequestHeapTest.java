@@ -162,7 +162,8 @@ class RequestHeapTest {
     return match
         .handler()
         .handle(
-            new ApiRequest(match.parameters(), body.getBytes(UTF_8), Runnable::run, receivedNanos))
+            new ApiRequest(
+                match.parameters(), body.getBytes(UTF_8), Runnable::run, receivedNanos, _ -> {}))
         .exceptionally(ConnectionHandler::describeHandlerFailure)
         .join();
   }

@@ -1,0 +1,254 @@
+package io.freshpipe.client.routing;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.EncodedEvent.KeyRecord;
+import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.Limits;
+import io.freshpipe.client.ReadArgumentEncoder;
+import io.freshpipe.client.Session;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The event of a {@link Decision}: its write, and the reads of the positions before it. */
+final class DecisionWrite implements RecordListener {
+  /**
+   * Once a key has its answer, the others get this much time since it was sent. Otherwise the
+   * answer would expire while a slow partition uses up a long timeout.
+   */
+  private static final long MAX_ANSWER_WAIT_NANOS = Limits.STALENESS_BUDGET.toNanos() / 8 * 7;
+
+  private record EntityRead(String entity, PositionRead read) {}
+
+  private final CoreContext context;
+  private final WriteRouter router;
+  private final EventEncoder encoder;
+  private final boolean isRetry;
+  private final int readCount;
+  private final List<EntityRead> positionReads = new ArrayList<>();
+  private final Scheduler.Timer overdueTimer;
+  private EncodedEvent event;
+  private long sentAt;
+  private boolean isOverdue;
+  private long deadline = Long.MAX_VALUE;
+  private List<KeyRecord> records = List.of();
+  private Runnable changeListener = () -> {};
+  private @Nullable WriteOperation operation;
+  private @Nullable WriteResult result;
+
+  DecisionWrite(
+      CoreContext context,
+      WriteRouter router,
+      EventEncoder encoder,
+      EncodedEvent event,
+      boolean isRetry,
+      int readCount) {
+    this.readCount = readCount;
+    this.context = context;
+    this.router = router;
+    this.encoder = encoder;
+    this.event = event;
+    this.isRetry = isRetry;
+    overdueTimer = context.scheduler().createTimer(this::markReadsOverdue);
+  }
+
+  /** Returns whether a newer catalog or cluster time could make an invalid event valid. */
+  boolean needsRefresh() {
+    return event.isProvisional() && event.getError() != null;
+  }
+
+  boolean hasUnknownStream() {
+    return event.hasUnknownStream(context.routing().getTable().catalog());
+  }
+
+  /** Returns why {@code read} cannot be served. The event is then not sent. */
+  @Nullable String findReadError(KeyRead read, ViewDefinition view) {
+    long eventBytes = records.isEmpty() ? 0 : records.get(0).bytes().length;
+    if (eventBytes * readCount > Limits.MAX_DECISION_BYTES) {
+      return "each of the %d reads carries the event's %d bytes, which exceeds the limit of %d in all"
+          .formatted(readCount, eventBytes, Limits.MAX_DECISION_BYTES);
+    }
+    StreamSchema stream = event.findStream(context.routing().getTable().catalog());
+    String missingPart =
+        read.usesEventKey() && stream != null ? findMissingKeyPart(read, view, stream) : null;
+    if (read.usesEventKey() && (stream == null || missingPart != null)) {
+      return "a read of view '%s' needs a key: %s"
+          .formatted(
+              view.name(),
+              stream == null
+                  ? event.getError()
+                  : "stream '" + stream.name() + "' has no " + missingPart);
+    }
+    return ReadArgumentEncoder.describeUnknownFeature(view, read);
+  }
+
+  private static @Nullable String findMissingKeyPart(
+      KeyRead read, ViewDefinition view, StreamSchema stream) {
+    if (stream.keys().stream().noneMatch(key -> key.entityId() == view.entityId())) {
+      return "key of entity '" + view.entity() + "'";
+    }
+    for (ViewDefinition.GroupPart part : view.groupBy()) {
+      if (read.group().isEmpty()
+          && part.findFieldIndex(stream) < 0
+          && view.features().stream().noneMatch(feature -> feature.streamId() == stream.id())) {
+        return "field '" + part.expression() + "'";
+      }
+    }
+    return null;
+  }
+
+  /** Encodes the event against the current catalog, before its keys are used. */
+  void encodeEvent() {
+    if (!isStarted()) {
+      event = encoder.encodeAgain(event);
+      records = encoder.encodeValidFields(event);
+    }
+  }
+
+  /** Returns {@code read} with the event's key if it omits its own. */
+  KeyRead resolveKey(KeyRead read, ViewDefinition view) {
+    return read.usesEventKey()
+        ? new KeyRead(
+            read.view(),
+            read.version(),
+            findKey(view.entity()),
+            read.group(),
+            read.features(),
+            true)
+        : read;
+  }
+
+  /** Returns the event's key of {@code entity}, or null if it has none. */
+  private @Nullable String findKey(String entity) {
+    KeyRecord record = findRecord(entity);
+    if (record == null) {
+      return null;
+    }
+    RecordCursor cursor = RecordCursor.openRecord(record.bytes());
+    return new String(
+        record.bytes(), cursor.getKeyStart(), cursor.getKeyLength(), StandardCharsets.UTF_8);
+  }
+
+  /** Gives a read the event's fields. A read of one of its keys is answered before it. */
+  void addRead(PendingRead read, String entity, String storedKey, long readDeadline) {
+    KeyRecord record = findRecord(entity);
+    if (record != null && storedKey.equals(findKey(entity))) {
+      read.setEventRecord(record.bytes());
+      read.requireLatest();
+      if (event.getError() == null && !isStarted()) {
+        positionReads.add(new EntityRead(entity, read.createPositionRead(readDeadline)));
+      }
+    } else if (!records.isEmpty()) {
+      read.setEventRecord(records.get(0).bytes());
+    }
+  }
+
+  boolean isStarted() {
+    return operation != null || result != null;
+  }
+
+  void sendEvent(Session session, Duration timeout, Runnable newChangeListener) {
+    changeListener = newChangeListener;
+    String error = event.getError();
+    if (error != null) {
+      result = WriteResult.createFailure(WriteStatus.REJECTED, error);
+      return;
+    }
+    sentAt = context.scheduler().getNow();
+    operation =
+        router.write(
+            List.of(event),
+            WriteOptions.DEFAULT.withSession(session).withTimeout(timeout),
+            this,
+            results -> {
+              result = results.get(0);
+              changeListener.run();
+            });
+  }
+
+  void failUnsentEvent(WriteStatus status, String reason) {
+    result = WriteResult.createFailure(status, "the event was not sent: " + reason);
+    positionReads.forEach(each -> each.read().endAttempts());
+  }
+
+  /** Returns when the decision ends. The last quarter of its time is for {@code latest} reads. */
+  long updateDeadline(long callDeadline, long now) {
+    deadline = Math.min(deadline, callDeadline);
+    for (EntityRead each : positionReads) {
+      Answer answer = each.read().findAnswer();
+      if (answer != null && each.read().hasFreshAnswer(now)) {
+        deadline = Math.min(deadline, answer.sentAt() + MAX_ANSWER_WAIT_NANOS);
+      }
+    }
+    if (operation != null && !isOverdue) {
+      overdueTimer.scheduleNoLaterThan(deadline - (deadline - sentAt) / 4);
+    }
+    return deadline;
+  }
+
+  boolean isSettled() {
+    return result != null && positionReads.stream().allMatch(each -> each.read().hasEnded());
+  }
+
+  /** Ends the write as its timeout would, unless it has a result. */
+  WriteResult finishWrite(Duration timeout) {
+    overdueTimer.cancel();
+    if (result == null && operation != null) {
+      router.expireOperation(operation, timeout);
+    } else if (result == null) {
+      failUnsentEvent(WriteStatus.UNKNOWN, context.routing().getLastError());
+    }
+    return Objects.requireNonNull(result);
+  }
+
+  @Override
+  public void onSend(String entity, int nodeId) {
+    forEachRead(entity, read -> read.sendWithWrite(nodeId));
+  }
+
+  @Override
+  public void onAcknowledged(String entity, long offset, boolean isOwnCopy) {
+    forEachRead(
+        entity,
+        isOwnCopy || isRetry ? read -> read.onAcknowledged(offset) : PositionRead::endAttempts);
+  }
+
+  @Override
+  public void onFailed(String entity) {
+    forEachRead(entity, PositionRead::endAttempts);
+  }
+
+  private void markReadsOverdue() {
+    isOverdue = true;
+    positionReads.forEach(each -> each.read().markOverdue());
+    changeListener.run();
+  }
+
+  private void forEachRead(String entity, Consumer<PositionRead> action) {
+    for (EntityRead each : positionReads) {
+      if (each.entity().equals(entity)) {
+        action.accept(each.read());
+      }
+    }
+  }
+
+  private @Nullable KeyRecord findRecord(String entity) {
+    for (KeyRecord record : records) {
+      if (record.entity().equals(entity)) {
+        return record;
+      }
+    }
+    return null;
+  }
+}

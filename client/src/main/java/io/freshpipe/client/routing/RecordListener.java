@@ -1,0 +1,19 @@
+package io.freshpipe.client.routing;
+
+/** Follows the records of a write of one event, which have one entity each. */
+interface RecordListener {
+  RecordListener NONE = new RecordListener() {};
+
+  /** Runs before each attempt at a leader, so a request that it sends precedes the write. */
+  default void onSend(String entity, int nodeId) {}
+
+  /**
+   * Reports that a record is durable.
+   *
+   * @param offset that of the record, or an upper bound for a duplicate
+   * @param isOwnCopy whether an attempt of this call may have stored it
+   */
+  default void onAcknowledged(String entity, long offset, boolean isOwnCopy) {}
+
+  default void onFailed(String entity) {}
+}

@@ -1,0 +1,228 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.freshness.FreshnessBudget;
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.ReadEvent;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Finds the log position just before the event of a decision's read, and passes the read to the
+ * {@link ReadQueue}. A position is a {@link Watermark} with the event's source time. It is known
+ * only once the event is committed. See journal/deciding-on-an-event.md.
+ */
+final class PositionFinder {
+  private final PartitionHost host;
+  private final PartitionLog log;
+  private final ReadQueue reads;
+  private final Runnable onPositionFound;
+  private final RecordCursor cursor = new RecordCursor();
+  // The reads whose write has yet to arrive.
+  private final Map<RecordId, List<WaitingRead>> readsByRecord = new LinkedHashMap<>();
+  // The reads of stored copies.
+  private final List<WaitingRead> searches = new ArrayList<>();
+  private int waitingCount;
+
+  private record RecordId(int streamId, int entityId, ByteBuffer key, ByteBuffer eventId) {
+    static RecordId of(RecordCursor record) {
+      return new RecordId(
+          record.getStreamId(),
+          record.getEntityId(),
+          ByteBuffer.wrap(record.getArray(), record.getKeyStart(), record.getKeyLength()),
+          ByteBuffer.wrap(record.getArray(), record.getEventIdStart(), record.getEventIdLength()));
+    }
+  }
+
+  private record WaitingRead(
+      Request.Read request, Consumer<Response> reply, RecordId recordId, long arrivalNanos) {}
+
+  PositionFinder(PartitionHost host, PartitionLog log, ReadQueue reads, Runnable onPositionFound) {
+    this.onPositionFound = onPositionFound;
+    this.host = host;
+    this.log = log;
+    this.reads = reads;
+  }
+
+  void submitRead(Request.Read request, Consumer<Response> reply) {
+    ReadEvent event = Objects.requireNonNull(request.event());
+    WaitingRead read =
+        new WaitingRead(request, reply, RecordId.of(event.openRecord()), host.getNowNanos());
+    if (++waitingCount > ReadQueue.MAX_WAITING_READS) {
+      fail(
+          read,
+          ErrorCode.OVERLOADED,
+          ReadQueue.MAX_WAITING_READS + " reads already wait for their events");
+    } else if (event.position() == ReadEvent.Position.BEFORE_NEXT_WRITE) {
+      readsByRecord.computeIfAbsent(read.recordId(), _ -> new ArrayList<>(2)).add(read);
+    } else {
+      searches.add(read);
+    }
+  }
+
+  /** Returns the reply for {@code write}, which also ends the wait of its records' reads. */
+  Consumer<Response> observeWrite(Request.Write write, Consumer<Response> reply) {
+    if (!write.isDecision() || readsByRecord.isEmpty()) {
+      return reply;
+    }
+    List<List<WaitingRead>> claimedReads = claimReads(write);
+    long arrivalNanos = host.getNowNanos();
+    return response -> {
+      resolveReads(claimedReads, response, arrivalNanos);
+      reply.accept(response);
+    };
+  }
+
+  boolean hasSearches() {
+    return !searches.isEmpty();
+  }
+
+  boolean needsTicks() {
+    return hasSearches() || !readsByRecord.isEmpty();
+  }
+
+  /** Looks for the stored copies that the log has reached, in one pass over its recent entries. */
+  void searchStoredCopies(long nowNanos) {
+    if (searches.isEmpty()) {
+      return;
+    }
+    Map<RecordId, List<WaitingRead>> dueReads = new LinkedHashMap<>();
+    searches.removeIf(
+        read ->
+            read.request().minOffset() <= log.getMark().getOffset()
+                && dueReads.computeIfAbsent(read.recordId(), _ -> new ArrayList<>()).add(read));
+    log.getRecentEntries()
+        .visitBatches(
+            log.getMark().index(),
+            (batch, proofNanos) -> {
+              if (!batch.backfill() && !batch.kind().isAlias()) {
+                searchBatch(batch, proofNanos, dueReads, nowNanos);
+              }
+              return !dueReads.isEmpty();
+            });
+    dueReads.values().forEach(missing -> missing.forEach(this::failExpiredRead));
+  }
+
+  void failOverdueReads(long nowNanos) {
+    searches.removeIf(
+        read -> failIfOverdue(read, nowNanos, "the log has not reached the event's offset"));
+    readsByRecord
+        .values()
+        .removeIf(
+            unclaimed -> {
+              unclaimed.removeIf(
+                  read -> failIfOverdue(read, nowNanos, "the event's write has not arrived"));
+              return unclaimed.isEmpty();
+            });
+  }
+
+  /** Fails the reads that no write has claimed. The others end with their writes. */
+  void failAll() {
+    failOverdueReads(Long.MAX_VALUE);
+  }
+
+  /** Returns the reads of each record. */
+  private List<List<WaitingRead>> claimReads(Request.Write write) {
+    List<List<WaitingRead>> claimedReads = new ArrayList<>(1);
+    cursor.reset(write.records(), 0, write.records().length);
+    try {
+      while (cursor.next()) {
+        claimedReads.add(
+            Objects.requireNonNullElse(readsByRecord.remove(RecordId.of(cursor)), List.of()));
+      }
+    } catch (MalformedDataException _) {
+      // The log refuses the write, which fails the claimed reads.
+    }
+    return claimedReads;
+  }
+
+  /**
+   * A record that the write appended was accepted after {@code arrivalNanos}, and so was every
+   * later one. That makes the arrival a proof instant for the offset before it.
+   */
+  private void resolveReads(
+      List<List<WaitingRead>> claimedReads, Response response, long arrivalNanos) {
+    long offset =
+        response instanceof Response.Written written
+            ? written.computePreviousOffset(claimedReads.size())
+            : 0;
+    for (int i = 0; i < claimedReads.size(); i++) {
+      if (response instanceof Response.Written written && written.isAppended(i)) {
+        Watermark position = new Watermark(offset++, written.sourceTime(), arrivalNanos);
+        claimedReads.get(i).forEach(read -> passRead(read, position));
+      } else {
+        claimedReads
+            .get(i)
+            .forEach(
+                read ->
+                    fail(
+                        read,
+                        ErrorCode.POSITION_UNAVAILABLE,
+                        "the write did not append the event"));
+      }
+    }
+  }
+
+  private void searchBatch(
+      RecordBatch batch,
+      long proofNanos,
+      Map<RecordId, List<WaitingRead>> dueReads,
+      long nowNanos) {
+    batch.resetCursor(cursor);
+    for (long offset = batch.firstOffset(); cursor.next(); offset++) {
+      List<WaitingRead> foundReads = dueReads.remove(RecordId.of(cursor));
+      if (foundReads != null) {
+        Watermark position = new Watermark(offset - 1, batch.sourceTime(), proofNanos);
+        foundReads.forEach(
+            position.computeBoundNanos(nowNanos) > FreshnessBudget.NANOS
+                ? this::failExpiredRead
+                : read -> passRead(read, position));
+      }
+    }
+  }
+
+  private void passRead(WaitingRead read, Watermark position) {
+    waitingCount--;
+    reads.addPositionRead(read.request(), read.reply(), position, read.arrivalNanos());
+    onPositionFound.run();
+  }
+
+  private boolean failIfOverdue(WaitingRead read, long nowNanos, String message) {
+    boolean isOverdue = nowNanos >= ReadQueue.computeDeadline(read.request(), read.arrivalNanos());
+    if (isOverdue) {
+      fail(read, ErrorCode.BEHIND, message);
+    }
+    return isOverdue;
+  }
+
+  private void failExpiredRead(WaitingRead read) {
+    fail(
+        read,
+        ErrorCode.POSITION_UNAVAILABLE,
+        "the replica has no position for the event within the freshness budget");
+  }
+
+  private void fail(WaitingRead read, ErrorCode code, String message) {
+    waitingCount--;
+    read.reply()
+        .accept(
+            new Response.Failure(
+                read.request().requestId(),
+                code,
+                log.getGroup().getLeaderId(),
+                host.getMetadataVersion(),
+                message));
+  }
+}
