@@ -78,7 +78,8 @@ class Kafka:
              "-DexcludeTypes=tar.gz", "-DexcludeGroupIds=io.freshpipe", f"-Dmdep.outputFile={class_path_file}"],
             cwd=REPOSITORY_ROOT, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
         self.java_command = [
-            f"{java_home}/bin/java", "-Xmx768m", "-Djava.net.preferIPv4Stack=true", "-Dfreshpipe.log.level=INFO",
+            f"{java_home}/bin/java", "-Xmx768m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC",
+            "-Djava.net.preferIPv4Stack=true", "-Dfreshpipe.log.level=INFO",
             f"-Dlogback.configurationFile={REPOSITORY_ROOT}/cli/src/main/resources/logback.xml",
             "-cp", class_path_file.read_text()]
 
