@@ -194,7 +194,8 @@ public final class NodeServer {
             gateway,
             client);
     ValueDecoder decoder = new ValueDecoder(config.kafkaClusters());
-    startKafkaServer(gateway, client, httpServer, decoder);
+    KafkaMetrics metrics = new KafkaMetrics(httpServer.getMetrics().getRegistry());
+    startKafkaServer(gateway, client, httpServer, decoder, metrics);
     topicReaders =
         new TopicReaders(
             new TopicReaders.Services(
@@ -204,6 +205,7 @@ public final class NodeServer {
                 client,
                 () -> publishedMetadata,
                 decoder,
+                metrics,
                 node.getHeapBudget().getBytes(HeapShare.TOPIC_READERS)),
             config.kafkaClusters());
     LOGGER.info(
@@ -231,7 +233,11 @@ public final class NodeServer {
   }
 
   private void startKafkaServer(
-      NodeGateway gateway, FreshpipeClient client, HttpServer httpServer, ValueDecoder decoder)
+      NodeGateway gateway,
+      FreshpipeClient client,
+      HttpServer httpServer,
+      ValueDecoder decoder,
+      KafkaMetrics metrics)
       throws IOException {
     var _ =
         new KafkaServer(
@@ -241,7 +247,7 @@ public final class NodeServer {
                 () -> publishedMetadata,
                 client,
                 gateway,
-                new KafkaMetrics(httpServer.getMetrics().getRegistry()),
+                metrics,
                 httpServer.getRequestMemory(),
                 decoder),
             token -> security.authenticator().findRefusal(token, Role.WRITE),

@@ -47,6 +47,10 @@ public final class KafkaMetrics {
     requests.labelValues(api.name).inc();
   }
 
+  public void countUnknownFields(String stream, int count) {
+    unknownFields.labelValues(stream).inc(count);
+  }
+
   void countBatch(ProduceBatch batch) {
     if (batch.hasFailed()) {
       failedBatches.labelValues(batch.getError().name()).inc();

@@ -69,13 +69,14 @@ final class BarrierTracker {
                   barrier ->
                       prober
                           .fetchEndOffsets(nowNanos)
-                          .thenApply(
+                          .thenApplyAsync(
                               offsets ->
                                   new Target(
                                       new ReceivedBarrier(sequence, barrier),
                                       earlierPositions,
                                       offsets,
-                                      nowNanos)),
+                                      nowNanos),
+                              readerThread),
                   readerThread);
     }
     return ends;

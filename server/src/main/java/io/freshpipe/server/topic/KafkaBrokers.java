@@ -118,10 +118,21 @@ final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
         .thenApply(response -> readOffsets(broker, (ListOffsetsResponse) response));
   }
 
-  /**
-   * Sends requests, completes futures and runs tasks. Returns after any I/O, task or the timeout.
-   */
-  void pollNetwork(long timeoutMillis) {
+  /** Sends requests and completes futures, until it has run a task or the timeout has passed. */
+  void pollNetwork(long timeoutNanos) {
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    do {
+      pollOnce(
+          Math.max(
+              0,
+              Math.ceilDiv(deadlineNanos - System.nanoTime(), TimeUnit.MILLISECONDS.toNanos(1))));
+    } while (tasks.isEmpty() && System.nanoTime() - deadlineNanos < 0);
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  private void pollOnce(long timeoutMillis) {
     long nowMillis = Time.SYSTEM.milliseconds();
     List<Call> calls = List.copyOf(unsentCalls);
     unsentCalls.clear();
@@ -144,10 +155,7 @@ final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
         unsentCalls.add(call);
       }
     }
-    client.poll(timeoutMillis, nowMillis);
-    while (!tasks.isEmpty()) {
-      tasks.remove().run();
-    }
+    client.poll(tasks.isEmpty() ? timeoutMillis : 0, nowMillis);
   }
 
   /** Runs {@code task} in {@link #pollNetwork}. Any thread may call this. */

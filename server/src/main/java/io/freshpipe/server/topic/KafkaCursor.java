@@ -67,7 +67,7 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
   }
 
   @Override
-  public List<Entry> pollEntries(Map<Integer, TopicPosition> positions)
+  public List<Entry> pollEntries(Map<Integer, TopicPosition> positions, Duration timeout)
       throws MissingPositionException {
     if (positions.isEmpty()) {
       return List.of();
@@ -75,7 +75,7 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
     seekTo(positions);
     ConsumerRecords<ByteBuffer, byte[]> records;
     try {
-      records = getConsumer().poll(Duration.ZERO);
+      records = getConsumer().poll(timeout);
     } catch (OffsetOutOfRangeException e) {
       throw new MissingPositionException(findNewOffsets(e));
     }

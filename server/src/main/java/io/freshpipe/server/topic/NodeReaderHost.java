@@ -20,9 +20,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one reader with its node's client and gateway. Only the reader's thread calls it. */
 final class NodeReaderHost implements ReaderHost {
@@ -95,7 +97,7 @@ final class NodeReaderHost implements ReaderHost {
                   : stream,
               ByteBuffer.wrap(value),
               this::countParserBytes,
-              properties -> client.encode(stream.name(), properties));
+              this::encodeEvent);
     } catch (InvalidInputException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }
@@ -161,6 +163,14 @@ final class NodeReaderHost implements ReaderHost {
       unpaidBytes = 0;
     }
     return hasPermit;
+  }
+
+  private EncodedEvent encodeEvent(Map<String, @Nullable Object> properties) {
+    EncodedEvent event = client.encode(stream.name(), properties);
+    if (event.getUnknownFieldCount() > 0) {
+      services.metrics().countUnknownFields(stream.name(), event.getUnknownFieldCount());
+    }
+    return event;
   }
 
   private boolean hasStream(RoutingTable table) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -24,7 +25,7 @@ final class ReaderThread {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderThread.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long STARTUP_POLL_MILLIS = 20;
+  private static final long STARTUP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final StreamSchema stream;
   private final SourcePart part;
@@ -99,8 +100,16 @@ final class ReaderThread {
     EndOffsetProber prober = new EndOffsetProber(brokers, part);
     CompletableFuture<TopicState> state =
         ReaderStartup.loadState(context, prober, System.nanoTime());
-    while (!state.isDone()) {
-      brokers.pollNetwork(STARTUP_POLL_MILLIS);
+    while (state.state() != Future.State.SUCCESS) {
+      if (isStopped) {
+        return;
+      }
+      if (state.isDone()) {
+        publishStatus(status.withProblem(describeFailure(state.exceptionNow())));
+        LockSupport.parkNanos(STARTUP_POLL_NANOS);
+        state = ReaderStartup.loadState(context, prober, System.nanoTime());
+      }
+      brokers.pollNetwork(STARTUP_POLL_NANOS);
     }
     TopicReader reader = new TopicReader(context, prober, state.join(), System.nanoTime());
     long statusNanos = System.nanoTime();
@@ -111,7 +120,7 @@ final class ReaderThread {
         statusNanos = nowNanos;
         publishStatus(reader.describeStatus(stream.name(), stream.getTopic().name(), nowNanos));
       }
-      brokers.pollNetwork(Math.max(0, Math.ceilDiv(delayNanos, TimeUnit.MILLISECONDS.toNanos(1))));
+      brokers.pollNetwork(delayNanos);
     }
   }
 

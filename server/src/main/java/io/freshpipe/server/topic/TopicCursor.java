@@ -2,6 +2,7 @@ package io.freshpipe.server.topic;
 
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +29,11 @@ interface TopicCursor {
   }
 
   /**
-   * Returns the entries that have arrived from {@code positions} on, in each partition's order. It
-   * does not wait.
+   * Returns the entries from {@code positions} on, in each partition's order. It waits at most
+   * {@code timeout} for the first.
    */
-  List<Entry> pollEntries(Map<Integer, TopicPosition> positions) throws MissingPositionException;
+  List<Entry> pollEntries(Map<Integer, TopicPosition> positions, Duration timeout)
+      throws MissingPositionException;
 
   /** Returns the readable offsets of every partition, blocking. */
   Map<Integer, TopicState.LoadRange> fetchRanges(int partitionCount);

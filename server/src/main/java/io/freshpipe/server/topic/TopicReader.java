@@ -10,6 +10,7 @@ import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.server.format.SchemaPendingException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class TopicReader {
   private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final Duration FETCH_TIMEOUT = Duration.ofMillis(10);
   private static final long BUSY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /**
@@ -183,7 +185,9 @@ final class TopicReader {
       Function<QueuedRecord, Predicate<PartitionQueue>> selectQueues,
       long nowNanos) {
     try {
-      List<TopicCursor.Entry> entries = cursor.pollEntries(cursorPositions);
+      List<TopicCursor.Entry> entries =
+          cursor.pollEntries(
+              cursorPositions, barriers.hasUnreadInput() ? FETCH_TIMEOUT : Duration.ZERO);
       for (TopicCursor.Entry entry : entries) {
         TopicPosition position = Objects.requireNonNull(cursorPositions.get(entry.partition()));
         long expiredCount = position.expiredCount();

@@ -9,6 +9,7 @@ import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.http.NodeGateway;
+import io.freshpipe.server.kafka.KafkaMetrics;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,6 +48,7 @@ public final class TopicReaders {
       FreshpipeClient client,
       Supplier<@Nullable ClusterMetadata> metadata,
       ValueDecoder decoder,
+      KafkaMetrics metrics,
       long heapBytes) {}
 
   private record ReaderId(TopicKey key, SourcePart part) {}

@@ -3,6 +3,7 @@ package io.freshpipe.server.topic;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -166,7 +167,7 @@ final class SimulatedKafka implements Brokers {
     boolean followsDeposedLeader = random.nextBoolean();
     return new TopicCursor() {
       @Override
-      public List<Entry> pollEntries(Map<Integer, TopicPosition> positions)
+      public List<Entry> pollEntries(Map<Integer, TopicPosition> positions, Duration timeout)
           throws MissingPositionException {
         List<Entry> entries = new ArrayList<>();
         for (int index : positions.keySet()) {
