@@ -24,6 +24,9 @@ be silent for seconds. A node now requests a frame from such a peer after 50 to 
 
 `SuspensionDetector` remains, at a quarter of its size, because cluster time and source reports must notice a loss.
 
+**Measured.** One 10 s run each of `card-only` at load factor 0.3, with nodes and generator on three cores, just after their start. The context age's median
+rose from 23 to 48 ms. Both runs were saturated: 412 and 745 of 5,312 decisions were late, so they say nothing about the tail.
+
 **Not done.** The frames for each decision are unchanged. A follower could use the reading in the frame that proves its watermark, which is one frame newer.
 
 **Tests.** `ClientClockCheckTest`, `SuspendedNodeTest`, `SuspendedIndexNodeTest`, and the scenario `CONSECUTIVE_SUSPENSIONS`.

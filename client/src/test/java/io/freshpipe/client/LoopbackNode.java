@@ -112,17 +112,7 @@ final class LoopbackNode implements AutoCloseable {
     } else if (request instanceof Request.Read) {
       WireCodec.writeResponse(
           new Response.Context(
-              id,
-              1,
-              1,
-              recordCount.get(),
-              0,
-              0,
-              1,
-              System.nanoTime(),
-              Stage.LOG,
-              null,
-              new byte[] {ValueTag.NULL}),
+              id, 1, 1, recordCount.get(), 0, 0, Stage.LOG, null, new byte[] {ValueTag.NULL}),
           frame);
     } else if (request instanceof Request.Write write
         && !ignoresWrites

@@ -71,13 +71,11 @@ record Answer(
             context.offset(),
             context.evaluatedAt(),
             context.boundNanos(),
-            context.incarnation(),
-            context.clockNanos(),
             context.slowestStage(),
             context.limitingSource(),
             new byte[0],
             context.viewFingerprint(),
-            context.clockLimits(),
+            context.clockBaselines(),
             context.historyId(),
             context.group());
     return new Answer(nodeId, view, header, nodeBoundNanos, sentAt, receivedAt);

@@ -1,6 +1,6 @@
 package io.freshpipe.client.routing;
 
-import io.freshpipe.protocol.message.ClockLimits;
+import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
@@ -40,13 +40,13 @@ final class ClockReadings {
   }
 
   /** Returns the time to add to an answer's bound, or {@link #UNKNOWN_NANOS}. */
-  long computeElapsedNanos(ClockLimits baselines) {
+  long computeElapsedNanos(ClockBaselines baselines) {
     if (baselines.requiredCount() == 0) {
       return 0;
     }
     long[] elapsedNanos = new long[baselines.peers().size()];
     int readingCount = 0;
-    for (ClockLimits.Peer peer : baselines.peers()) {
+    for (ClockBaselines.Peer peer : baselines.peers()) {
       Response.Clock reading = readingsByNode.get(peer.nodeId());
       if (reading != null && reading.incarnation() == peer.incarnation()) {
         // If the baseline is the later reading, the proof instant is after the start of the read.
@@ -66,7 +66,7 @@ final class ClockReadings {
     listeners.add(listener);
   }
 
-  boolean hasPendingReading(ClockLimits baselines) {
+  boolean hasPendingReading(ClockBaselines baselines) {
     return baselines.peers().stream().anyMatch(peer -> pendingNodeIds.contains(peer.nodeId()));
   }
 

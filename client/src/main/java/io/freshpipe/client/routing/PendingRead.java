@@ -354,8 +354,6 @@ final class PendingRead {
         minOffset,
         readsLatest || isFallback,
         waitMillis,
-        0,
-        false,
         values,
         eventRecord == null ? null : new ReadEvent(eventRecord, position));
   }

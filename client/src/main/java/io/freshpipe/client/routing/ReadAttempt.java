@@ -115,9 +115,9 @@ final class ReadAttempt {
     if (unverifiedAnswer == null) {
       return;
     }
-    peerElapsedNanos = readings.computeElapsedNanos(unverifiedAnswer.clockLimits());
+    peerElapsedNanos = readings.computeElapsedNanos(unverifiedAnswer.clockBaselines());
     boolean needsEvidence = needsEvidence(unverifiedAnswer.boundNanos());
-    if (needsEvidence && readings.hasPendingReading(unverifiedAnswer.clockLimits())) {
+    if (needsEvidence && readings.hasPendingReading(unverifiedAnswer.clockBaselines())) {
       readings.awaitResponse(this::checkAnswer);
     } else if (needsEvidence && !isResent && canFallBack(unverifiedAnswer)) {
       startFallback();

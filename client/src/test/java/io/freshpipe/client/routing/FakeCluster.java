@@ -5,7 +5,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.message.ClockLimits;
+import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -238,8 +238,6 @@ final class FakeCluster implements ClientTransport {
               node.offset,
               getClusterTime(),
               node.bound,
-              node.id,
-              now - node.lostClockTime,
               Stage.INDEX,
               null,
               Arrays.copyOf(new byte[] {ValueTag.LONG, 6}, answerBytes),
@@ -247,7 +245,7 @@ final class FakeCluster implements ClientTransport {
                   table.catalog().views().get(0).definition(),
                   table.catalog(),
                   table.replicas().size()),
-              read.latest() ? ClockLimits.NONE : createClockLimits(node),
+              read.latest() ? ClockBaselines.NONE : createClockBaselines(node),
               historyId,
               List.of());
     } else if (request instanceof Request.ReadClock) {
@@ -281,12 +279,12 @@ final class FakeCluster implements ClientTransport {
         List.of(new Response.StageWatermark(1, 2, -1)));
   }
 
-  private ClockLimits createClockLimits(Node node) {
-    return new ClockLimits(
+  private ClockBaselines createClockBaselines(Node node) {
+    return new ClockBaselines(
         requiredClockCount,
         nodes.stream()
             .filter(peer -> peer.id != node.id)
-            .map(peer -> new ClockLimits.Peer(peer.id, peer.id, now - node.lostClockTime))
+            .map(peer -> new ClockBaselines.Peer(peer.id, peer.id, now - node.lostClockTime))
             .toList());
   }
 

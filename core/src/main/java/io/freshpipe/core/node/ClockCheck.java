@@ -3,7 +3,7 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.protocol.message.ClockLimits;
+import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
@@ -23,10 +23,10 @@ record ClockCheck(ShardContext context, Read request, long arrivalNanos) {
   }
 
   /** Returns the peers' last clock readings from before the proof instant of {@code watermark}. */
-  ClockLimits createClockLimits(Watermark watermark) {
+  ClockBaselines createClockBaselines(Watermark watermark) {
     if ((request.latest() && !request.isBeforeEvent()) || watermark.proofNanos() >= arrivalNanos) {
       // The answer has every event from before the read, whatever any clock has counted.
-      return ClockLimits.NONE;
+      return ClockBaselines.NONE;
     }
     ClusterMetadata metadata = Objects.requireNonNull(context.getMetadata());
     int ownId = context.getNodeId();
@@ -40,7 +40,7 @@ record ClockCheck(ShardContext context, Read request, long arrivalNanos) {
     }
     // An index node may share a machine with a replica under another name.
     boolean isBesideReplica = peerIds.size() < hostIds.size();
-    return new ClockLimits(
+    return new ClockBaselines(
         isBesideReplica ? 1 : 2,
         context.getNetwork().listReadingsBefore(peerIds, watermark.proofNanos()));
   }

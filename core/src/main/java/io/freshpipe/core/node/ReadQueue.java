@@ -585,13 +585,11 @@ final class ReadQueue implements ReadHandler {
         watermark.offset(),
         evaluatedAt,
         Math.max(isCoveredByClient ? 0 : boundNanos, sourceAgeNanos),
-        context.getNetwork().getIncarnation(),
-        nowNanos,
         findSlowestStage(nowNanos),
         oldestSource != null && isSourceLimiting ? oldestSource.name() : null,
         features.toByteArray(),
         ViewFingerprint.computeHash(view, context.getCatalog(), context.getPartitionCount()),
-        read.clockCheck().createClockLimits(watermark),
+        read.clockCheck().createClockBaselines(watermark),
         context.getLocalHistory().getId(),
         eventGroup);
   }

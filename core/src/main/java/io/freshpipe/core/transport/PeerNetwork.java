@@ -6,7 +6,7 @@ import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.message.ClockLimits;
+import io.freshpipe.protocol.message.ClockBaselines;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -110,8 +110,8 @@ public final class PeerNetwork {
   /**
    * Returns each peer's last clock reading, if any, that arrived before the local {@code nanos}.
    */
-  public List<ClockLimits.Peer> listReadingsBefore(List<Integer> peerIds, long nanos) {
-    List<ClockLimits.Peer> readings = new ArrayList<>(peerIds.size());
+  public List<ClockBaselines.Peer> listReadingsBefore(List<Integer> peerIds, long nanos) {
+    List<ClockBaselines.Peer> readings = new ArrayList<>(peerIds.size());
     for (int peerId : peerIds) {
       PeerLink link = getLink(peerId);
       link.getClockHistory()
@@ -119,7 +119,7 @@ public final class PeerNetwork {
           .ifPresent(
               reading ->
                   readings.add(
-                      new ClockLimits.Peer(peerId, link.getAdoptedIncarnation(), reading)));
+                      new ClockBaselines.Peer(peerId, link.getAdoptedIncarnation(), reading)));
     }
     return readings;
   }

@@ -201,7 +201,7 @@ final class DirectedCluster implements AutoCloseable {
         (Response.Context)
             sendRequest(nodeId, new Request.Read(1, 0, "card", 1, new byte[] {'c'}, 0, false, 0));
     List<Long> elapsedNanos = new ArrayList<>(List.of(0L));
-    for (var peer : answer.clockLimits().peers()) {
+    for (var peer : answer.clockBaselines().peers()) {
       if (sendRequest(peer.nodeId(), new Request.ReadClock(1)) instanceof Response.Clock clock
           && clock.incarnation() == peer.incarnation()) {
         elapsedNanos.add(clock.clockNanos() - peer.clockNanos());
@@ -210,7 +210,7 @@ final class DirectedCluster implements AutoCloseable {
     return answer.boundNanos()
         + elapsedNanos.stream()
             .sorted()
-            .skip(answer.clockLimits().requiredCount())
+            .skip(answer.clockBaselines().requiredCount())
             .findFirst()
             .orElse(Response.Context.UNPROVEN_BOUND_NANOS);
   }

@@ -148,9 +148,6 @@ public sealed interface Request {
    *
    * @param version a view version, or {@code Catalog.ACTIVE_VERSION}
    * @param waitMillis how long the replica may wait before it fails with {@code BEHIND}
-   * @param clockCheckMillis how long the replica may wait for a peer to show that it was not
-   *     suspended, before it answers with an unproven bound; 0 for the default
-   * @param checksClockLimits whether the replica may skip that wait, and return {@link ClockLimits}
    */
   record Read(
       long requestId,
@@ -161,8 +158,6 @@ public sealed interface Request {
       long minOffset,
       boolean latest,
       int waitMillis,
-      int clockCheckMillis,
-      boolean checksClockLimits,
       ReadArguments arguments,
       @Nullable ReadEvent event)
       implements Request {
@@ -185,8 +180,6 @@ public sealed interface Request {
           minOffset,
           latest,
           waitMillis,
-          0,
-          false,
           ReadArguments.NONE,
           null);
     }
@@ -207,8 +200,6 @@ public sealed interface Request {
           Math.max(minOffset, offset),
           false,
           waitMillis,
-          clockCheckMillis,
-          checksClockLimits,
           arguments,
           event);
     }
@@ -223,8 +214,6 @@ public sealed interface Request {
           minOffset,
           latest,
           waitMillis,
-          clockCheckMillis,
-          checksClockLimits,
           newArguments,
           event);
     }

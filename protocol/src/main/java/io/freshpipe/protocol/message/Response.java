@@ -71,14 +71,12 @@ public sealed interface Response {
   /**
    * One key's features.
    *
-   * @param boundNanos the staleness bound when the node's clock read {@code clockNanos}
-   * @param incarnation identifies the node's process, and so the origin of {@code clockNanos}
-   * @param clockNanos the node's monotonic clock
+   * @param boundNanos the staleness bound by the node's own clock
    * @param slowestStage the stage that adds most to the bound
    * @param limitingSource the declared source that sets the bound, as {@code stream/source}
    * @param features a value with a {@code ValueTag} for each feature and derived feature
    * @param viewFingerprint see {@link ViewFingerprint}
-   * @param clockLimits what the client must check before it uses {@code boundNanos}
+   * @param clockBaselines what the client must check before it uses {@code boundNanos}
    * @param historyId the node's current id
    * @param group the parts of the key that the node took from the read's event
    */
@@ -89,13 +87,11 @@ public sealed interface Response {
       long offset,
       long evaluatedAt,
       long boundNanos,
-      long incarnation,
-      long clockNanos,
       Stage slowestStage,
       @Nullable String limitingSource,
       byte[] features,
       long viewFingerprint,
-      ClockLimits clockLimits,
+      ClockBaselines clockBaselines,
       HistoryId historyId,
       List<Object> group)
       implements Response {
@@ -110,8 +106,6 @@ public sealed interface Response {
         long offset,
         long evaluatedAt,
         long boundNanos,
-        long incarnation,
-        long clockNanos,
         Stage slowestStage,
         @Nullable String limitingSource,
         byte[] features) {
@@ -122,35 +116,13 @@ public sealed interface Response {
           offset,
           evaluatedAt,
           boundNanos,
-          incarnation,
-          clockNanos,
           slowestStage,
           limitingSource,
           features,
           ViewFingerprint.NONE,
-          ClockLimits.NONE,
+          ClockBaselines.NONE,
           HistoryId.INITIAL,
           List.of());
-    }
-
-    /** Returns this answer for a client that could not check its {@code clockLimits}. */
-    public Context withUnprovenBound() {
-      return new Context(
-          requestId,
-          metadataVersion,
-          viewId,
-          offset,
-          evaluatedAt,
-          Math.max(boundNanos, UNPROVEN_BOUND_NANOS),
-          incarnation,
-          clockNanos,
-          slowestStage,
-          lacksSourceWatermark() ? limitingSource : null,
-          features,
-          viewFingerprint,
-          ClockLimits.NONE,
-          historyId,
-          group);
     }
 
     /**

@@ -58,8 +58,6 @@ public final class WireCodec {
   private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
   private static final int WRITTEN_DEFERRED_TAG = 2;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
-  private static final int READ_CLOCK_CHECK_TAG = 2;
-  private static final int READ_CHECKS_CLOCK_LIMITS_TAG = 3;
   private static final int WRITE_DROPS_FIELDS_TAG = 1;
   private static final int WRITE_ALLOWS_DEFERRAL_TAG = 2;
   private static final int WRITE_STREAMS_TAG = 3;
@@ -92,12 +90,7 @@ public final class WireCodec {
       writer.writeVarLong(read.minOffset());
       writer.writeBoolean(read.latest());
       writer.writeVarLong(read.waitMillis());
-      if (read.clockCheckMillis() > 0) {
-        writer.writeField(READ_CLOCK_CHECK_TAG, () -> writer.writeVarLong(read.clockCheckMillis()));
-      }
-      if (read.checksClockLimits()) {
-        writer.writeField(READ_CHECKS_CLOCK_LIMITS_TAG, () -> {});
-      }
+
       ReadEvent event = read.event();
       if (event != null) {
         writer.writeField(READ_EVENT_TAG, () -> event.writeTo(writer));
@@ -189,8 +182,6 @@ public final class WireCodec {
             reader.readVarLong(),
             reader.readBoolean(),
             reader.readVarInt(),
-            seekField.test(READ_CLOCK_CHECK_TAG) ? reader.readVarInt() : 0,
-            seekField.test(READ_CHECKS_CLOCK_LIMITS_TAG),
             arguments,
             reader.seekField(READ_EVENT_TAG) ? ReadEvent.readFrom(reader) : null);
       }
@@ -278,8 +269,8 @@ public final class WireCodec {
     if (context.viewFingerprint() != ViewFingerprint.NONE) {
       writer.writeField(CONTEXT_FINGERPRINT_TAG, () -> writer.writeLong(context.viewFingerprint()));
     }
-    if (context.clockLimits().isCheckRequired()) {
-      writer.writeField(CONTEXT_CLOCK_LIMITS_TAG, () -> context.clockLimits().writeTo(writer));
+    if (context.clockBaselines().isCheckRequired()) {
+      writer.writeField(CONTEXT_CLOCK_LIMITS_TAG, () -> context.clockBaselines().writeTo(writer));
     }
     if (!context.group().isEmpty()) {
       writer.writeField(CONTEXT_GROUP_TAG, () -> ReadArguments.writeGroup(context.group(), writer));
@@ -460,8 +451,6 @@ public final class WireCodec {
     writer.writeVarLong(context.offset());
     writer.writeVarLong(context.evaluatedAt());
     writer.writeVarLong(context.boundNanos());
-    writer.writeLong(context.incarnation());
-    writer.writeLong(context.clockNanos());
     writer.writeCode(context.slowestStage());
     writeOptionalString(context.limitingSource(), writer);
     writer.writeBytes(context.features());
@@ -476,15 +465,13 @@ public final class WireCodec {
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readLong(),
-        reader.readLong(),
         reader.readCode(STAGES),
         readOptionalString(reader),
         reader.readBytes(),
         reader.seekField(CONTEXT_FINGERPRINT_TAG) ? reader.readLong() : ViewFingerprint.NONE,
         reader.seekField(CONTEXT_CLOCK_LIMITS_TAG)
-            ? ClockLimits.readFrom(reader)
-            : ClockLimits.NONE,
+            ? ClockBaselines.readFrom(reader)
+            : ClockBaselines.NONE,
         historyId,
         reader.seekField(CONTEXT_GROUP_TAG) ? ReadArguments.readGroup(reader) : List.of());
   }

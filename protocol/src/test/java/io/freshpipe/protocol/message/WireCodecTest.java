@@ -59,8 +59,6 @@ class WireCodecTest {
                 10,
                 true,
                 11,
-                13,
-                true,
                 new ReadArguments(List.of("m", 1L, 1.5), Map.of("flag", true), List.of("count")),
                 new ReadEvent(createRecord(), ReadEvent.Position.BEFORE_STORED_COPY)),
             new Request.Inspect(12, 13))
@@ -82,8 +80,7 @@ class WireCodecTest {
             new Response.Routing(1, 2, null, false),
             new Response.Written(1, 2, 3, BitSet.valueOf(new long[] {5})),
             new Response.Written(1, 2, 3, new BitSet(), List.of(), BitSet.valueOf(new long[] {6})),
-            new Response.Context(
-                1, 2, 3, 4, 5, 6, -7, -8, Stage.INDEX, "stream/source", new byte[] {9}),
+            new Response.Context(1, 2, 3, 4, 5, 6, Stage.INDEX, "stream/source", new byte[] {9}),
             new Response.Written(1, 2, 3, new BitSet(), List.of(), new BitSet()),
             new Response.ReplicaStatus(
                 1, 2, 3, "starting", List.of(new Response.StageWatermark(4, 5, -1))),

@@ -55,17 +55,7 @@ class ClientListenerTest {
                   if (request instanceof Request.Read read) {
                     reply.accept(
                         new Response.Context(
-                            read.requestId(),
-                            1,
-                            1,
-                            0,
-                            0,
-                            0,
-                            1,
-                            0,
-                            Stage.LOG,
-                            null,
-                            new byte[1 << 20]));
+                            read.requestId(), 1, 1, 0, 0, 0, Stage.LOG, null, new byte[1 << 20]));
                     return;
                   }
                   reply.accept(

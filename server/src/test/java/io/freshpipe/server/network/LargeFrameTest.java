@@ -50,7 +50,7 @@ class LargeFrameTest {
                   byte[] features = new byte[(int) ((Request.Read) request).minOffset()];
                   reply.accept(
                       new Response.Context(
-                          request.requestId(), 1, 1, 0, 0, 0, 1, 0, Stage.LOG, null, features));
+                          request.requestId(), 1, 1, 0, 0, 0, Stage.LOG, null, features));
                 }));
   }
 

@@ -9,9 +9,9 @@ import java.util.List;
  * requiredCount} of those clocks again after the start of the read, and adds the largest elapsed
  * time to the answer's bound.
  */
-public record ClockLimits(int requiredCount, List<Peer> peers) {
+public record ClockBaselines(int requiredCount, List<Peer> peers) {
   /** For an answer whose bound needs no second clock. */
-  public static final ClockLimits NONE = new ClockLimits(0, List.of());
+  public static final ClockBaselines NONE = new ClockBaselines(0, List.of());
 
   /**
    * A process on another machine.
@@ -20,8 +20,8 @@ public record ClockLimits(int requiredCount, List<Peer> peers) {
    */
   public record Peer(int nodeId, long incarnation, long clockNanos) {}
 
-  static ClockLimits readFrom(ByteReader reader) {
-    return new ClockLimits(
+  static ClockBaselines readFrom(ByteReader reader) {
+    return new ClockBaselines(
         reader.readVarInt(),
         reader.readList(() -> new Peer(reader.readVarInt(), reader.readLong(), reader.readLong())));
   }
