@@ -291,10 +291,11 @@ class Checker:
             self.require(is_valid, "WRONG_ORDERED_VALUE", stream, answer)
 
     def get_order_range(self, event: Event) -> tuple[float, float]:
-        """Returns the limits of the time that orders an event: for a live one, min(event_time, source_time + 100 ms)."""
+        """Returns the limits of the time that orders an event."""
         if event.source_time is not None:
-            order_time = min(event.event_time, event.source_time + MAX_ORDER_LEAD_MS)
-            return order_time, order_time
+            max_order_time = event.source_time + MAX_ORDER_LEAD_MS
+            is_future_dated = event.event_time >= max_order_time
+            return (event.source_time, max_order_time) if is_future_dated else (event.event_time, event.event_time)
         min_acceptance = event.sent + self.epoch_offset_ms - self.clock_error_ms
         if event.origin == "backfill" or event.event_time < min_acceptance + MAX_ORDER_LEAD_MS:
             return event.event_time, event.event_time

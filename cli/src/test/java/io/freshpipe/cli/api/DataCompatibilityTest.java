@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -26,11 +28,12 @@ import tools.jackson.databind.node.ObjectNode;
  */
 class DataCompatibilityTest {
   private static final JsonMapper JSON = JsonMapper.shared();
+  private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/data-archives");
 
   @TempDir private Path directory;
 
   static List<Path> listArchives() throws IOException {
-    try (Stream<Path> archives = Files.list(Path.of("src/test/resources/data-archives"))) {
+    try (Stream<Path> archives = Files.list(ARCHIVE_DIRECTORY)) {
       return archives.sorted().toList();
     }
   }
@@ -62,15 +65,91 @@ class DataCompatibilityTest {
           .hasSameSizeAs(events)
           .containsOnly("DUPLICATE");
       assertResults(fixture, 1, expected.path("results"));
+      assertEventOrder(fixture, 1, archive, expected);
 
       String nextVersions = Files.readString(archive.getPath("next-versions.yaml"));
       fixture.runSuccessfully(
           "apply", fixture.writeFile("next.yaml", nextVersions), "--rebuild", "--wait");
       assertResults(fixture, 2, expected.path("results"));
+      assertEventOrder(fixture, 2, archive, expected);
 
       ObjectNode newEvent = ((ObjectNode) JSON.readTree(events.getFirst())).put("event_id", "new");
       assertThat(fixture.writePayments(newEvent)).containsExactly("ACCEPTED");
     }
+  }
+
+  /** Kills all nodes whenever one has migrated a further base. */
+  @Test
+  void migrationSurvivesKills() throws Exception {
+    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve("0.2.0.zip"));
+        ClusterFixture fixture = new ClusterFixture(directory)) {
+      JsonNode expected = JSON.readTree(Files.readString(archive.getPath("expected.json")));
+      LocalCluster cluster = fixture.getCluster();
+      restoreNodes(archive, expected.path("cluster_id").stringValue(), cluster);
+      for (int round = 0; round < 3 && countMigratedBases(cluster) < 20; round++) {
+        long previousCount = countMigratedBases(cluster);
+        for (LocalNode node : cluster.getNodes()) {
+          cluster.startNode(node.id());
+        }
+        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        while (countMigratedBases(cluster) == previousCount) {
+          assertThat(System.nanoTime())
+              .as("the time of the next migrated base")
+              .isLessThan(deadlineNanos);
+          Thread.sleep(1);
+        }
+        cluster.killAllNodes();
+      }
+
+      fixture.startNodes();
+
+      assertResults(fixture, 1, expected.path("results"));
+      assertEventOrder(fixture, 1, archive, expected);
+    }
+  }
+
+  private static long countMigratedBases(LocalCluster cluster) throws IOException {
+    long baseCount = 0;
+    for (LocalNode node : cluster.getNodes()) {
+      Path logFile = Path.of(node.logFile());
+      baseCount +=
+          Files.exists(logFile)
+              ? Files.readAllLines(logFile).stream()
+                  .filter(line -> line.contains("migrated the rows"))
+                  .count()
+              : 0;
+    }
+    return baseCount;
+  }
+
+  /**
+   * Checks the corrected and the future-dated events, if the archive has any, after resending them.
+   */
+  private static void assertEventOrder(
+      ClusterFixture fixture, int version, FileSystem archive, JsonNode expected) throws Exception {
+    if (!expected.has("served_results")) {
+      return;
+    }
+    List<JsonNode> writes =
+        Files.readAllLines(archive.getPath("order-events.jsonl")).stream()
+            .map(JSON::readTree)
+            .toList();
+    List<JsonNode> logins =
+        writes.stream()
+            .filter(write -> write.path("stream").stringValue().equals("logins"))
+            .map(write -> write.path("event"))
+            .toList();
+    JsonNode answer =
+        fixture
+            .callRoute(1, "POST", "/v1/streams/logins/events", JSON.writeValueAsString(logins))
+            .json();
+    assertThat(answer.path("results").findValuesAsString("status"))
+        .hasSameSizeAs(logins)
+        .containsOnly("DUPLICATE");
+    assertResults(
+        fixture,
+        version,
+        ArchivedOrderModel.computeResults(expected.path("served_results"), writes));
   }
 
   private List<Path> listCheckpoints() throws IOException {

@@ -128,7 +128,7 @@ final class BusiestKeyHistory {
         section.indexPosition(),
         section.indexLength(),
         section.version(),
-        section.hasFutureDatedRecords(),
+        section.hasCappedOrAliasRecords(),
         section.filters());
   }
 }

@@ -97,7 +97,7 @@ final class UpdateDesignBenchmark {
         RowWorkspace workspace = program.acquireWorkspace();
         answer.truncate(0);
         RowState row = partitions.get(i).openRow(readKeys.get(step), time, workspace);
-        workspace.writeAnswer(row, time, _ -> true, 0, answer);
+        workspace.writeAnswer(row, time, _ -> true, answer);
         program.releaseWorkspace(workspace);
         readNanos.recordValue(System.nanoTime() - startNanos);
         checksum.update(answer.getArray(), 0, answer.getSize());

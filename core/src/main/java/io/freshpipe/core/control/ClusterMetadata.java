@@ -51,7 +51,7 @@ public record ClusterMetadata(
 
   public ClusterMetadata {
     if (featureLevel == FeatureLevels.FIRST) {
-      // The first metadata leader lowers it to the current time.
+
       secondLevelTimeMillis = Long.MAX_VALUE;
     }
     featureLevel = Math.max(featureLevel, FeatureLevels.BASELINE);

@@ -8,6 +8,7 @@ import io.freshpipe.core.control.ControlMessage.Registration;
 import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
+import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -201,8 +202,11 @@ final class Controller {
         delta = topology.createDelta(metadata, group, nowNanos);
       }
     }
-    if (delta == null) {
-      delta = FeatureLevels.createTimeCorrection(metadata, timeMillis);
+    if (delta == null && CatalogMigration.isPending(metadata.catalog())) {
+      Catalog catalog =
+          CatalogMigration.migrateCatalog(metadata.catalog(), metadata.secondLevelTimeMillis());
+      delta =
+          new MetadataDelta(metadata.version() + 1, List.of(), Map.of(), catalog, Map.of(), null);
     }
     // Horizons precede commands, so that an apply after an upgrade finds one.
     if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {

@@ -2,7 +2,6 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.protocol.VersionRange;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,29 +64,6 @@ public final class FeatureLevels {
             "nodes %s are down or do not support feature level %d; upgrade and start them, or drain them"
                 .formatted(blockingIds, level),
             0);
-  }
-
-  /**
-   * Returns the delta that lowers the start of level 2 to {@code timeMillis}, if clocks that were
-   * ahead have set it; or null. A time of 0 is unknown.
-   */
-  static @Nullable MetadataDelta createTimeCorrection(ClusterMetadata metadata, long timeMillis) {
-    if (timeMillis == 0
-        || metadata.secondLevelTimeMillis() <= timeMillis + RetentionHorizons.CLOCK_ERROR_MILLIS) {
-      return null;
-    }
-    return new MetadataDelta(
-        metadata.version() + 1,
-        List.of(),
-        Map.of(),
-        null,
-        Map.of(),
-        null,
-        0,
-        0,
-        timeMillis,
-        null,
-        Map.of());
   }
 
   /** Returns why {@code node} cannot run at {@code level}, or null if it can. */

@@ -6,6 +6,7 @@ import io.freshpipe.core.feature.FeaturePlan.TotalPlan;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FeatureFunction;
+import io.freshpipe.protocol.catalog.LegacyOrder;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.BitSet;
 import java.util.List;
@@ -20,7 +21,8 @@ final class AnswerWriter {
   private final BitSet incompleteFeatures = new BitSet();
   private long evaluatedAt;
   private IntPredicate isFeatureUsed = _ -> true;
-  private long revisedOrderStartMillis;
+  // That of the current feature.
+  private LegacyOrder legacyOrder = LegacyOrder.NONE;
 
   AnswerWriter(ViewProgram program) {
     this.program = program;
@@ -28,15 +30,11 @@ final class AnswerWriter {
         program.totals.stream().map(plan -> plan.layout().createPage()).toArray(BucketPage[]::new);
   }
 
-  void writeAnswer(
-      RowState row,
-      long time,
-      IntPredicate isFeatureUsed,
-      long revisedOrderStartMillis,
-      ByteWriter output) {
+  void writeAnswer(RowState row, long time, IntPredicate isFeatureUsed, ByteWriter output) {
+
     evaluatedAt = time;
     this.isFeatureUsed = isFeatureUsed;
-    this.revisedOrderStartMillis = revisedOrderStartMillis;
+
     incompleteFeatures.clear();
     for (int i = 0; i < totals.length; i++) {
       TotalPlan plan = program.totals.get(i);
@@ -49,6 +47,7 @@ final class AnswerWriter {
         continue;
       }
       ExtensionPlan extension = program.extensions.get(i);
+      legacyOrder = extension.legacyOrder();
       if (hasFailure(row, extension)) {
         incompleteFeatures.set(i);
       }
@@ -59,12 +58,8 @@ final class AnswerWriter {
                   .selectEntries(time);
       switch (program.features.get(i)) {
         case FeaturePlan.Bucketed plan when plan.function() == FeatureFunction.FIRST ->
-            writeFirst(
-                i,
-                plan,
-                (FirstCandidates) row.openSection(extension.candidateSectionIndex()),
-                capped,
-                output);
+            writeFirst(i, plan, capped, output);
+
         case FeaturePlan.Bucketed plan -> writeBucketed(i, plan, output);
         case FeaturePlan.Recent plan ->
             writeRecent(
@@ -96,29 +91,13 @@ final class AnswerWriter {
   }
 
   private void writeFirst(
-      int index,
-      FeaturePlan.Bucketed plan,
-      FirstCandidates candidates,
-      List<CappedValues.Entry> capped,
-      ByteWriter output) {
+      int index, FeaturePlan.Bucketed plan, List<CappedValues.Entry> capped, ByteWriter output) {
+
     BucketPage total = totals[plan.totalIndex()];
     long count = total.cells[plan.countColumn()];
     Selection selection = (Selection) Objects.requireNonNull(plan.accumulator());
     selection.evaluateTotal(plan.function(), total, count, value);
     long rank = count == 0 ? Long.MAX_VALUE : selection.getFirstRank(total);
-    FirstCandidates.Candidate candidate = candidates.findOldest(evaluatedAt);
-    if (candidate != null) {
-      // Of equal ranks, a row that is not replaceable came first in the log, and so did a
-      // correction.
-      if (candidate.rank() < rank
-          || (candidate.rank() == rank && !Updates.isBackfill(candidate.rank()))) {
-        rank = candidate.rank();
-        ValueCodec.readTagged(new ByteReader(candidate.taggedValue()), value);
-      }
-      if (candidate.minRank() < rank) {
-        incompleteFeatures.set(index);
-      }
-    }
     if (!capped.isEmpty() && !isOlderThanCapped(rank, RecentValues.NO_RANK, capped.getFirst())) {
       ValueCodec.readTagged(new ByteReader(capped.getFirst().taggedValue()), value);
     }
@@ -195,7 +174,7 @@ final class AnswerWriter {
     return rank < entry.rank()
         || (Updates.isBackfill(rank)
             && entry.rank() > liveRank
-            && Updates.extractEventTime(entry.rank()) >= revisedOrderStartMillis
+            && !legacyOrder.ignoresEventTime(Updates.extractEventTime(entry.rank()))
             && entry.eventTime() >= Updates.extractEventTime(rank));
   }
 

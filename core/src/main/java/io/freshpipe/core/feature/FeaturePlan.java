@@ -1,6 +1,7 @@
 package io.freshpipe.core.feature;
 
 import io.freshpipe.protocol.catalog.FeatureFunction;
+import io.freshpipe.protocol.catalog.LegacyOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Where a feature's state is in a row, and how to evaluate it. */
@@ -25,7 +26,6 @@ sealed interface FeaturePlan {
    * Where a feature finds the effects of {@link UpdateExtension}s.
    *
    * @param cappedSectionIndex its {@link CappedValues}, or {@link #NO_SECTION}
-   * @param candidateSectionIndex its {@link FirstCandidates}, or {@link #NO_SECTION}
    * @param failureSectionIndex its stream's {@link FailureTimes}, or {@link #NO_SECTION}
    */
   record ExtensionPlan(
@@ -33,7 +33,7 @@ sealed interface FeaturePlan {
       Window window,
       int cappedSectionIndex,
       int failureSectionIndex,
-      int candidateSectionIndex) {
+      LegacyOrder legacyOrder) {
     static final int NO_SECTION = -1;
   }
 

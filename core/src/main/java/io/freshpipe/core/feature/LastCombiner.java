@@ -64,11 +64,6 @@ final class LastCombiner implements SectionCombiner {
   }
 
   @Override
-  public void addCorrection(int keyId, Updates updates, int index, SectionScratch scratch) {
-    addRun(keyId, updates, index, index + 1, scratch);
-  }
-
-  @Override
   public boolean movePartial(int keyId, Supplier<RowSection> section, SectionScratch scratch) {
     int base = keyId * STRIDE;
     if (base >= cells.length || cells[base + STATE] == EMPTY) {
@@ -76,11 +71,8 @@ final class LastCombiner implements SectionCombiner {
     }
     RecentValues recent = (RecentValues) section.get();
     recent.addValue(
-        cells[base + RANK],
-        UpdateExtension.NO_ID_HASH,
-        cells[base + STATE] == HAS_NULL,
-        cells[base + VALUE],
-        strings);
+        cells[base + RANK], cells[base + STATE] == HAS_NULL, cells[base + VALUE], strings);
+
     if (cells[base + LIVE_RANK] < cells[base + RANK]) {
       recent.recordDisplacedRank(cells[base + LIVE_RANK]);
     }

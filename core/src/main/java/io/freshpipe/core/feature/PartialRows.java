@@ -83,16 +83,8 @@ public final class PartialRows {
       }
     }
     int addedEnd = Math.min(end, projectedEnd);
-    for (int first = start; first < addedEnd; ) {
-      int correctionIndex = updates.findCorrection(first, addedEnd);
-      for (int i = 0; i < blockCombinerCount; i++) {
-        if (correctionIndex == first) {
-          blockCombiners[i].addCorrection(keyId, updates, first, scratch);
-        } else {
-          blockCombiners[i].addRun(keyId, updates, first, correctionIndex, scratch);
-        }
-      }
-      first = Math.max(first + 1, correctionIndex);
+    for (int i = 0; i < blockCombinerCount; i++) {
+      blockCombiners[i].addRun(keyId, updates, start, addedEnd, scratch);
     }
     if (updates.hasExtension(start, addedEnd)) {
       storeExtendedUpdates(keyId, updates, start, addedEnd);

@@ -1,14 +1,10 @@
 package io.freshpipe.core.feature;
 
-import static io.freshpipe.core.feature.UpdateExtension.NO_ID_HASH;
-
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
-import io.freshpipe.protocol.record.RecordTimes;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class RecentValues extends RowSection {
   static final long NO_RANK = Long.MIN_VALUE;
 
-  /**
-   * The high half of a varint that precedes an entry, and has its id hash in the low half. No rank
-   * is that large.
-   */
+  /** The high half of a varint that 0.2.0 wrote before some entries. No rank is that large. */
   private static final long ID_HASH_MARKER = 1 << 16;
 
   private static final int STRING_OVERHEAD_BYTES = 24;
@@ -35,7 +28,6 @@ final class RecentValues extends RowSection {
   // The entries from start to end - 1 are in use, oldest first.
   private long[] ranks = new long[2];
   private long[] values = new long[2];
-  private int[] idHashes = new int[2];
   private byte[][] strings = new byte[2][];
   private int start;
   private int end;
@@ -81,52 +73,14 @@ final class RecentValues extends RowSection {
         i < updateEnd;
         i = findHigherRank(updates.ranks, i + 1, firstKept, minKeptRank)) {
       if (updates.isOrderedByRank(input, i, hasExtension)) {
-        UpdateExtension extension = limit > 1 ? updates.extensions[i] : null;
+
         addValue(
             updates.ranks[i],
-            extension != null && extension.isReplaceableRow ? extension.idHash : NO_ID_HASH,
             updates.presence[input.index()][i] == 0,
             updates.values[input.valueIndex()][i],
             updates.stringArrays[input.valueIndex()]);
       }
     }
-  }
-
-  /**
-   * Removes the row that the correction replaces. The correction has a higher order time, so no
-   * displaced value belongs in its place.
-   */
-  @Override
-  void addCorrection(Updates updates, int index, SectionScratch scratch) {
-    UpdateExtension extension = Objects.requireNonNull(updates.extensions[index]);
-    Long fingerprint = Objects.requireNonNull(extension.replacedFingerprints).get(input.index());
-    if (limit > 1 && fingerprint != null && updates.hasValueOrNull(input, index)) {
-      long rowTime = RecordTimes.computeMinCopyTime(Updates.extractEventTime(updates.ranks[index]));
-      removeValue(Updates.computeRank(rowTime, true), extension.idHash, fingerprint);
-    }
-    addUpdates(updates, index, index + 1, scratch);
-  }
-
-  /** A row from below feature level 2 has no id hash, so it matches by value alone. */
-  private void removeValue(long rank, int idHash, long fingerprint) {
-    for (int i = end - 1; i >= start && ranks[i] >= rank; i--) {
-      if (ranks[i] == rank
-          && (idHashes[i] == idHash || idHashes[i] == NO_ID_HASH)
-          && computeFingerprint(i) == fingerprint) {
-        end--;
-        System.arraycopy(ranks, i + 1, ranks, i, end - i);
-        System.arraycopy(values, i + 1, values, i, end - i);
-        System.arraycopy(idHashes, i + 1, idHashes, i, end - i);
-        System.arraycopy(strings, i + 1, strings, i, end - i);
-        strings[end] = NO_BYTES;
-        return;
-      }
-    }
-  }
-
-  private long computeFingerprint(int index) {
-    long value = isString ? Updates.packString(0, strings[index].length) : values[index];
-    return Fingerprints.computeFingerprint(input.type(), value, strings[index]);
   }
 
   /** Skips the indexes from {@code start} to {@code end - 1} with at most {@code rank}. */
@@ -144,7 +98,7 @@ final class RecentValues extends RowSection {
   }
 
   /** {@code value} is an element of {@link Updates#values}, and a string is in {@code array}. */
-  void addValue(long rank, int idHash, boolean isNullValue, long value, byte[] array) {
+  void addValue(long rank, boolean isNullValue, long value, byte[] array) {
     if (Updates.extractEventTime(rank) < minEventTime) {
       return;
     }
@@ -155,7 +109,7 @@ final class RecentValues extends RowSection {
       }
       start++;
     }
-    int index = insertEntry(rank, idHash);
+    int index = insertEntry(rank);
     isNull = isNullValue;
     if (isNull) {
       strings[index] = NO_BYTES;
@@ -215,9 +169,7 @@ final class RecentValues extends RowSection {
   @Override
   void writeTo(ByteWriter output, SectionScratch scratch) {
     for (int i = start; i < end; i++) {
-      if (idHashes[i] != NO_ID_HASH) {
-        output.writeVarLong(ID_HASH_MARKER << Integer.SIZE | idHashes[i]);
-      }
+
       output.writeVarLong(ranks[i] - (i == start ? 0 : ranks[i - 1]));
       if (isNull) {
         // A kept null is a rank without a value.
@@ -237,7 +189,7 @@ final class RecentValues extends RowSection {
       long prefix = source.readVarLong();
       boolean hasIdHash = prefix >>> Integer.SIZE == ID_HASH_MARKER;
       rank += hasIdHash ? source.readVarLong() : prefix;
-      int index = insertEntry(rank, hasIdHash ? (int) prefix : NO_ID_HASH);
+      int index = insertEntry(rank);
       isNull = input.keepsNulls() && !source.hasRemaining();
       if (isNull) {
         strings[index] = NO_BYTES;
@@ -251,7 +203,7 @@ final class RecentValues extends RowSection {
 
   @Override
   long estimateHeapBytes() {
-    long byteCount = (long) ranks.length * (2 * Long.BYTES + 2 * Integer.BYTES);
+    long byteCount = (long) ranks.length * (2 * Long.BYTES + Integer.BYTES);
     for (int i = start; isString && i < end; i++) {
       byteCount += STRING_OVERHEAD_BYTES + strings[i].length;
     }
@@ -267,7 +219,7 @@ final class RecentValues extends RowSection {
   }
 
   /** Inserts an entry after all entries of the same or a lower rank, and returns its index. */
-  private int insertEntry(long rank, int idHash) {
+  private int insertEntry(long rank) {
     if (start == end) {
       start = 0;
       end = 0;
@@ -275,7 +227,7 @@ final class RecentValues extends RowSection {
       int newEnd = start + 2 * (end - start) + 2;
       ranks = Arrays.copyOfRange(ranks, start, newEnd);
       values = Arrays.copyOfRange(values, start, newEnd);
-      idHashes = Arrays.copyOfRange(idHashes, start, newEnd);
+
       strings = Arrays.copyOfRange(strings, start, newEnd);
       end -= start;
       start = 0;
@@ -285,11 +237,11 @@ final class RecentValues extends RowSection {
     for (; index > start && ranks[index - 1] > rank; index--) {
       ranks[index] = ranks[index - 1];
       values[index] = values[index - 1];
-      idHashes[index] = idHashes[index - 1];
+
       strings[index] = strings[index - 1];
     }
     ranks[index] = rank;
-    idHashes[index] = idHash;
+
     strings[index] = reusableString;
     return index;
   }

@@ -21,9 +21,6 @@ abstract class RowSection {
    */
   abstract void addUpdates(Updates updates, int start, int end, SectionScratch scratch);
 
-  /** Folds the correction at {@code index}, which most sections ignore. */
-  void addCorrection(Updates updates, int index, SectionScratch scratch) {}
-
   /**
    * Removes expired entries, and returns the cost of loading the encoding, in bytes. That can
    * exceed its size, since a bucket that equals its neighbors takes no space.

@@ -4,6 +4,7 @@ import io.freshpipe.core.feature.FeaturePlan.ExtensionPlan;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -89,6 +90,10 @@ public final class RowState {
         reader.reset(array, start, length);
       }
       for (; reader.hasRemaining(); sectionLimit++) {
+        if (sectionLimit == sections.length) {
+          throw new MalformedDataException(
+              "the row has more than " + sections.length + " sections");
+        }
         states[sectionLimit] = ENCODED;
         encodedLengths[sectionLimit] = reader.readVarInt();
         encodedStarts[sectionLimit] = reader.skipBytes(encodedLengths[sectionLimit]);
@@ -153,10 +158,7 @@ public final class RowState {
       addUpdates(updates, middle, end, scratch);
       return;
     }
-    for (int first = start, next; first < end; first = next) {
-      next = Math.max(first + 1, updates.findCorrection(first, end));
-      addToSections(updates, first, next, scratch);
-    }
+    addToSections(updates, start, end, scratch);
     growthAllowanceBytes -= maxGrowthBytes;
     if (growthAllowanceBytes < 0) {
       enforceSizeLimit(scratch);
@@ -237,33 +239,23 @@ public final class RowState {
       }
     }
     for (int index : updates.stream.extensionSectionIndexes) {
-      RowSection section = openSection(index);
-      section.addUpdates(updates, start, end, scratch);
-      if (section instanceof FirstCandidates candidates
-          && updates.findCorrection(start, start + 1) == start) {
-        candidates.replaceRow(updates, start, this);
-      }
+      openSection(index).addUpdates(updates, start, end, scratch);
     }
   }
 
-  /**
-   * Folds one correction, or other updates. Sections that all updates are too old for stay encoded.
-   */
+  /** Sections that all updates are too old for stay encoded. */
   private void addToSections(Updates updates, int start, int end, SectionScratch scratch) {
     if (updates.hasExtension(start, end)) {
       addExtensions(updates, start, end, scratch);
     }
-    boolean isCorrection = updates.findCorrection(start, start + 1) == start;
+
     long minAge = Window.computeAge(updates.computeMaxEventTime(start, end), evictionTime);
     for (int index : updates.stream.sectionIndexes) {
       if (minAge > maxAges[index]) {
         return;
       }
       RowSection section = openSection(index);
-      if (isCorrection) {
-        section.addCorrection(updates, start, scratch);
-        supersedeCappedValues(index);
-      } else if (hasCappedValues(index)) {
+      if (hasCappedValues(index)) {
         // A longer run would skip its displaced values without recording them.
         for (int i = start; i < end; i++) {
           section.addUpdates(updates, i, i + 1, scratch);

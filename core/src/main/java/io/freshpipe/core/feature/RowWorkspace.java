@@ -79,12 +79,9 @@ public final class RowWorkspace {
 
   /** Writes one {@link ValueTag} value for each feature, which is null for an unused one. */
   public void writeAnswer(
-      RowState source,
-      long evaluatedAt,
-      IntPredicate isFeatureUsed,
-      long revisedOrderStartMillis,
-      ByteWriter output) {
-    answerWriter.writeAnswer(source, evaluatedAt, isFeatureUsed, revisedOrderStartMillis, output);
+      RowState source, long evaluatedAt, IntPredicate isFeatureUsed, ByteWriter output) {
+
+    answerWriter.writeAnswer(source, evaluatedAt, isFeatureUsed, output);
   }
 
   /** Returns the heap that large rows and their encodings have taken, or 0 if none was large. */

@@ -10,9 +10,6 @@ interface SectionCombiner {
   /** Adds one key's updates from {@code start} to {@code end - 1}. */
   void addRun(int keyId, Updates updates, int start, int end, SectionScratch scratch);
 
-  /** See {@link RowSection#addCorrection}. */
-  default void addCorrection(int keyId, Updates updates, int index, SectionScratch scratch) {}
-
   /**
    * Moves the key's oldest partial aggregate to {@code section}. Returns false if it has none, in
    * which case the section is not opened.

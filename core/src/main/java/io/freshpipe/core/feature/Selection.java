@@ -12,8 +12,6 @@ import java.util.Arrays;
  * value's rank. Strings compare by their UTF-8 bytes, and NaN is the greatest double.
  */
 final class Selection extends Accumulator {
-  /** Ranks a row that {@link FirstCandidates} holds behind every other value. */
-  private static final long REPLACEABLE_RANK_OFFSET = 1L << 48;
 
   private final boolean isFirst;
   private final int direction;
@@ -49,7 +47,7 @@ final class Selection extends Accumulator {
               cells[index] = value;
             }
             if (isFirst) {
-              cells[index + 1] = computeFirstRank(updates, update);
+              cells[index + 1] = updates.ranks[update];
             }
           }
         });
@@ -129,15 +127,9 @@ final class Selection extends Accumulator {
     return Updates.computeRank(page.cells[base] * resolutionMillis, true);
   }
 
-  private static long computeFirstRank(Updates updates, int update) {
-    UpdateExtension extension = updates.extensions[update];
-    return updates.ranks[update]
-        + (extension != null && extension.isReplaceableRow ? REPLACEABLE_RANK_OFFSET : 0);
-  }
-
   private int compareUpdate(Updates updates, int update, long value, BucketPage page, int index) {
     if (isFirst) {
-      return Long.compare(computeFirstRank(updates, update), page.cells[index + 1]);
+      return Long.compare(updates.ranks[update], page.cells[index + 1]);
     }
     if (!isString) {
       return compareBits(value, page.cells[index]);

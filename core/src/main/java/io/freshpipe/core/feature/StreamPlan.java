@@ -3,6 +3,7 @@ package io.freshpipe.core.feature;
 import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.CompiledExpression.InputUse;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.LegacyOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -23,6 +24,7 @@ final class StreamPlan {
   }
 
   final int streamId;
+  final LegacyOrder legacyOrder;
 
   /** The position among the view's streams. */
   final int index;
@@ -55,7 +57,9 @@ final class StreamPlan {
       List<Input> inputs,
       BitSet valueInputs,
       BitSet sectionIndexes,
-      BitSet extensionSectionIndexes) {
+      BitSet extensionSectionIndexes,
+      LegacyOrder legacyOrder) {
+    this.legacyOrder = legacyOrder;
     this.streamId = streamId;
     this.index = index;
     this.operands = operands.toArray(Operand[]::new);

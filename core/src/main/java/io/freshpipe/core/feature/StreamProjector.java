@@ -1,6 +1,5 @@
 package io.freshpipe.core.feature;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.core.expression.Value;
@@ -8,13 +7,10 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBlock;
-import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a view's operands and inputs on events of one stream, into {@link #updates}. */
@@ -42,10 +38,11 @@ final class StreamProjector {
   private final ByteWriter computedStrings = new ByteWriter(0);
   // The string operands of the block that have no column.
   private final BitSet computedOperands = new BitSet();
+  // The block's records that are no events.
+  private final BitSet aliases = new BitSet();
   private final long maxMinOrderTime;
   private final boolean hasKeptNulls;
   private @Nullable RecordBlock block;
-  private @Nullable StreamProjector replacedRowProjector;
   private long evictionTime;
   private int projectedEnd;
   private int remainingStringBytes;
@@ -80,8 +77,9 @@ final class StreamProjector {
     long age = Window.computeAge(eventTime, evictionTime);
     updates.clearExtensions();
     setTimes(0, eventTime, event.getOrderCapMillis(), backfill);
-    if (event.getKind() != RecordKind.EVENT) {
-      projectKind(0, event);
+    if (!stream.legacyOrder.isEvent(event.getKind(), eventTime)) {
+      clearUpdate(0);
+      return;
     }
     for (int i = 0; i < stream.operands.length; i++) {
       states[i + 1][0] = age <= stream.operands[i].maxAge() ? evaluateOperand(i, event, 0) : NULL;
@@ -125,11 +123,12 @@ final class StreamProjector {
     long[] times = newBlock.getEventTimes();
     long[] positions = newBlock.getPositions();
     updates.clearExtensions();
+    aliases.clear();
     if (newBlock.hasSourceTimes()) {
       for (int i = 0; i < count; i++) {
         setTimes(i, times[i], newBlock.getOrderCap(i), (positions[i] & 1) != 0);
-        if (newBlock.getKind(i) != RecordKind.EVENT) {
-          projectKind(i, newBlock.selectRecord(i));
+        if (!stream.legacyOrder.isEvent(newBlock.getKind(i), times[i])) {
+          aliases.set(i);
         }
       }
     } else {
@@ -177,6 +176,11 @@ final class StreamProjector {
       projectedEnd =
           computedOperands.isEmpty() ? records.getRecordCount() : evaluateStrings(records, start);
       computePresence(records.getEventTimes(), start, projectedEnd);
+      for (int i = aliases.nextSetBit(start);
+          i >= 0 && i < projectedEnd;
+          i = aliases.nextSetBit(i + 1)) {
+        clearUpdate(i);
+      }
       if (hasError
           || hasKeptNulls
           || updates.minEventTime < maxMinOrderTime
@@ -197,36 +201,13 @@ final class StreamProjector {
     }
   }
 
-  private void projectKind(int update, FieldValues record) {
-    int idHash =
-        Hashing.komihash5_0()
-            .hashBytesToInt(
-                record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength());
-    updates.openExtension(update).idHash = 1 + Math.floorMod(idHash, UpdateExtension.MAX_ID_HASH);
-    if (record.isCorrection()) {
-      projectReplacedRow(update, record);
-    } else {
-      updates.openExtension(update).isReplaceableRow = true;
+  /** Makes an update affect no feature. */
+  private void clearUpdate(int update) {
+    updates.extensions[update] = null;
+    Arrays.fill(updates.isAlwaysPresent, false);
+    for (byte[] presence : updates.presence) {
+      presence[update] = 0;
     }
-  }
-
-  /** The row's values differ from those of {@code correction} if they depend on the event time. */
-  private void projectReplacedRow(int update, FieldValues correction) {
-    if (replacedRowProjector == null) {
-      replacedRowProjector = new StreamProjector(stream, 1);
-    }
-    replacedRowProjector.projectEvent(new TruncatedEvent(correction), true, evictionTime);
-    Updates row = replacedRowProjector.updates;
-    Map<Integer, Long> fingerprints = new TreeMap<>();
-    for (Input input : stream.inputs) {
-      if (input.valueIndex() != Input.NONE && row.presence[input.index()][0] != 0) {
-        fingerprints.put(input.index(), row.computeFingerprint(input, 0));
-      }
-    }
-    UpdateExtension extension = updates.openExtension(update);
-    extension.replacedFingerprints = fingerprints;
-    extension.isAlias = correction.isAlias();
-    extension.isOrderTimeCapped &= !extension.isAlias;
   }
 
   private boolean isInTimeRange(Input input, long eventTime) {
@@ -268,7 +249,7 @@ final class StreamProjector {
       UpdateExtension extension = updates.extensions[i];
       long eventTime = Updates.extractEventTime(updates.ranks[i]);
       long orderTime = extension == null ? eventTime : eventTime - extension.skewMillis;
-      if (hasError || hasKeptNulls || orderTime < maxMinOrderTime) {
+      if ((hasError || hasKeptNulls || orderTime < maxMinOrderTime) && !aliases.get(i)) {
         completeExtension(i, eventTime, orderTime);
       }
     }
@@ -276,14 +257,13 @@ final class StreamProjector {
 
   private void completeExtension(int update, long eventTime, long orderTime) {
     boolean hasFailed = false;
-    // A correction that fails leaves its row in place.
-    boolean canFail = updates.findCorrection(update, update + 1) != update;
+
     for (Input input : stream.inputs) {
       byte where = states[input.whereIndex() + 1][update];
       byte value = states[input.valueIndex() + 1][update];
       if (!isInTimeRange(input, eventTime) || orderTime < input.minOrderTime()) {
         updates.presence[input.index()][update] = 0;
-      } else if (canFail && (where == ERROR || (where == NONZERO_VALUE && value == ERROR))) {
+      } else if (where == ERROR || (where == NONZERO_VALUE && value == ERROR)) {
         updates.openExtension(update).failedInputs.set(input.index());
         hasFailed = true;
       } else if (where == NONZERO_VALUE && value == NULL && input.keepsNulls()) {

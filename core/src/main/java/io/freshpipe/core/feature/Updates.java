@@ -96,9 +96,7 @@ final class Updates {
 
   /** Returns whether update {@code index} has any input, and so can affect a feature. */
   boolean hasAnyInput(int index) {
-    if (isAlias(index)) {
-      return false;
-    }
+
     for (byte[] flags : presence) {
       if (flags[index] != 0) {
         return true;
@@ -113,9 +111,7 @@ final class Updates {
 
   /** Returns whether {@code input} is present in update {@code index}, or is a kept null. */
   boolean hasValueOrNull(Input input, int index) {
-    if (isAlias(index)) {
-      return false;
-    }
+
     UpdateExtension extension = extensions[index];
     return presence[input.index()][index] != 0
         || (extension != null && extension.nullInputs.get(input.index()));
@@ -190,17 +186,6 @@ final class Updates {
       }
     }
     return false;
-  }
-
-  /** Returns the first correction from {@code start} on, or {@code end}. */
-  int findCorrection(int start, int end) {
-    for (int i = start; mayHaveExtensions && i < end; i++) {
-      UpdateExtension extension = extensions[i];
-      if (extension != null && extension.replacedFingerprints != null) {
-        return i;
-      }
-    }
-    return end;
   }
 
   /** Returns the extension of update {@code index}, and adds one if it has none. */
@@ -314,11 +299,6 @@ final class Updates {
     byte[] copy = reusable != null && reusable.length == length ? reusable : new byte[length];
     System.arraycopy(array, extractStringStart(value), copy, 0, length);
     return copy;
-  }
-
-  private boolean isAlias(int index) {
-    UpdateExtension extension = extensions[index];
-    return extension != null && extension.isAlias;
   }
 
   private boolean isValueStored(int operand, int index) {

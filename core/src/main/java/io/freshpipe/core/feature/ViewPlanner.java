@@ -7,6 +7,7 @@ import io.freshpipe.core.feature.FeaturePlan.TotalPlan;
 import io.freshpipe.core.feature.ViewProgram.SectionPlan;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.LegacyOrder;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
@@ -48,6 +49,7 @@ final class ViewPlanner {
   private final class StreamPlanner {
     final int streamId;
     final int index;
+    final LegacyOrder legacyOrder;
     final Map<String, Integer> operandIndexes = new HashMap<>();
     final List<StreamPlan.Operand> operands = new ArrayList<>();
     final BitSet sectionIndexes = new BitSet();
@@ -59,6 +61,7 @@ final class ViewPlanner {
 
     StreamPlanner(StreamSchema schema, int index) {
       streamId = schema.id();
+      legacyOrder = Objects.requireNonNull(schema.legacyOrder());
       this.index = index;
     }
 
@@ -119,13 +122,6 @@ final class ViewPlanner {
         .forEachOrdered(i -> features[i] = planFeature(i, definitions.get(i)));
     // These sections come last, so a row without extensions has no bytes for them.
     definitions.forEach(feature -> extensions.add(planExtensions(feature)));
-    // These stay empty below feature level 2, so the previous release never finds them in a row.
-    for (int i = 0; i < features.length; i++) {
-      if (features[i] instanceof FeaturePlan.Bucketed plan
-          && plan.function() == FeatureFunction.FIRST) {
-        extensions.set(i, planCandidates(definitions.get(i), plan, extensions.get(i)));
-      }
-    }
   }
 
   StreamPlan[] createStreamPlans() {
@@ -140,7 +136,8 @@ final class ViewPlanner {
                     stream.inputs,
                     stream.valueInputs,
                     stream.sectionIndexes,
-                    stream.extensionSectionIndexes))
+                    stream.extensionSectionIndexes,
+                    stream.legacyOrder))
         .toArray(StreamPlan[]::new);
   }
 
@@ -200,23 +197,7 @@ final class ViewPlanner {
         window,
         cappedSectionIndex,
         canFail ? stream.failureSectionIndex : ExtensionPlan.NO_SECTION,
-        ExtensionPlan.NO_SECTION);
-  }
-
-  private ExtensionPlan planCandidates(
-      Feature feature, FeaturePlan.Bucketed plan, ExtensionPlan extension) {
-    TotalPlan total = totals.get(plan.totalIndex());
-    int sectionIndex =
-        addExtensionSection(
-            Objects.requireNonNull(streams.get(feature.streamId())),
-            total.window().computeMaxAge(),
-            () -> new FirstCandidates(plan, total));
-    return new ExtensionPlan(
-        extension.input(),
-        extension.window(),
-        extension.cappedSectionIndex(),
-        extension.failureSectionIndex(),
-        sectionIndex);
+        stream.legacyOrder);
   }
 
   private int addExtensionSection(StreamPlanner stream, long maxAge, Supplier<RowSection> factory) {

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.LegacyOrder;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -76,6 +77,10 @@ public final class ViewProgram {
 
   public ViewDefinition getDefinition() {
     return definition;
+  }
+
+  public LegacyOrder getLegacyOrder(int streamId) {
+    return Objects.requireNonNull(findStream(streamId)).legacyOrder;
   }
 
   /** Returns the ids of the streams that the view uses, ascending. */

@@ -162,8 +162,8 @@ public final class PartitionHistory {
 
   /**
    * Finds which candidates are in history with the same stream, entity, key, event id and event
-   * time; a backfill row on a whole second and a live record in that second also match. The answer
-   * is exact: the lookup fails if missing offsets could change it.
+   * time; a whole second matches any time in that second. The answer is exact: the lookup fails if
+   * missing offsets could change it.
    *
    * @param records concatenated records, which must not change until a callback runs
    * @param candidates the indexes of the records to look up; {@code onResult} receives the copies

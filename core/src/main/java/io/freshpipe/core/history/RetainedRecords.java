@@ -84,7 +84,10 @@ final class RetainedRecords {
         rowIndexesByKey = rowIndexesByKey.isEmpty() ? rowIndexesByKey : new HashMap<>();
         groupBytes = 0;
       }
-      int rowIndex = record.isAlias() ? -1 : values.groupBy().isEmpty() ? 0 : findRowIndex(record);
+      if (!values.legacyOrder().isEvent(record.getKind(), record.getTimeMillis())) {
+        return;
+      }
+      int rowIndex = values.groupBy().isEmpty() ? 0 : findRowIndex(record);
       if (rowIndex >= 0) {
         newest.addRecord(rowIndex, record, recordNumber);
       }

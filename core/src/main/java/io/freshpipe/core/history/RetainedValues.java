@@ -2,6 +2,7 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.Scope;
+import io.freshpipe.protocol.catalog.LegacyOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
@@ -14,7 +15,12 @@ import java.util.stream.IntStream;
  * @param fields the row's newest non-null value of these fields never expires; read-only
  * @param keepsNewestRecord whether the row's newest record stays too, for its time or its nulls
  */
-record RetainedValues(List<String> groupBy, Scope scope, BitSet fields, boolean keepsNewestRecord) {
+record RetainedValues(
+    List<String> groupBy,
+    Scope scope,
+    BitSet fields,
+    boolean keepsNewestRecord,
+    LegacyOrder legacyOrder) {
   boolean isEmpty() {
     return !keepsNewestRecord && fields.isEmpty();
   }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -72,7 +73,7 @@ final class RetentionRules {
   }
 
   private static RetentionRule createRule(Catalog catalog, StreamSchema stream, int entityId) {
-    if (stream.retentionHorizon() == 0) {
+    if (stream.retentionHorizon() == 0 || stream.legacyOrder() == null) {
       return RetentionRule.KEEP_ALL;
     }
     Map<List<String>, List<ViewDefinition>> viewsByGroupBy = new LinkedHashMap<>();
@@ -112,6 +113,10 @@ final class RetentionRules {
       }
     }
     return new RetainedValues(
-        groupBy, ViewScopes.createStreamScope(stream), retainedFields, keepsNewestRecord);
+        groupBy,
+        ViewScopes.createStreamScope(stream),
+        retainedFields,
+        keepsNewestRecord,
+        Objects.requireNonNull(stream.legacyOrder()));
   }
 }

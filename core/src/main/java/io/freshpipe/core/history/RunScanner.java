@@ -39,15 +39,15 @@ public final class RunScanner implements RecordBlock, Closeable {
   RunScanner(SectionQuery query, SegmentFile file, int index) {
     SegmentRange range = query.range();
     long sectionId = SegmentFormat.computeSectionId(query.streamId(), query.entityId());
-    boolean readsRowIdentities = query.needsReplaceableRows();
+
     records =
         new SegmentScanner(
             range,
             file,
             sectionId,
             query.fieldIndexes(),
-            readsRowIdentities,
-            readsRowIdentities,
+            /* readsEventIds= */ false,
+            /* readsSourceTimes= */ false,
             query.minEventTime());
     timeEquivalence = query.timeEquivalence();
     this.index = index;

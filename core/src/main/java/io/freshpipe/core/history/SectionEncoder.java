@@ -29,7 +29,7 @@ final class SectionEncoder {
   private long minTime = Long.MAX_VALUE;
   private long maxTime = Long.MIN_VALUE;
   private long maxLiveTime = Long.MIN_VALUE;
-  private boolean hasFutureDatedRecords;
+  private boolean hasCappedOrAliasRecords;
   private long indexPosition;
   private int indexLength;
 
@@ -57,7 +57,7 @@ final class SectionEncoder {
     maxTime = Math.max(maxTime, time);
     if (!record.isBackfill()) {
       maxLiveTime = Math.max(maxLiveTime, time);
-      hasFutureDatedRecords |= record.isCorrection() || record.isCapped();
+      hasCappedOrAliasRecords |= record.isAlias() || record.isCapped();
     }
   }
 
@@ -147,7 +147,7 @@ final class SectionEncoder {
         indexPosition,
         indexLength,
         SegmentFormat.VERSION,
-        hasFutureDatedRecords,
+        hasCappedOrAliasRecords,
         filters);
   }
 }

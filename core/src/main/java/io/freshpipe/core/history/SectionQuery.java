@@ -5,8 +5,6 @@ package io.freshpipe.core.history;
  *
  * @param fieldIndexes the fields to read
  * @param minEventTime records with an earlier event time may be omitted
- * @param needsReplaceableRows if false, such rows may have the kind of other events, and event ids
- *     are empty
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 public record SectionQuery(
@@ -15,8 +13,7 @@ public record SectionQuery(
     int entityId,
     int[] fieldIndexes,
     long minEventTime,
-    TimeEquivalence timeEquivalence,
-    boolean needsReplaceableRows) {
+    TimeEquivalence timeEquivalence) {
   /**
    * Estimates the heap of a scan.
    *

@@ -12,8 +12,7 @@ import java.util.List;
  * @param purgedBeforeTime retention has been applied to the records before this event time
  * @param retainedFieldsHash identifies the fields whose newest values retention kept
  * @param version the format version of the file
- * @param hasFutureDatedRecords whether any record's source time determines its order time, or marks
- *     a correction
+ * @param hasCappedOrAliasRecords whether a fold needs the source time column
  */
 record SectionSummary(
     long sectionId,
@@ -28,7 +27,7 @@ record SectionSummary(
     long indexPosition,
     int indexLength,
     int version,
-    boolean hasFutureDatedRecords,
+    boolean hasCappedOrAliasRecords,
     List<FilterSummary> filters) {
   private static final int MAX_TINY_FILTER_BYTES = 512;
   private static final int MAX_SPARSE_FILTER_BYTES = 512 << 10;
@@ -46,7 +45,7 @@ record SectionSummary(
     long indexPosition = reader.readVarLong();
     int indexLength = reader.readVarInt();
     boolean hasSourceTimes = version >= SegmentFormat.FIRST_SOURCE_TIME_VERSION;
-    boolean hasFutureDatedRecords = hasSourceTimes && reader.readBoolean();
+    boolean hasCappedOrAliasRecords = hasSourceTimes && reader.readBoolean();
     List<FilterSummary> filters =
         hasSourceTimes
             ? reader.readList(() -> FilterSummary.read(reader))
@@ -70,7 +69,7 @@ record SectionSummary(
         indexPosition,
         indexLength,
         version,
-        hasFutureDatedRecords,
+        hasCappedOrAliasRecords,
         filters);
   }
 
@@ -87,7 +86,7 @@ record SectionSummary(
     writer.writeVarLong(dataPosition);
     writer.writeVarLong(indexPosition);
     writer.writeVarLong(indexLength);
-    writer.writeBoolean(hasFutureDatedRecords);
+    writer.writeBoolean(hasCappedOrAliasRecords);
     writer.writeList(filters, filter -> filter.writeTo(writer));
   }
 
@@ -105,7 +104,7 @@ record SectionSummary(
         indexPosition,
         indexLength,
         fileVersion,
-        hasFutureDatedRecords,
+        hasCappedOrAliasRecords,
         filters);
   }
 

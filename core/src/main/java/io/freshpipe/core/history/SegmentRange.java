@@ -46,6 +46,12 @@ public final class SegmentRange {
     return section == null ? 0 : section.maxTime();
   }
 
+  public boolean hasCappedOrAliasRecords(int streamId, int entityId) {
+    SectionSummary section =
+        segment.getSummary().findSection(SegmentFormat.computeSectionId(streamId, entityId));
+    return section != null && section.hasCappedOrAliasRecords();
+  }
+
   /**
    * Creates a scanner, which does no I/O before its first {@code next}.
    *

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   private final DecodedColumn[] fields;
   private final BitSet selectedBlocks = new BitSet();
   private @Nullable BlockReader blockReader;
+  private @Nullable NavigableSet<byte[]> requiredKeys;
   private boolean started;
   private long skippedRecordCount;
   private int blockIndex = -1;
@@ -84,7 +86,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     positions = selectColumn(SegmentFormat.OFFSET_COLUMN).numbers;
     times = selectColumn(SegmentFormat.TIME_COLUMN).numbers;
     sourceTimes =
-        readsSourceTimes || (section != null && section.hasFutureDatedRecords())
+        readsSourceTimes || (section != null && section.hasCappedOrAliasRecords())
             ? selectColumn(SegmentFormat.SOURCE_TIME_COLUMN).numbers
             : NULL_COLUMN.numbers;
     eventIds = readsEventIds ? selectColumn(SegmentFormat.EVENT_ID_COLUMN) : NULL_COLUMN;
@@ -95,6 +97,11 @@ public final class SegmentScanner implements SortedRecords, Closeable {
         fields[fieldIndex] = selectColumn(SegmentFormat.FIRST_FIELD_COLUMN + fieldIndex);
       }
     }
+  }
+
+  /** Lets the scanner omit the records of other keys. Call it before the first record. */
+  public void skipBlocksWithout(NavigableSet<byte[]> keys) {
+    requiredKeys = keys;
   }
 
   /** Advances to the next record, and returns false if there is none. */
@@ -331,7 +338,10 @@ public final class SegmentScanner implements SortedRecords, Closeable {
       boolean isInsideRange = block.minOffset() > afterOffset && block.maxOffset() <= throughOffset;
       if (isInsideRange && block.maxTime() < minEventTime) {
         skippedRecordCount += block.recordCount();
-      } else if (block.maxOffset() > afterOffset && block.minOffset() <= throughOffset) {
+      } else if (block.maxOffset() > afterOffset
+          && block.minOffset() <= throughOffset
+          && (requiredKeys == null
+              || !requiredKeys.subSet(block.firstKey(), true, block.lastKey(), true).isEmpty())) {
         selectedBlocks.set(i);
       }
     }

@@ -14,13 +14,10 @@ interface SortedRecords extends FieldValues {
 
   int getKeyLength();
 
-  @Override
   byte[] getEventIdArray();
 
-  @Override
   int getEventIdStart();
 
-  @Override
   int getEventIdLength();
 
   long getOffset();

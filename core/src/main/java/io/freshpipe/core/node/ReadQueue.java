@@ -493,7 +493,6 @@ final class ReadQueue implements ReadHandler {
               watermark.offset(),
               evaluatedAt,
               composer.getUsedFeatures(i).and(_ -> groupFeatures.getSize() <= maxBytes),
-              context.getRevisedOrderStartMillis(),
               groupFeatures)) {
         fail(
             read,

@@ -5,7 +5,6 @@ import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClockVoters;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.indexnode.ServingHost;
@@ -198,21 +197,6 @@ final class ShardContext implements PartitionHost, ServingHost {
     return metadata != null && metadata.hasIndexNodes();
   }
 
-  @Override
-  public boolean usesRevisedOrder() {
-    return getFeatureLevel() >= FeatureLevels.SECOND;
-  }
-
-  /**
-   * Returns the lowest order time that {@link #usesRevisedOrder} applies to. An earlier release may
-   * have discarded the records and ranks that the revised order needs for older events.
-   */
-  long getRevisedOrderStartMillis() {
-    return metadata != null && usesRevisedOrder()
-        ? metadata.secondLevelTimeMillis()
-        : Long.MAX_VALUE;
-  }
-
   @Nullable ClusterMetadata getMetadata() {
     return metadata;
   }
@@ -281,10 +265,6 @@ final class ShardContext implements PartitionHost, ServingHost {
   /** Sends a message that need not stay in order with those of flushes. */
   void sendImmediately(int peerId, PeerChannel channel, Consumer<ByteWriter> bodyWriter) {
     network.sendImmediately(peerId, channel, bodyWriter, createStamp());
-  }
-
-  private int getFeatureLevel() {
-    return metadata == null ? 0 : metadata.featureLevel();
   }
 
   private MetadataStamp createStamp() {

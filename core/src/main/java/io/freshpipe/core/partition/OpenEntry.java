@@ -19,7 +19,7 @@ final class OpenEntry {
   private final PartitionLog log;
   private final OrderCaps orderCaps;
   private final boolean isBackfill;
-  private final long maxPlausibleTime;
+
   private final List<PendingWrite> writes = new ArrayList<>();
   private final ByteWriter records;
   private final RecordBatch.Options options = new RecordBatch.Options();
@@ -36,11 +36,11 @@ final class OpenEntry {
     this.log = log;
     this.orderCaps = orderCaps;
     this.isBackfill = isBackfill;
-    long maxTime = 0;
+    long maxPlausibleTime = 0;
     for (PendingWrite write : candidates) {
-      maxTime = Math.max(maxTime, write.maxPlausibleTime);
+      maxPlausibleTime = Math.max(maxPlausibleTime, write.maxPlausibleTime);
     }
-    maxPlausibleTime = maxTime;
+
     // A plausible event time can show that cluster time lags, by at most its uncertainty.
     sourceTime =
         Math.max(
@@ -105,7 +105,7 @@ final class OpenEntry {
   private void selectOrderCap(RecordCursor record) {
     long eventTime = record.getTimeMillis();
     long leadMillis = options.orderLeadMillis;
-    if (eventTime > maxPlausibleTime) {
+    if (eventTime >= sourceTime + MAX_ORDER_LEAD_MILLIS) {
       // Cluster time may have decreased since a step that stored no record.
       leadMillis = Math.min(orderCaps.selectCap(record) - sourceTime, MAX_ORDER_LEAD_MILLIS);
     } else {

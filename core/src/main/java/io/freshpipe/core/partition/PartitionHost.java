@@ -29,12 +29,6 @@ public interface PartitionHost extends StageHost {
   /** Returns why this node should lead no group, or null. */
   @Nullable TransferReason findImpairment();
 
-  /**
-   * Returns whether the feature level orders a future-dated event at its acceptance, and after the
-   * backfill rows up to its event time. The log may then have corrections and batch ids.
-   */
-  boolean usesRevisedOrder();
-
   /** Returns the time that a write would get, or 0 while the clock allows none. */
   default long getWriteTimeMillis() {
     return getClusterClock().allowsWrites() ? getClusterClock().getTimeMillis() : 0;

@@ -6,6 +6,7 @@ import static io.freshpipe.core.expression.Suggestions.suggestName;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.LegacyOrder;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamSchema.Field;
 import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
@@ -104,7 +105,8 @@ final class StreamCompiler {
         readRejectsInvalidBatch(),
         existing == null ? 0 : existing.retentionHorizon(),
         existing == null ? 0 : existing.firstHorizon(),
-        topic.equals(StreamTopic.NONE) ? null : topic);
+        topic.equals(StreamTopic.NONE) ? null : topic,
+        existing == null ? LegacyOrder.NONE : existing.legacyOrder());
   }
 
   /** Returns the stream's topic, and makes it one of the sources. */

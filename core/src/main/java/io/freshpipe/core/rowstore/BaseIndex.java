@@ -29,7 +29,10 @@ final class BaseIndex {
   /** The part of an encoded index that is on the heap while it is read or written. */
   static final int CHUNK_BYTES = 256 << 10;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Has the same layout, but its rows may have corrections. */
+  private static final int UNMIGRATED_VERSION = 1;
 
   // The fields of a block's entry in `entries`.
   private static final int KEY_END_OFFSET = 0;
@@ -137,7 +140,8 @@ final class BaseIndex {
     ByteReader input = encoding.loadNextEntry();
     int version = input.readVarInt();
     int rowVersion = input.readVarInt();
-    if (version != FORMAT_VERSION || rowVersion != RowState.FORMAT_VERSION) {
+    if ((version != FORMAT_VERSION && version != UNMIGRATED_VERSION)
+        || rowVersion != RowState.FORMAT_VERSION) {
       throw new MalformedDataException(
           "base has format version %d and row format version %d, expected %d and %d"
               .formatted(version, rowVersion, FORMAT_VERSION, RowState.FORMAT_VERSION));
@@ -145,7 +149,11 @@ final class BaseIndex {
     int partition = input.readVarInt();
     BaseSummary summary =
         new BaseSummary(
-            input.readVarInt(), input.readVarLong(), input.readVarLong(), input.readLong());
+            input.readVarInt(),
+            input.readVarLong(),
+            input.readVarLong(),
+            input.readLong(),
+            version == UNMIGRATED_VERSION);
     long rowCount = input.readVarLong();
     int blockCount = input.readVarInt();
     try (Builder builder = new Builder(memory)) {
@@ -171,7 +179,7 @@ final class BaseIndex {
   /** Appends the index and the trailer to a file that has all the blocks. */
   void writeIndex(FileStore.Writer file) throws IOException {
     ByteWriter output = new ByteWriter();
-    output.writeVarLong(FORMAT_VERSION);
+    output.writeVarLong(summary.needsMigration() ? UNMIGRATED_VERSION : FORMAT_VERSION);
     output.writeVarLong(RowState.FORMAT_VERSION);
     output.writeVarLong(partition);
     output.writeVarLong(summary.programId());

@@ -41,7 +41,7 @@ final class BaseWriter implements Closeable {
   enum Target {
     IMAGE,
     FILE,
-    /** A file that replaces a checkpoint, and so may use the reserve for history. */
+    /** A file that replaces one of an earlier release, and so may use the reserve for history. */
     CONVERTED_FILE,
     FILE_AND_IMAGE
   }

@@ -76,6 +76,10 @@ public final class CopyBaseTask implements SlicedTask<RowBase> {
       BaseDirectory source = BaseDirectory.forReplica(directory.files(), directory.partition());
       file = BaseFileReader.openRemote(remoteFiles, peerId, source.getFileName(programId, offset));
       index = file.readIndex(directory.partition(), programId, offset, memory);
+      if (index.getSummary().needsMigration()) {
+        throw new IOException(
+            "node " + peerId + " has yet to migrate its base of group " + programId);
+      }
       scanner = new BaseScanner(index, file);
       return null;
     }

@@ -46,7 +46,7 @@ public interface RowStore {
    * @param evaluatedAt at least {@link #getEvictionTime}
    */
   default boolean writeFeatures(byte[] key, long evaluatedAt, ByteWriter output) {
-    return writeFeatures(key, NEWEST_OFFSET, evaluatedAt, _ -> true, 0, output);
+    return writeFeatures(key, NEWEST_OFFSET, evaluatedAt, _ -> true, output);
   }
 
   /**
@@ -54,12 +54,8 @@ public interface RowStore {
    * {@code isFeatureUsed} turns false within it.
    */
   default boolean writeFeatures(
-      byte[] key,
-      long offset,
-      long evaluatedAt,
-      IntPredicate isFeatureUsed,
-      long revisedOrderStartMillis,
-      ByteWriter output) {
+      byte[] key, long offset, long evaluatedAt, IntPredicate isFeatureUsed, ByteWriter output) {
+
     if (evaluatedAt < getEvictionTime()) {
       throw new IllegalArgumentException(
           "evaluatedAt " + evaluatedAt + " is before the eviction time " + getEvictionTime());
@@ -68,7 +64,7 @@ public interface RowStore {
     RowState row = openRow(key, offset, workspace);
     boolean isReadable = !row.isOversized(evaluatedAt);
     if (isReadable) {
-      workspace.writeAnswer(row, evaluatedAt, isFeatureUsed, revisedOrderStartMillis, output);
+      workspace.writeAnswer(row, evaluatedAt, isFeatureUsed, output);
     } else {
       getProgram().recordOversizedRow();
     }

@@ -3,6 +3,7 @@ package io.freshpipe.core.view;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.history.HistorySnapshot;
+import io.freshpipe.core.migration.BaseMigrationTask;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.LayeredRows;
@@ -132,6 +133,24 @@ final class BuildInput {
             cappedThroughOffset,
             host.getRowStores().getTuning().maxChainBytes(),
             endsWithBase));
+  }
+
+  /**
+   * Returns a task that takes over {@code base}. The input must be complete through {@code mark}.
+   */
+  BaseMigrationTask createMigration(RowBase base, IndexedWatermark mark) {
+    long historyEndOffset =
+        log.getSnapshotWatermark().getOffset() > 0 ? log.getSealedMark().getOffset() : 0;
+    HistorySnapshot history = log.getHistory().pinSnapshot();
+    return new BaseMigrationTask(
+        job.getProgram(),
+        host.getCatalog(),
+        base,
+        new BaseMigrationTask.Records(
+            history::close,
+            historyEndOffset > 0 ? history.getRanges(0, historyEndOffset) : List.of(),
+            log.collectBatches(historyEndOffset, mark.index())),
+        host.getRowStores().getMemory());
   }
 
   /** Returns whether a build task keeps a segment that would otherwise be deleted. */

@@ -3,7 +3,6 @@ package io.freshpipe.core.view;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.SectionQuery;
 import io.freshpipe.core.history.SegmentRange;
-import io.freshpipe.protocol.catalog.FeatureFunction;
 
 /** One stream's records in a segment range, as the input of a program. */
 record SectionInput(ViewProgram program, SegmentRange range, int streamId, long evictionTime) {
@@ -28,13 +27,7 @@ record SectionInput(ViewProgram program, SegmentRange range, int streamId, long 
         program.getDefinition().entityId(),
         program.getFieldIndexes(streamId, getMaxEventTime(), evictionTime),
         program.computeMinEventTime(streamId, evictionTime),
-        (minTime, maxTime) -> program.areTimesEquivalent(streamId, minTime, maxTime, evictionTime),
-        program.getDefinition().features().stream()
-            .anyMatch(
-                feature ->
-                    feature.streamId() == streamId
-                        && (feature.function() == FeatureFunction.FIRST
-                            || feature.function() == FeatureFunction.LAST_N)));
+        (minTime, maxTime) -> program.areTimesEquivalent(streamId, minTime, maxTime, evictionTime));
   }
 
   /** Returns the heap that reading and projecting the section takes. */

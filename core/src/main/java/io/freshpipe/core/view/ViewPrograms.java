@@ -3,6 +3,7 @@ package io.freshpipe.core.view;
 import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.feature.ProgramCompiler;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -45,6 +46,9 @@ public final class ViewPrograms {
 
   public void applyCatalog() {
     Catalog catalog = host.getCatalog();
+    if (CatalogMigration.isPending(catalog)) {
+      return;
+    }
     viewIds.removeIf(viewId -> !ViewManager.needsRows(catalog.findGroup(viewId)));
     programs.keySet().retainAll(viewIds);
     failures.keySet().retainAll(viewIds);

@@ -54,11 +54,16 @@ final class ViewReplica implements LiveRows.Owner {
   /** Nothing is in memory, and nothing is known about the disk. */
   private record Unlocated() implements State {}
 
-  /** A task opens the newest base, or copies a peer's. */
+  /** A task opens or migrates the newest base, or copies a peer's. */
   private record Locating(TaskExecutor.Handle task, WorkClass workClass) implements State {}
 
   /** A base is open, and waits for history, for a peer's build or for a free worker. */
-  private record Waiting(RowBase base, boolean hasAskedPeers) implements State {}
+  private record Waiting(RowBase base, boolean hasAskedPeers) implements State {
+    /** Returns the offset after which records are needed. A migration needs all of them. */
+    long getInputOffset() {
+      return base.getSummary().needsMigration() ? 0 : base.getOffset();
+    }
+  }
 
   /**
    * A task owns {@code build}.
@@ -150,7 +155,7 @@ final class ViewReplica implements LiveRows.Owner {
       return Long.MAX_VALUE;
     }
     return switch (state) {
-      case Waiting waiting when waiting.hasAskedPeers() -> waiting.base().getOffset();
+      case Waiting waiting when waiting.hasAskedPeers() -> waiting.getInputOffset();
       case Built built -> built.build().getOffset();
       default -> Long.MAX_VALUE;
     };
@@ -310,7 +315,15 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   private @Nullable BuildPriority planFirstPass(Waiting waiting) {
-    long offset = waiting.base().getOffset();
+    long offset = waiting.getInputOffset();
+    if (waiting.base().getSummary().needsMigration() && input.isCompleteAfter(0)) {
+      if (canFoldAfter(waiting.base().getOffset())) {
+        locateBase(
+            input.createMigration(waiting.base(), stages.index().getMark()),
+            /* asksPeers= */ false);
+      }
+      return null;
+    }
     if (!job.isShared() && isPeerQueryDue(waiting)) {
       if (!input.isUsable()) {
         return null;
@@ -339,7 +352,7 @@ final class ViewReplica implements LiveRows.Owner {
 
   /** While history is missing, a peer's base may replace it at any time. */
   private boolean isPeerQueryDue(Waiting waiting) {
-    long offset = waiting.base().getOffset();
+    long offset = waiting.getInputOffset();
     return input.isCompleteAfter(offset)
         ? !waiting.hasAskedPeers() && input.shouldQueryPeers(offset)
         : !waiting.hasAskedPeers() || host.getNowNanos() >= nextPeerQueryNanos;
@@ -370,7 +383,7 @@ final class ViewReplica implements LiveRows.Owner {
     }
   }
 
-  private void locateBase(LocateBaseTask search, boolean asksPeers) {
+  private void locateBase(SlicedTask<RowBase> search, boolean asksPeers) {
     TaskExecutor.Handle task = submitTask(search, base -> setState(new Waiting(base, asksPeers)));
     setState(new Locating(task, job.getWorkClass()));
   }

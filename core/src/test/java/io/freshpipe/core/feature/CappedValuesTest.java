@@ -50,7 +50,7 @@ final class CappedValuesTest {
 
   private int readTag(RowState row) {
     ByteWriter output = new ByteWriter();
-    workspace.writeAnswer(row, NOW + 4000, _ -> true, 0, output);
+    workspace.writeAnswer(row, NOW + 4000, _ -> true, output);
     return output.getArray()[0];
   }
 }

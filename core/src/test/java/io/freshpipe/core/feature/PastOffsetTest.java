@@ -153,7 +153,7 @@ class PastOffsetTest {
       assertThat(store.prepareRow(keyBytes, offset, () -> {})).isTrue();
     }
     ByteWriter output = new ByteWriter();
-    store.writeFeatures(keyBytes, offset, NOW, _ -> true, 0, output);
+    store.writeFeatures(keyBytes, offset, NOW, _ -> true, output);
     ByteReader features = new ByteReader(output.toByteArray());
     assertThat(features.readByte()).isEqualTo(ValueTag.LONG);
     return features.readSignedVarLong();

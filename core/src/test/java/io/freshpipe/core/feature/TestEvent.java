@@ -4,6 +4,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordKind;
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.RecordWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ record TestEvent(
     boolean backfill,
     List<Object> fields,
     long sourceTime,
-    boolean isCorrection)
+    RecordKind kind)
     implements FieldValues {
   TestEvent(
       int streamId,
@@ -26,7 +27,7 @@ record TestEvent(
       boolean backfill,
       List<Object> fields,
       long sourceTime) {
-    this(streamId, key, eventTime, backfill, fields, sourceTime, false);
+    this(streamId, key, eventTime, backfill, fields, sourceTime, RecordKind.EVENT);
   }
 
   TestEvent(int streamId, String key, long eventTime, boolean backfill, List<Object> fields) {
@@ -44,38 +45,26 @@ record TestEvent(
 
   @Override
   public RecordKind getKind() {
-    if (isCorrection) {
-      return RecordKind.CORRECTION;
-    }
-    return backfill && sourceTime > 0 && eventTime % 1000 == 0
-        ? RecordKind.REPLACEABLE_ROW
-        : RecordKind.EVENT;
-  }
-
-  /** A row and its correction have an id that depends on their fields. */
-  @Override
-  public byte[] getEventIdArray() {
-    return new byte[] {getKind() == RecordKind.EVENT ? 1 : (byte) fields.hashCode()};
+    return kind;
   }
 
   @Override
-  public int getEventIdLength() {
-    return 1;
+  public long getOrderCapMillis() {
+    return backfill || sourceTime == RecordTimes.UNKNOWN_SOURCE_TIME
+        ? RecordTimes.NO_ORDER_CAP
+        : sourceTime + RecordTimes.MAX_ORDER_LEAD_MILLIS;
   }
 
   RecordBatch createBatch(long offset) {
-    if (backfill && sourceTime > 0) {
-      return RecordBatch.create(offset, 1, sourceTime, RecordKind.REPLACEABLE_ROW, encodeRecord());
-    }
-    return isCorrection
-        ? RecordBatch.create(offset, 1, sourceTime, RecordKind.CORRECTION, encodeRecord())
-        : RecordBatch.create(offset, 1, sourceTime, backfill, encodeRecord());
+    RecordBatch.Options options = new RecordBatch.Options();
+    options.kind = kind;
+    return RecordBatch.create(offset, 1, sourceTime, backfill, options, encodeRecord());
   }
 
   /** Returns the event's record for entity 1. */
   ByteWriter encodeRecord() {
     RecordWriter writer = new RecordWriter();
-    writer.beginEvent(getEventIdArray(), getTimeMillis());
+    writer.beginEvent(new byte[] {1}, getTimeMillis());
     for (Object field : fields) {
       switch (field) {
         case null -> writer.addNull();

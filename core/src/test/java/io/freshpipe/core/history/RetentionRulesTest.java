@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.LegacyOrder;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordKind;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetentionRulesTest {
   private static final long DAY_MILLIS = 86_400_000;
@@ -118,6 +122,29 @@ class RetentionRulesTest {
     assertThat(
             purgeRecords(createCatalog("function: last, value: status", START_MILLIS + DAY_MILLIS)))
         .containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1000, 2", "-999, 3"})
+  void correctionKeepsItsServedValueOnlyIfItsRowHadExpiredAtTheUpgrade(
+      long horizonMillis, long expectedOffset) throws IOException {
+    log.appendBatch(
+        START_MILLIS, true, List.of(TestEvent.create("a", "1", START_MILLIS - 1000, "open")));
+    log.appendBatch(
+        START_MILLIS, false, List.of(TestEvent.create("a", "2", START_MILLIS - 200, "closed")));
+    List<TestEvent> corrections = List.of(TestEvent.create("a", "1", START_MILLIS - 100, "open"));
+    log.events.addAll(corrections);
+    log.batches.add(
+        RecordBatch.create(
+            3, 1, START_MILLIS, RecordKind.CORRECTION, TestEvent.encodeAll(corrections)));
+    replica.sealBatches(log.batches);
+    Catalog catalog = createCatalog("function: last, value: status", START_MILLIS + DAY_MILLIS);
+    StreamSchema stream = catalog.findStream(1);
+
+    assertThat(purgeRecords(catalog.withStreams(List.of(stream.withLegacyOrder(null))))).hasSize(3);
+    LegacyOrder order = new LegacyOrder(START_MILLIS + horizonMillis, 0);
+    assertThat(purgeRecords(catalog.withStreams(List.of(stream.withLegacyOrder(order)))))
+        .containsExactly(expectedOffset);
   }
 
   @Test

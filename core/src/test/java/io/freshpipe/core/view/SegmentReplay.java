@@ -46,6 +46,10 @@ public final class SegmentReplay implements NodeClock {
     executor.runUntilIdle();
   }
 
+  public HistorySnapshot pinSnapshot() {
+    return history.pinSnapshot();
+  }
+
   /** Folds the offsets above {@code afterOffset} up to {@code throughOffset}, in short slices. */
   public void foldOffsets(
       ViewProgram program, TestRows rows, long afterOffset, long throughOffset, long evictionTime)

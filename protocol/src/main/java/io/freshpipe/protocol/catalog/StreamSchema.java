@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     deleted
  * @param firstHorizon the first {@code retentionHorizon} above 0, or 0
  * @param topic null if the stream never had one, and in a client's catalog
+ * @param legacyOrder null in metadata from before 0.3.0, until its migration is committed
  */
 public record StreamSchema(
     int id,
@@ -28,7 +29,8 @@ public record StreamSchema(
     boolean rejectsInvalidBatch,
     long retentionHorizon,
     long firstHorizon,
-    @Nullable StreamTopic topic) {
+    @Nullable StreamTopic topic,
+    @Nullable LegacyOrder legacyOrder) {
   /** Creates a stream with the default options. */
   public StreamSchema(
       int id,
@@ -51,7 +53,8 @@ public record StreamSchema(
         false,
         0,
         0,
-        null);
+        null,
+        LegacyOrder.NONE);
   }
 
   public StreamTopic getTopic() {
@@ -71,7 +74,25 @@ public record StreamSchema(
         rejectsInvalidBatch,
         newHorizon,
         firstHorizon == 0 ? newHorizon : firstHorizon,
-        topic);
+        topic,
+        legacyOrder);
+  }
+
+  public StreamSchema withLegacyOrder(LegacyOrder newOrder) {
+    return new StreamSchema(
+        id,
+        name,
+        retentionMillis,
+        fields,
+        keys,
+        eventIdField,
+        eventTimeField,
+        sources,
+        rejectsInvalidBatch,
+        retentionHorizon,
+        firstHorizon,
+        topic,
+        newOrder);
   }
 
   /** Returns the least time by which the horizon trails the oldest event that can be accepted. */

@@ -29,26 +29,8 @@ public interface FieldValues {
     return getTimeMillis() >= getOrderCapMillis();
   }
 
-  /** Returns the array that holds the event id of a record of the log or of history. */
-  default byte[] getEventIdArray() {
-    return new byte[0];
-  }
-
-  default int getEventIdStart() {
-    return 0;
-  }
-
-  default int getEventIdLength() {
-    return 0;
-  }
-
   default RecordKind getKind() {
     return RecordKind.EVENT;
-  }
-
-  /** Returns whether this is a {@link RecordKind#CORRECTION} or an alias, which adds no event. */
-  default boolean isCorrection() {
-    return getKind() == RecordKind.CORRECTION || isAlias();
   }
 
   default boolean isAlias() {

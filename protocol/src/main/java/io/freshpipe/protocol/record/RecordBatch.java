@@ -15,8 +15,7 @@ import io.freshpipe.protocol.ByteWriter;
  * @param recordSourceTime that of its records. It is below {@code sourceTime} only for future-dated
  *     records from a56d9d96
  * @param orderCap the order time of each live record whose event time is not lower
- * @param kind that of its records. {@link RecordKind#REPLACEABLE_ROW} applies only to those on a
- *     whole second
+ * @param kind that of its records
  * @param hasBatchTags whether the header ends with each live record's {@link #computeBatchTag}
  * @param keepsSourceTime false for a batch from 0.1.0 or earlier. Another replica may have sealed
  *     it without its source time, so its records have none on any replica
@@ -87,8 +86,7 @@ public record RecordBatch(
       long firstOffset, int recordCount, long sourceTime, RecordKind kind, ByteWriter records) {
     Options options = new Options();
     options.kind = kind;
-    return create(
-        firstOffset, recordCount, sourceTime, kind == RecordKind.REPLACEABLE_ROW, options, records);
+    return create(firstOffset, recordCount, sourceTime, false, options, records);
   }
 
   public static RecordBatch create(

@@ -117,17 +117,14 @@ public final class RecordCursor implements FieldValues {
     return keyLength;
   }
 
-  @Override
   public byte[] getEventIdArray() {
     return getArray();
   }
 
-  @Override
   public int getEventIdStart() {
     return eventIdStart;
   }
 
-  @Override
   public int getEventIdLength() {
     return eventIdLength;
   }
@@ -167,7 +164,7 @@ public final class RecordCursor implements FieldValues {
 
   @Override
   public RecordKind getKind() {
-    return kind == RecordKind.REPLACEABLE_ROW && eventTime % 1000 != 0 ? RecordKind.EVENT : kind;
+    return kind;
   }
 
   @Override

@@ -4,18 +4,13 @@ import io.freshpipe.protocol.MalformedDataException;
 
 /**
  * What a stored record stands for. Logs and segments store the ordinal in {@link #CODE_BITS} bits.
- * Every kind but {@link #EVENT} needs feature level 2.
  */
 public enum RecordKind {
   /** A live event or a backfill row. */
   EVENT,
-  /** A backfill row on a whole second, which {@code first} keeps apart for its correction. */
+  /** A backfill row from 0.2.0. It is decoded as an {@link #EVENT}. */
   REPLACEABLE_ROW,
-  /**
-   * The live copy of a backfill row that has the same fields, and the start of this record's second
-   * as its event time. It replaces that row in {@code first}, {@code last} and {@code last_n}, and
-   * other functions ignore it.
-   */
+  /** An {@link #ALIAS} from 0.2.0, which folded it in place of a backfill row on a whole second. */
   CORRECTION,
   /** A live duplicate, stored so that its own resends are duplicates too. No function folds it. */
   ALIAS,
@@ -36,7 +31,7 @@ public enum RecordKind {
     if (code >= KINDS.length) {
       throw new MalformedDataException("unknown record kind " + code);
     }
-    return KINDS[code];
+    return KINDS[code] == REPLACEABLE_ROW ? EVENT : KINDS[code];
   }
 
   public static RecordKind selectAliasKind(boolean isConflict, boolean isInResendWindow) {
@@ -52,7 +47,7 @@ public enum RecordKind {
   }
 
   public boolean isAlias() {
-    return this == ALIAS || this == RETRY_ALIAS || isConflict();
+    return this != EVENT;
   }
 
   public boolean isConflict() {

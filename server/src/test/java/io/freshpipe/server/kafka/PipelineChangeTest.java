@@ -10,6 +10,7 @@ import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.LegacyOrder;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import java.time.Duration;
@@ -169,7 +170,8 @@ class PipelineChangeTest {
             rejectsBatch,
             0,
             0,
-            null);
+            null,
+            LegacyOrder.NONE);
     return new Catalog(List.of(stream), List.of(), 1);
   }
 }
