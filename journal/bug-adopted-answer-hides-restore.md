@@ -1,5 +1,7 @@
 # A session adopted another session's answer, and missed an unmarked restore
 
+[One history id](history-id.md) has since replaced the mechanism described here.
+
 **Found by** an independent tester (a model).
 
 **How it showed.** A session had read a total of 1001. After an unmarked restore, its read was pending while another session of

@@ -1,4 +1,4 @@
-# An open Java client keeps the catalog that an unmarked restore discarded (open)
+# An open Java client keeps the catalog that an unmarked restore discarded
 
 **Found by** an independent tester (a model).
 
@@ -9,7 +9,6 @@ follows many commands within seconds. A marked restore is not affected.
 **Cause.** Without a version gap, `RoutingService` sends no table with a lower version, `RestoreOrder.isLater` would ignore it, and
 `CatalogCheck.findExtendedStream` takes the client's higher version for a current catalog.
 
-**Fix.** None was tried, for lack of time. A candidate: the leader compares the field counts whatever the write's version, and
-refuses with `STALE_CATALOG`. The client then loads a confirmed table of any version, which it must distinguish from a lagging node's.
+**Fix.** A write carries its [history id](history-id.md), and a client loads a confirmed table of another history whatever its version.
 
-**Test.** `DiscardedHistoryTest.clientEncodesAFieldThatWasAddedAfterTheRestore`, an expected failure.
+**Test.** `DiscardedHistoryTest`.

@@ -1,4 +1,4 @@
-# An empty node admits a node that missed a restore (open)
+# An empty node admits a node that missed a restore
 
 **Found by** an independent tester (a model), on separate processes at both feature levels.
 
@@ -11,4 +11,4 @@ lost their events. With node 2 emptied instead, partitions had no leader, or `FR
 The tester's five cases and the rolling upgrade passed. The change is not included, because its two simulator tests failed in their setup with "one leader in a term",
 and that was not explained. It also would not cover an empty node that reaches no restored node.
 
-**Test.** None yet.
+**Fix.** [History ids](history-id.md) are inside the metadata. `MissedRestoreTest` covers both cases.

@@ -1,5 +1,7 @@
 # Former nodes kept Java clients from a restored cluster
 
+[One history id](history-id.md) has since replaced the mechanism described here.
+
 **Found by** an independent tester (a model). It is a regression of [the check for copies](bug-rehearsal-captures-clients.md).
 
 **Symptom.** A cluster was restored on node 1 and two new machines. The two former machines then booted, with no metadata leader. A new

@@ -1,5 +1,7 @@
 # An index node hid an unmarked restore
 
+[One history id](history-id.md) has since replaced the mechanism described here.
+
 **Found by** an independent tester (a model), on separate processes.
 
 **Symptom.** The replica nodes started from a backup without `restore`, and the index nodes kept their disks. A session moved

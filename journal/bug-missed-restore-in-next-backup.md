@@ -1,5 +1,7 @@
 # A node that missed a restore rejoined at the next one
 
+[One history id](history-id.md) has since replaced the mechanism described here.
+
 **Found by** an independent tester (a model), on separate processes at feature level 1.
 
 **Symptom.** A node was down during a restore, and kept its disk. The next backup had that disk, and was restored. All 6 runs failed: nodes halted

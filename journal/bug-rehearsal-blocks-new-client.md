@@ -1,5 +1,7 @@
 # A client that started during a rehearsal never got a table
 
+[One history id](history-id.md) has since replaced the mechanism described here.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** The bootstrap list had three addresses of the cluster and three of a restored copy. The client refused both, even after the

@@ -1,5 +1,7 @@
 # A restore without the `restore` command moved sessions backward
 
+[One history id](history-id.md) has since replaced the mechanism described here.
+
 **Found by** a review, and listed in the manual as a limit. An independent tester (a model) then showed it on separate processes.
 
 **Symptom.** All nodes started from a cold backup, unmarked. Once new events reached a session's offset, it got a `FRESH` answer without

@@ -15,8 +15,9 @@ public enum ReadCause {
   /** The client's token does not permit reads. */
   FORBIDDEN,
   /**
-   * The cluster was restored from a backup, so events that the session observed may be lost. This
-   * occurs once; the session then continues on the restored data.
+   * The cluster was restored from a backup, or a partition was recovered, so events that the
+   * session observed may be lost. This occurs once; the session then continues on the restored
+   * data.
    */
   CLUSTER_RESTORED
 }

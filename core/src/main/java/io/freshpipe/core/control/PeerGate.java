@@ -51,11 +51,8 @@ public final class PeerGate {
             metadata.history().getCurrentId());
   }
 
-  /** Returns why a connection is refused, or null. With no identity, the latest frame decides. */
-  public @Nullable String findRefusal(int peerId, @Nullable PeerIdentity identity) {
-    if (identity == null) {
-      return refusalsByPeer.get(peerId);
-    }
+  /** Returns why a connection is refused, or null. */
+  public @Nullable String findRefusal(int peerId, PeerIdentity identity) {
     String refusal =
         findHistoryMismatch(
             peerId, identity.restoreEpoch(), identity.metadataVersion(), identity.historyId());

@@ -19,8 +19,8 @@ record NodeAdmission(PeerNetwork network, PeerGate gate) implements PeerAdmissio
   }
 
   @Override
-  public @Nullable String findRefusal(int peerId, @Nullable PeerIdentity identity) {
-    if (identity != null && isRetired(peerId, identity.incarnation())) {
+  public @Nullable String findRefusal(int peerId, PeerIdentity identity) {
+    if (isRetired(peerId, identity.incarnation())) {
       return "the process of node " + peerId + " was replaced by a later one";
     }
     return gate.findRefusal(peerId, identity);

@@ -450,6 +450,9 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   private @Nullable String findWriteBlockedReason() {
+    if (!context.getLocalHistory().isOpen()) {
+      return log.getStarts().findWriteBlockedReason();
+    }
     String exceededLimit = log.findExceededLimit();
     if (exceededLimit != null) {
       return exceededLimit;

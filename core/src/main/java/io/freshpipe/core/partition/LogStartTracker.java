@@ -38,7 +38,7 @@ public final class LogStartTracker {
   }
 
   /** Returns why a leader may not append records yet, or null. */
-  @Nullable String findWriteBlockedReason() {
+  public @Nullable String findWriteBlockedReason() {
     return history.allowsWrites()
             && lastStart.historyId().equals(history.getId())
             && lastStart.id() == getRecordedStart().id()

@@ -12,9 +12,6 @@ public interface PeerAdmission {
   /** Returns whether a later process of the peer has replaced {@code incarnation}. */
   boolean isRetired(int peerId, long incarnation);
 
-  /**
-   * Returns why a peer's process is refused, or null. For a release that sends no {@code identity},
-   * its latest frame decides.
-   */
-  @Nullable String findRefusal(int peerId, @Nullable PeerIdentity identity);
+  /** Returns why a peer's process is refused, or null. */
+  @Nullable String findRefusal(int peerId, PeerIdentity identity);
 }

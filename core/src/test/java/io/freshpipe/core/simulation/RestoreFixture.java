@@ -84,9 +84,13 @@ final class RestoreFixture implements AutoCloseable {
     startNodes(listNodeIds());
   }
 
-  /** Stops all nodes, and copies their disks. */
   Backup takeBackup() {
-    stopNodes(listNodeIds());
+    return takeBackup(listNodeIds());
+  }
+
+  /** Stops {@code stoppedIds}, and copies the disks of all nodes. */
+  Backup takeBackup(List<Integer> stoppedIds) {
+    stopNodes(stoppedIds);
     return new Backup(
         test.cluster.getMachines().stream().map(machine -> machine.getDisk().copy()).toList(),
         IntStream.range(

@@ -205,6 +205,65 @@ class UnmarkedRestoreTest {
   }
 
   @Test
+  void restoredPartitionAcknowledgesNoWriteUntilItsLossIsRecorded() {
+    test.cutLinks(metadataIds, metadataIds);
+
+    restorePartition(fixture.listHostIds(partition));
+
+    assertThat(fixture.tryWriteEvents(client, session, key, 10))
+        .noneMatch(WriteResult::isAcknowledged);
+  }
+
+  @Test
+  void indexNodeThatRunsThroughoutHidesNoRestore() {
+    replaceCluster(2);
+    List<Integer> replicaIds = fixture.listNodeIds().subList(0, 9);
+    backup = fixture.takeBackup(replicaIds);
+    fixture.startNodes(replicaIds);
+    fixture.writeEvents(session, key, 1);
+
+    fixture.stopNodes(replicaIds);
+    fixture.restoreDisks(backup, replicaIds);
+    fixture.startNodes(replicaIds);
+
+    assertThat(readKey(test.connectClient()).cause()).isEqualTo(ReadCause.CLUSTER_RESTORED);
+  }
+
+  @Test
+  void recoveryFromAnOldDiskRefusesSessionsOnce() {
+    List<Integer> hostIds = fixture.listHostIds(partition);
+    // Copies of running nodes have the recorded start.
+    backup = fixture.takeBackup(List.of());
+    fixture.writeEvents(session, key, 1);
+    fixture.stopNodes(hostIds);
+    fixture.restorePartition(backup, partition);
+    fixture.startNodes(hostIds.subList(0, 2));
+
+    hostIds
+        .subList(0, 2)
+        .forEach(nodeId -> test.cluster.getObserver().trustDisk(test.cluster.findProcess(nodeId)));
+    writeEvents(10);
+
+    assertTokenIsRefusedOnce();
+  }
+
+  @Test
+  void markedCopiesOfRunningNodesAnswerNoSessionUntilItIsRefused() throws IOException {
+    backup = fixture.takeBackup(List.of());
+    fixture.writeEvents(session, key, 1);
+    fillToken();
+    restoreDisks();
+    fixture.markRestored(fixture.listNodeIds(), 0);
+    test.cutLinks(metadataIds, metadataIds);
+    fixture.startNodes(fixture.listNodeIds());
+
+    assertThat(readKey(test.connectClient()).cause()).isEqualTo(ReadCause.UNAVAILABLE);
+
+    test.restoreLinks();
+    assertTokenIsRefusedOnce();
+  }
+
+  @Test
   void writeOfTheSessionDoesNotHideTheRestore() {
     restoreBackup();
     fixture.writeEvents(session, key, 10);

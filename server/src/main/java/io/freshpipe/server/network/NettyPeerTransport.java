@@ -177,8 +177,7 @@ public final class NettyPeerTransport implements PeerTransport {
         return;
       }
       PeerSession session = getSession(hello.sender().id());
-      String refusal =
-          directory.findRefusal(hello.sender().id(), hello.identity(), hello.fileTransfer());
+      String refusal = directory.findRefusal(hello.sender().id(), hello.identity());
       if (refusal == null) {
         refusal = session.findDuplicateRefusal(hello.identity());
       }

@@ -129,11 +129,13 @@ public final class PeerDirectory {
   }
 
   /** Returns why a peer's process is refused, or null. */
-  @Nullable String findRefusal(int peerId, @Nullable PeerIdentity identity, boolean fileTransfer) {
+  @Nullable String findRefusal(int peerId, @Nullable PeerIdentity identity) {
     PeerAdmission current = admission;
-    // A peer that sends no identity is judged by its frames, so those must arrive.
-    return current == null || (identity == null && !fileTransfer)
-        ? null
+    if (current == null) {
+      return null;
+    }
+    return identity == null
+        ? "node " + peerId + " sent no identity"
         : current.findRefusal(peerId, identity);
   }
 
@@ -143,7 +145,7 @@ public final class PeerDirectory {
       onRetired.accept("node " + peerId + " reports that " + reply.refusalReason());
     }
     return reply.refusalReason().isEmpty()
-        ? findRefusal(peerId, reply.identity(), fileTransfer)
+        ? findRefusal(peerId, reply.identity())
         : reply.refusalReason();
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param foundingDescription how the sender was formatted, or empty if it joined with an empty disk
  * @param fileTransfer whether the connection carries {@link FileProtocol}, not peer frames
  * @param connectMillis the duration of the TCP handshake, as an estimate of the round trip
- * @param identity null from a release that sends none
+ * @param identity null if the sender has no {@code PeerAdmission}; a node refuses such a hello
  */
 record PeerHello(
     String clusterId,
@@ -36,7 +36,7 @@ record PeerHello(
    * The answer to a hello.
    *
    * @param refusalReason empty to accept
-   * @param identity null in a refusal, and from a release that sends none
+   * @param identity null in a refusal
    * @param isRetired whether a later process has replaced the sender of the hello
    */
   record Reply(String refusalReason, @Nullable PeerIdentity identity, boolean isRetired) {

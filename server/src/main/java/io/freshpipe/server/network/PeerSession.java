@@ -111,7 +111,7 @@ final class PeerSession {
   }
 
   @Nullable String findRefusal(@Nullable PeerIdentity identity) {
-    return transport.getDirectory().findRefusal(peerId, identity, /* fileTransfer= */ false);
+    return transport.getDirectory().findRefusal(peerId, identity);
   }
 
   /** Returns why either end refuses a connection that this node dialed, or null. */
