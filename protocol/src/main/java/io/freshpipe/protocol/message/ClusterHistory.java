@@ -10,18 +10,23 @@ import java.util.List;
  * write or command takes effect. A backup is cold, so all that a restore discards was done under an
  * id that the restored list lacks. See journal/history-id.md.
  *
- * @param ids oldest first; none stands for {@link HistoryId#INITIAL}
+ * @param ids oldest first
  * @param firstValidVersion events that were acknowledged under an id from before this metadata
  *     version may be lost
  */
 public record ClusterHistory(List<HistoryId> ids, long firstValidVersion) {
-  public static final ClusterHistory INITIAL = new ClusterHistory(List.of(), 0);
+  public static final ClusterHistory INITIAL = new ClusterHistory();
 
   /** The holder of an evicted id is refused like that of a discarded one. */
   private static final int MAX_ID_COUNT = 256;
 
   public ClusterHistory {
-    ids = ids.isEmpty() ? List.of(HistoryId.INITIAL) : List.copyOf(ids);
+    ids = List.copyOf(ids);
+  }
+
+  /** Creates the history of a new cluster, or of stored metadata from before release 0.3.0. */
+  public ClusterHistory() {
+    this(List.of(HistoryId.INITIAL), 0);
   }
 
   static ClusterHistory readFrom(ByteReader reader) {
