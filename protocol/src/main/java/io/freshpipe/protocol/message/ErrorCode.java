@@ -33,9 +33,9 @@ public enum ErrorCode implements CodedEnum {
   /** The key's row has exceeded the size limit, and lacks events. Other keys are not affected. */
   ROW_TOO_LARGE(20, BEHIND),
   /** The replica cannot answer at the position before the read's event. */
-  POSITION_UNAVAILABLE(21),
+  POSITION_UNAVAILABLE(21, UNAVAILABLE),
   /** A part of the view's {@code group_by} is null for the read's event. */
-  NULL_GROUP(22),
+  NULL_GROUP(22, INVALID_REQUEST),
   /** The request's {@link HistoryId} is not the node's. It had no effect; refresh the table. */
   OTHER_HISTORY(40, UNAVAILABLE),
   /**
