@@ -57,10 +57,12 @@ final class EventLayout {
     return true;
   }
 
-  /** Returns whether {@code catalog} has fields of the stream that the schema lacks. */
-  boolean lacksFields(Catalog catalog) {
+  /** Returns whether {@code catalog} may take or reject a name that the schema ignores. */
+  boolean hasChangedNames(Catalog catalog) {
     StreamSchema current = catalog.findStream(schema.id());
-    return current != null && current.fields().size() > schema.fields().size();
+    return current != null
+        && (current.fields().size() > schema.fields().size()
+            || current.rejectsUnknownFields() != schema.rejectsUnknownFields());
   }
 
   /** Returns whether {@code catalog} gives a property of {@code input} another type. */

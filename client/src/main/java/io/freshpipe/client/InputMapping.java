@@ -77,7 +77,10 @@ public final class InputMapping {
         || normalizedParentPaths.contains(normalizeName(name));
   }
 
-  /** Throws {@link InvalidInputException} if an inexact match is not unique. */
+  /**
+   * Throws {@link InvalidInputException} if an inexact match is not unique, or for an unknown name
+   * that the stream rejects.
+   */
   public Match matchNames(Map<String, ? extends @Nullable Object> input) {
     @Nullable Object[] values = new Object[properties.size()];
     InexactMatcher matcher = null;
@@ -136,6 +139,14 @@ public final class InputMapping {
         matchedPaths[property.index()] = path;
         values[property.index()] = value;
         isUsed = true;
+      }
+      if (!isUsed && schema.rejectsUnknownFields()) {
+        throw new InvalidInputException(
+            "a property's name",
+            path,
+            "which is not a field of stream '"
+                + schema.name()
+                + "', and on_unknown_field is reject");
       }
       if (!isUsed) {
         unknownNames.add(path);

@@ -43,7 +43,10 @@ final class RowMapper {
         idFields.isEmpty()
             ? null
             : new EventIdDeriver(mapping, idFields, file.options().idTimeForm);
-    partitionValues = mapping.matchNames(Datasets.readPartitionValues(file.path())).values();
+    Map<String, @Nullable String> valuesByDirectory = Datasets.readPartitionValues(file.path());
+    // A directory such as day=2027-01-07 is no property of an event.
+    valuesByDirectory.keySet().removeIf(name -> !mapping.isKnownName(name));
+    partitionValues = mapping.matchNames(valuesByDirectory).values();
   }
 
   /**

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -16,6 +18,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Kafka producers against node processes. */
@@ -87,6 +90,42 @@ class KafkaIntegrationTest extends SharedClusterTest {
         .map(String::hashCode)
         .containsExactlyInAnyOrderElementsOf(values.stream().map(String::hashCode).toList());
     assertThat(listRejected("noisy")).isEmpty();
+  }
+
+  @Test
+  void unknownFieldIsRejectedOnEveryInputPath(@TempDir Path directory) throws Exception {
+    fixture.runSuccessfully(
+        "apply",
+        fixture.writeFile(
+            "exact.yaml",
+            "streams: {exact: {retention: 1d, on_unknown_field: reject, fields: {card_id: string}, keys: {card: card_id}}}"));
+    long time = System.currentTimeMillis() - 60_000;
+    String event = createPayment("e-1", time, "c").put("amout", 5).toString();
+    String expectedError = "'amout', which is not a field of stream 'exact'";
+    try (KafkaProducer<String, String> producer = createProducer(true)) {
+      sendBatch(producer, "exact", event).getFirst().get();
+    }
+
+    assertThat(listRejected("exact").findValuesAsString("reason"))
+        .singleElement()
+        .asString()
+        .contains(expectedError);
+    assertThat(fixture.callRoute(1, "POST", "/v1/streams/exact/events", event).json().toString())
+        .contains("REJECTED", expectedError);
+    for (String file :
+        List.of(
+            fixture.writeFile("exact.jsonl", event),
+            fixture.writeFile(
+                "exact.csv", "event_id,event_time,card_id,amout\ne-1," + time + ",c,5\n"))) {
+      ClusterFixture.CommandResult result = fixture.runCommand("backfill", "exact", file);
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.errors()).contains(expectedError).doesNotContain("Exception");
+    }
+
+    Path partitionedFile = Files.createDirectory(directory.resolve("day=1")).resolve("exact.csv");
+    Files.writeString(partitionedFile, "event_id,event_time,Card ID\ne-1," + time + ",c\n");
+    assertThat(fixture.runSuccessfully("backfill", "exact", partitionedFile.toString()).output())
+        .contains("1 accepted");
   }
 
   @Test

@@ -72,6 +72,20 @@ final class ViewParametersIntegrationTest extends SharedClusterTest {
   }
 
   @Test
+  void requestFieldIsNotRounded() throws Exception {
+    String body =
+        "{\"request\": {\"amount\": %s}, \"reads\": [{\"view\": \"pairs\", \"key\": [1, 23, true]}]}";
+
+    assertThat(fixture.callRoute(2, "POST", "/v1/context", body.formatted("1.0")).status())
+        .isEqualTo(200);
+    assertThat(
+            fixture
+                .callRoute(2, "POST", "/v1/context", body.formatted("1.00000000000000000001"))
+                .status())
+        .isEqualTo(400);
+  }
+
+  @Test
   void getTakesPartsRequestFieldsAndFeatures() throws Exception {
     assertThat(
             fixture

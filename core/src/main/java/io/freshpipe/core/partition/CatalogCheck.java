@@ -43,9 +43,9 @@ public final class CatalogCheck {
 
   /**
    * Returns a stream that has more fields than a record of {@code request} was encoded with, or
-   * null.
+   * that may since have begun to reject unknown fields; or null.
    */
-  static @Nullable StreamSchema findExtendedStream(PartitionHost host, Write request) {
+  static @Nullable StreamSchema findChangedStream(PartitionHost host, Write request) {
     if (request.metadataVersion() >= host.getMetadataVersion()) {
       return null;
     }
@@ -53,7 +53,8 @@ public final class CatalogCheck {
     cursor.reset(request.records(), 0, request.records().length);
     while (cursor.next()) {
       StreamSchema stream = host.getCatalog().findStream(cursor.getStreamId());
-      if (stream != null && cursor.getFieldCount() < stream.fields().size()) {
+      if (stream != null
+          && (stream.rejectsUnknownFields() || cursor.getFieldCount() < stream.fields().size())) {
         return stream;
       }
     }

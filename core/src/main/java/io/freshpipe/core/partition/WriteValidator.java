@@ -78,21 +78,20 @@ final class WriteValidator {
         return;
       }
       waiting.removeFirst();
-      StreamSchema extendedStream = CatalogCheck.findExtendedStream(host, write.request);
+      StreamSchema changedStream = CatalogCheck.findChangedStream(host, write.request);
       if (!isCurrent) {
         guard.failWrite(
             write,
             ErrorCode.UNAVAILABLE,
             "no majority of the replicas has confirmed the leader's catalog");
-      } else if (extendedStream != null) {
+      } else if (changedStream != null) {
         guard.failWrite(
             write,
             ErrorCode.STALE_CATALOG,
             "stream "
-                + extendedStream.name()
-                + " has fields that metadata version "
-                + write.request.metadataVersion()
-                + " lacks");
+                + changedStream.name()
+                + " may have changed since metadata version "
+                + write.request.metadataVersion());
       } else {
         nextStage.accept(write);
       }

@@ -124,6 +124,9 @@ public final class PipelineCompiler {
     if (!stream.getTopic().equals(previous.getTopic())) {
       changes.add(TopicCompiler.describeTopic(stream));
     }
+    if (stream.rejectsUnknownFields() != previous.rejectsUnknownFields()) {
+      changes.add("changed on_unknown_field of stream " + stream.name());
+    }
     if (stream.rejectsInvalidBatch() != previous.rejectsInvalidBatch()) {
       changes.add("changed on_invalid of stream " + stream.name());
     }

@@ -36,6 +36,11 @@ final class StreamCompiler {
   private final List<KeyBinding> keys = new ArrayList<>();
   private final Set<String> sources = new LinkedHashSet<>();
 
+  private enum UnknownFieldPolicy {
+    IGNORE,
+    REJECT
+  }
+
   private enum InvalidRecordPolicy {
     STORE,
     REJECT_BATCH
@@ -55,7 +60,8 @@ final class StreamCompiler {
             "sources",
             "topic",
             "retired_sources",
-            "on_invalid");
+            "on_invalid",
+            "on_unknown_field");
     existing = catalog.findStream(name);
     fieldAddedTime = existing == null ? 0 : timeMillis;
     if (existing != null) {
@@ -106,7 +112,8 @@ final class StreamCompiler {
         existing == null ? 0 : existing.retentionHorizon(),
         existing == null ? 0 : existing.firstHorizon(),
         topic.equals(StreamTopic.NONE) ? null : topic,
-        existing == null ? LegacyOrder.NONE : existing.legacyOrder());
+        existing == null ? LegacyOrder.NONE : existing.legacyOrder(),
+        readRejectsUnknownFields());
   }
 
   /** Returns the stream's topic, and makes it one of the sources. */
@@ -121,6 +128,14 @@ final class StreamCompiler {
       sources.add(topic.getSourceName());
     }
     return topic;
+  }
+
+  private boolean readRejectsUnknownFields() {
+    YamlValue policy = section.findValue("on_unknown_field");
+    return policy == null
+        ? existing != null && existing.rejectsUnknownFields()
+        : policy.readEnum("on_unknown_field", UnknownFieldPolicy.values())
+            == UnknownFieldPolicy.REJECT;
   }
 
   private boolean readRejectsInvalidBatch() {

@@ -61,7 +61,7 @@ public final class CatalogCodec {
           "catalog format version is " + formatVersion + "; expected " + FORMAT_VERSION);
     }
     return new Catalog(
-        input.readList(() -> readStream(input)).stream()
+        input.readList(() -> readStream(input, isCurrent)).stream()
             .filter(stream -> !stream.equals(DROPPED_STREAM))
             .toList(),
         input.readList(() -> readView(input, isCurrent)),
@@ -83,19 +83,21 @@ public final class CatalogCodec {
     output.writeString(stream.eventIdField());
     output.writeString(stream.eventTimeField());
     output.writeList(stream.sources(), output::writeString);
+    output.writeBoolean(stream.rejectsUnknownFields());
   }
 
-  private static StreamSchema readStream(ByteReader input) {
+  private static StreamSchema readStream(ByteReader input, boolean isCurrent) {
     return new StreamSchema(
-        input.readVarInt(),
-        input.readString(),
-        input.readVarLong(),
-        readFields(input),
-        input.readList(
-            () -> new KeyBinding(input.readVarInt(), input.readString(), input.readVarInt())),
-        input.readString(),
-        input.readString(),
-        input.readList(input::readString));
+            input.readVarInt(),
+            input.readString(),
+            input.readVarLong(),
+            readFields(input),
+            input.readList(
+                () -> new KeyBinding(input.readVarInt(), input.readString(), input.readVarInt())),
+            input.readString(),
+            input.readString(),
+            input.readList(input::readString))
+        .withRejectsUnknownFields(isCurrent && input.readBoolean());
   }
 
   private static void writeFields(List<Field> fields, ByteWriter output) {

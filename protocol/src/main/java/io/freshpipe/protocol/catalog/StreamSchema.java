@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstHorizon the first {@code retentionHorizon} above 0, or 0
  * @param topic null if the stream never had one, and in a client's catalog
  * @param legacyOrder null in metadata from before 0.3.0, until its migration is committed
+ * @param rejectsUnknownFields whether a property that is no field makes an event invalid
  */
 public record StreamSchema(
     int id,
@@ -30,7 +31,8 @@ public record StreamSchema(
     long retentionHorizon,
     long firstHorizon,
     @Nullable StreamTopic topic,
-    @Nullable LegacyOrder legacyOrder) {
+    @Nullable LegacyOrder legacyOrder,
+    boolean rejectsUnknownFields) {
   /** Creates a stream with the default options. */
   public StreamSchema(
       int id,
@@ -54,7 +56,8 @@ public record StreamSchema(
         0,
         0,
         null,
-        LegacyOrder.NONE);
+        LegacyOrder.NONE,
+        false);
   }
 
   public StreamTopic getTopic() {
@@ -75,7 +78,8 @@ public record StreamSchema(
         newHorizon,
         firstHorizon == 0 ? newHorizon : firstHorizon,
         topic,
-        legacyOrder);
+        legacyOrder,
+        rejectsUnknownFields);
   }
 
   public StreamSchema withLegacyOrder(LegacyOrder newOrder) {
@@ -92,7 +96,26 @@ public record StreamSchema(
         retentionHorizon,
         firstHorizon,
         topic,
-        newOrder);
+        newOrder,
+        rejectsUnknownFields);
+  }
+
+  public StreamSchema withRejectsUnknownFields(boolean rejects) {
+    return new StreamSchema(
+        id,
+        name,
+        retentionMillis,
+        fields,
+        keys,
+        eventIdField,
+        eventTimeField,
+        sources,
+        rejectsInvalidBatch,
+        retentionHorizon,
+        firstHorizon,
+        topic,
+        legacyOrder,
+        rejects);
   }
 
   /** Returns the least time by which the horizon trails the oldest event that can be accepted. */

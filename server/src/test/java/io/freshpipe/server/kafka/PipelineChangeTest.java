@@ -171,7 +171,8 @@ class PipelineChangeTest {
             0,
             0,
             null,
-            LegacyOrder.NONE);
+            LegacyOrder.NONE,
+            false);
     return new Catalog(List.of(stream), List.of(), 1);
   }
 }
