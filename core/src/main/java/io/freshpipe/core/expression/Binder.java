@@ -44,6 +44,7 @@ import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
 import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 import net.sf.jsqlparser.schema.Column;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of one syntax tree and checks its types, which gives a {@link Term}. */
 final class Binder {
@@ -148,17 +149,23 @@ final class Binder {
     if (name.equalsIgnoreCase(scope.timeVariable())) {
       return TIME_VARIABLE;
     }
+    int index = resolveVariable(name);
+    Scope.Variable variable = scope.variables().get(index);
+    if (variable.isList()) {
+      throw new ExpressionException(
+          quoteText(name) + " is a list, which only list_contains can read");
+    }
+    return new Term.Input(variable.type(), index);
+  }
+
+  /** Returns the index of a variable, and records its use. */
+  private int resolveVariable(String name) {
     List<String> names = new ArrayList<>();
     for (Scope.Variable variable : scope.variables()) {
       if (variable.name().equalsIgnoreCase(name)) {
-        FieldType type = variable.type();
-        if (type == null) {
-          throw new ExpressionException(
-              quoteText(name) + " is a last_n list, which an expression cannot read");
-        }
         inputIndexes.set(names.size());
         inputUses.add(InputUse.createScan(names.size()));
-        return new Term.Input(type, names.size());
+        return names.size();
       }
       names.add(variable.name());
     }
@@ -413,6 +420,9 @@ final class Binder {
       throw createUnsupportedError(function);
     }
     String name = syntax.getText(function.getName());
+    if (name.equalsIgnoreCase("list_contains")) {
+      return bindListContains(parameters);
+    }
     List<Term> arguments = parameters == null ? List.of() : bindAll(parameters);
     Term call = functions.createFunctionCall(name, arguments);
     if (name.equalsIgnoreCase("starts_with") || name.equalsIgnoreCase("ends_with")) {
@@ -421,6 +431,20 @@ final class Binder {
       limitSubstringUses(arguments);
     }
     return call;
+  }
+
+  private Term bindListContains(@Nullable ExpressionList<?> parameters) {
+    if (parameters != null
+        && parameters.size() == 2
+        && parameters.getFirst() instanceof Column column) {
+      int index = resolveVariable(syntax.getText(column.getColumnName()));
+      Scope.Variable list = scope.variables().get(index);
+      if (list.isList()) {
+        return SqlLists.createContains(index, list.type(), bindExpression(parameters.getLast()));
+      }
+    }
+    throw new ExpressionException(
+        "list_contains takes the name of a last_n or top_k feature, and a value");
   }
 
   private ExpressionException createUnsupportedError(Expression expression) {

@@ -44,7 +44,9 @@ public final class ExpressionCompiler {
   public static Analysis analyze(String sql, Scope scope) {
     var hash = Hashing.xxh3_128().hashStream().putString(sql).putString(scope.timeVariable());
     for (Scope.Variable variable : scope.variables()) {
-      hash.putString(variable.name()).putString(String.valueOf(variable.type()));
+      hash.putString(variable.name())
+          .putString(variable.type().name())
+          .putBoolean(variable.isList());
     }
     return ANALYSES.get(hash.get(), _ -> translateSql(sql, scope).analysis());
   }

@@ -32,6 +32,16 @@ final class ScalarFunctions {
     this.terms = terms;
     defineNumericFunctions();
     defineStringFunctions();
+    defineFunction(
+        "date_part",
+        3,
+        3,
+        arguments -> SqlTimes.createCall("date_part", SqlTimes.PARTS, arguments));
+    defineFunction(
+        "date_trunc",
+        3,
+        3,
+        arguments -> SqlTimes.createCall("date_trunc", SqlTimes.TRUNCATIONS, arguments));
     defineFunction("coalesce", 1, MAX_ARGUMENTS, Terms::createCoalesce);
     defineFunction("ifnull", 2, 2, Terms::createCoalesce);
     defineFunction(
@@ -76,9 +86,17 @@ final class ScalarFunctions {
   }
 
   private void defineNumericFunctions() {
-    for (String name : List.of("floor", "ceil", "sqrt", "log10", "exp")) {
+    for (String name : List.of("floor", "ceil", "sqrt", "log10", "exp", "sin", "cos")) {
       defineTyped(name, DOUBLE, "StrictMath." + name + "($0)", DOUBLE);
     }
+    defineTyped(
+        "haversine_km",
+        DOUBLE,
+        "SqlNumbers.computeHaversineKm($0, $1, $2, $3)",
+        DOUBLE,
+        DOUBLE,
+        DOUBLE,
+        DOUBLE);
     defineTyped("ceiling", DOUBLE, "StrictMath.ceil($0)", DOUBLE);
     defineTyped("ln", DOUBLE, "StrictMath.log($0)", DOUBLE);
     defineTyped("sign", LONG, "(long) Math.signum($0)", DOUBLE);

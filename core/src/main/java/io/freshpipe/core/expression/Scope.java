@@ -3,7 +3,6 @@ package io.freshpipe.core.expression;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The names that an expression may use.
@@ -16,12 +15,12 @@ public record Scope(List<Variable> variables, String timeVariable) {
     variables = List.copyOf(variables);
   }
 
-  /**
-   * A named input.
-   *
-   * @param type null for a list, which occupies an index but which no expression can read
-   */
-  public record Variable(String name, @Nullable FieldType type) {}
+  /** A named input. For a list, {@code type} is that of its elements. */
+  public record Variable(String name, FieldType type, boolean isList) {
+    public Variable(String name, FieldType type) {
+      this(name, type, /* isList= */ false);
+    }
+  }
 
   /** Returns this scope with one more variable, at the next index. */
   public Scope addVariable(String name, FieldType type) {

@@ -5,9 +5,25 @@ import java.math.RoundingMode;
 
 /** The numeric operations that generated code calls. */
 public final class SqlNumbers {
+  private static final double MEAN_EARTH_RADIUS_KM = 6371.0088;
   private static final int MAX_LONG_DIGITS = 19;
 
   private SqlNumbers() {}
+
+  /** Returns the great-circle distance between two points, whose coordinates are in degrees. */
+  public static double computeHaversineKm(
+      double latitude1, double longitude1, double latitude2, double longitude2) {
+    double latitudeSine = StrictMath.sin(StrictMath.toRadians(latitude2 - latitude1) / 2);
+    double longitudeSine = StrictMath.sin(StrictMath.toRadians(longitude2 - longitude1) / 2);
+    double cosines =
+        StrictMath.cos(StrictMath.toRadians(latitude1))
+            * StrictMath.cos(StrictMath.toRadians(latitude2));
+    double haversine = latitudeSine * latitudeSine + cosines * longitudeSine * longitudeSine;
+    // Rounding can take the haversine of antipodes above 1.
+    return 2
+        * MEAN_EARTH_RADIUS_KM
+        * StrictMath.asin(StrictMath.sqrt(Math.clamp(haversine, 0.0, 1.0)));
+  }
 
   /** Compares in SQL order: the two zeros are equal, and NaN is the greatest value. */
   public static int compareDoubles(double left, double right) {

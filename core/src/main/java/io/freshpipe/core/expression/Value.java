@@ -1,6 +1,8 @@
 package io.freshpipe.core.expression;
 
+import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.record.ValueTag;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +101,37 @@ public final class Value {
     byte[] bytes = ((String) value).getBytes(StandardCharsets.UTF_8);
     setString(bytes, 0, bytes.length);
     return FieldType.STRING;
+  }
+
+  /**
+   * Reads a value of an answer. A string refers to the array of {@code input}. A list gives the
+   * bytes of its elements as a string, and an integer outside the long range gives an error.
+   */
+  public void readTagged(ByteReader input) {
+    int tag = input.readByte();
+    switch (tag) {
+      case ValueTag.NULL -> setNull();
+      case ValueTag.FALSE, ValueTag.TRUE -> setBoolean(tag == ValueTag.TRUE);
+      case ValueTag.LONG -> setLong(input.readSignedVarLong());
+      case ValueTag.DOUBLE -> setLong(input.readLong());
+      case ValueTag.STRING -> {
+        int length = input.readVarInt();
+        setString(input.getArray(), input.skipBytes(length), length);
+      }
+      case ValueTag.LIST -> {
+        int elementCount = input.readVarInt();
+        int start = input.getPosition();
+        for (int i = 0; i < elementCount; i++) {
+          readTagged(input);
+        }
+        setString(input.getArray(), start, input.getPosition() - start);
+      }
+      case ValueTag.BIG_INTEGER -> {
+        input.skipBytes(input.readVarInt());
+        setError("outside the 64-bit integer range");
+      }
+      default -> throw new IllegalArgumentException("a feature has the value tag " + tag);
+    }
   }
 
   /** Refers to UTF-8 bytes, without copying them. */

@@ -53,8 +53,8 @@ public final class ViewScopes {
     List<Variable> variables = new ArrayList<>();
     for (int i = 0; i < features.size(); i++) {
       Feature feature = features.get(i);
-      boolean isList = feature.function() == FeatureFunction.LAST_N;
-      variables.add(new Variable(feature.name(), isList ? null : resultTypes.get(i)));
+      variables.add(
+          new Variable(feature.name(), resultTypes.get(i), feature.function().returnsList()));
     }
     request.forEach(
         field -> variables.add(new Variable(REQUEST_PREFIX + field.name(), field.type())));
@@ -86,7 +86,7 @@ public final class ViewScopes {
   }
 
   /**
-   * Returns the type of a function's result; for {@code last_n}, that of its elements.
+   * Returns the type of a function's result; for a list, that of its elements.
    *
    * @param valueType the type of {@code value}, or null if the feature has none
    * @throws ExpressionException if the function does not accept {@code valueType}
@@ -101,9 +101,9 @@ public final class ViewScopes {
     }
     return switch (function) {
       case COUNT, COUNT_DISTINCT -> FieldType.LONG;
-      case MIN, MAX, FIRST, LAST, LAST_N -> valueType;
-      case SUM -> requireNumeric(name, valueType);
-      case AVG, STDDEV -> {
+      case MIN, MAX, FIRST, LAST, LAST_N, TOP_K -> valueType;
+      case SUM, QUANTILE -> requireNumeric(name, valueType);
+      case AVG, STDDEV, DECAYED_SUM -> {
         requireNumeric(name, valueType);
         yield FieldType.DOUBLE;
       }

@@ -206,7 +206,7 @@ public final class AnswerComposer implements FieldValues {
     for (int group = 0; group < groupIds.size(); group++) {
       for (int slot = firstSlots[group]; slot < firstSlots[group + 1]; slot++) {
         encodedStarts[slot] = input.getPosition();
-        ValueCodec.readTagged(input, values[slot]);
+        values[slot].readTagged(input);
         encodedLengths[slot] = input.getPosition() - encodedStarts[slot];
       }
       if (input.hasRemaining()

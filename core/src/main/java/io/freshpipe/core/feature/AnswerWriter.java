@@ -70,6 +70,18 @@ final class AnswerWriter {
                 ((CappedValues) row.openSection(extension.cappedSectionIndex()))
                     .getDisplacedLiveRank(time),
                 output);
+        case FeaturePlan.Quantile plan -> {
+          ((QuantileHistogram) row.openSection(plan.sectionIndex()))
+              .evaluateQuantile(plan.share(), time, value);
+          writeFeature(i, output);
+        }
+        case FeaturePlan.Frequent plan ->
+            ((FrequentValues) row.openSection(plan.sectionIndex()))
+                .writeList(plan.limit(), time, value, output);
+        case FeaturePlan.Decayed plan -> {
+          value.setDouble(((DecayedSum) row.openSection(plan.sectionIndex())).computeSum(time));
+          writeFeature(i, output);
+        }
         case FeaturePlan.Distinct plan -> {
           DistinctCounter counter = (DistinctCounter) row.openSection(plan.sectionIndex());
           value.setLong(counter.countFrom(plan.window().computeFirstBucket(time)));
@@ -99,7 +111,7 @@ final class AnswerWriter {
     selection.evaluateTotal(plan.function(), total, count, value);
     long rank = count == 0 ? Long.MAX_VALUE : selection.getFirstRank(total);
     if (!capped.isEmpty() && !isOlderThanCapped(rank, RecentValues.NO_RANK, capped.getFirst())) {
-      ValueCodec.readTagged(new ByteReader(capped.getFirst().taggedValue()), value);
+      value.readTagged(new ByteReader(capped.getFirst().taggedValue()));
     }
     writeFeature(index, output);
   }
@@ -157,7 +169,7 @@ final class AnswerWriter {
                   capped.get(cappedIndex)))) {
         recent.loadValue(recentIndex++, value);
       } else {
-        ValueCodec.readTagged(new ByteReader(capped.get(cappedIndex++).taggedValue()), value);
+        value.readTagged(new ByteReader(capped.get(cappedIndex++).taggedValue()));
       }
       writeFeature(index, output);
     }

@@ -180,7 +180,7 @@ final class CappedValues extends RowSection {
   /** Loads the suffix of {@link #appendDisplacedRank}, if any, and returns the value before it. */
   private byte[] takeDisplacedRank(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    ValueCodec.readTagged(reader, new Value());
+    new Value().readTagged(reader);
     if (!reader.hasRemaining()) {
       return bytes;
     }

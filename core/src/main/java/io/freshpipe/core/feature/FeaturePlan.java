@@ -2,6 +2,7 @@ package io.freshpipe.core.feature;
 
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.LegacyOrder;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** Where a feature's state is in a row, and how to evaluate it. */
@@ -21,6 +22,15 @@ sealed interface FeaturePlan {
 
   /** A {@code count_distinct} over a {@link DistinctCounter}. */
   record Distinct(int sectionIndex, Window window) implements FeaturePlan {}
+
+  /** A {@code quantile} over a {@link QuantileHistogram}. */
+  record Quantile(int sectionIndex, BigDecimal share) implements FeaturePlan {}
+
+  /** A {@code top_k} over {@link FrequentValues}. */
+  record Frequent(int sectionIndex, int limit) implements FeaturePlan {}
+
+  /** A {@link DecayedSum}. */
+  record Decayed(int sectionIndex) implements FeaturePlan {}
 
   /**
    * Where a feature finds the effects of {@link UpdateExtension}s.

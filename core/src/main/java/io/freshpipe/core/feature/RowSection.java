@@ -41,5 +41,10 @@ abstract class RowSection {
   /** Frees what only later updates or loads would use, in a row that stays decoded. */
   void releaseSpareMemory() {}
 
+  /** Returns how much more than other sections' an update can add to its heap. */
+  int getExtraGrowthBytes() {
+    return 0;
+  }
+
   abstract long estimateHeapBytes();
 }

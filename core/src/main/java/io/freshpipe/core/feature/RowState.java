@@ -42,6 +42,7 @@ public final class RowState {
   private final List<ViewProgram.SectionPlan> plans;
   private final RowSection[] sections;
   private final int featureCount;
+  private final long extraGrowthBytes;
   private final long[] maxAges;
   private final int[] cappedIndexes;
   private final byte[] states;
@@ -64,6 +65,7 @@ public final class RowState {
     maxAges = program.sections.stream().mapToLong(ViewProgram.SectionPlan::maxAge).toArray();
     cappedIndexes = program.cappedSectionIndexes;
     featureCount = program.features.size();
+    extraGrowthBytes = Arrays.stream(sections).mapToLong(RowSection::getExtraGrowthBytes).sum();
     states = new byte[sections.length];
     encodedStarts = new int[sections.length];
     encodedLengths = new int[sections.length];
@@ -150,8 +152,9 @@ public final class RowState {
   void addUpdates(Updates updates, int start, int end, SectionScratch scratch) {
     long maxGrowthBytes =
         featureCount
-            * ((long) (end - start) * MAX_GROWTH_BYTES_PER_FEATURE
-                + updates.countStringBytes(start, end));
+                * ((long) (end - start) * MAX_GROWTH_BYTES_PER_FEATURE
+                    + updates.countStringBytes(start, end))
+            + (end - start) * extraGrowthBytes;
     if (maxGrowthBytes > maxBytes / 2 && end - start > 1) {
       int middle = (start + end) >>> 1;
       addUpdates(updates, start, middle, scratch);

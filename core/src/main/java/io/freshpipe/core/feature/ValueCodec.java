@@ -31,35 +31,6 @@ final class ValueCodec {
     return Long.reverse(input.readVarLong());
   }
 
-  /**
-   * Reads a value of an answer. A string refers to the array of {@code input}. A list is skipped
-   * and gives null, and an integer outside the long range gives an error.
-   */
-  static void readTagged(ByteReader input, Value result) {
-    int tag = input.readByte();
-    switch (tag) {
-      case ValueTag.NULL -> result.setNull();
-      case ValueTag.FALSE, ValueTag.TRUE -> result.setBoolean(tag == ValueTag.TRUE);
-      case ValueTag.LONG -> result.setLong(readBits(FieldType.LONG, input));
-      case ValueTag.DOUBLE -> result.setLong(readBits(FieldType.DOUBLE, input));
-      case ValueTag.STRING -> {
-        int length = input.readVarInt();
-        result.setString(input.getArray(), input.skipBytes(length), length);
-      }
-      case ValueTag.LIST -> {
-        for (int remainingCount = input.readVarInt(); remainingCount > 0; remainingCount--) {
-          readTagged(input, result);
-        }
-        result.setNull();
-      }
-      case ValueTag.BIG_INTEGER -> {
-        input.skipBytes(input.readVarInt());
-        result.setError("outside the 64-bit integer range");
-      }
-      default -> throw new IllegalArgumentException("a feature has the value tag " + tag);
-    }
-  }
-
   /** Writes a value of an answer, with its {@link ValueTag}. */
   static void writeTagged(FieldType type, Value value, ByteWriter output) {
     if (value.isError()) {

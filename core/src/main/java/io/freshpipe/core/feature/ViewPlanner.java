@@ -11,6 +11,7 @@ import io.freshpipe.protocol.catalog.LegacyOrder;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -38,10 +39,13 @@ final class ViewPlanner {
   private final ProgramCompiler compiler;
   private final Map<Integer, StreamPlanner> streams = new LinkedHashMap<>();
   private final Map<SectionKey, Integer> sectionIndexes = new HashMap<>();
+  private final Map<CountKey, Integer> countSectionIndexes = new HashMap<>();
   private final Map<Integer, BucketLayout> layoutsBySection = new HashMap<>();
 
   /** Identifies a shared section: a distinct counter, or with a null input a bucket series. */
   private record SectionKey(int streamId, long resolutionMillis, @Nullable Input input) {}
+
+  private record CountKey(int streamId, FeatureFunction function, Input input, Window window) {}
 
   private record InputKey(
       int whereIndex, int valueIndex, long minEventTime, long minOrderTime, boolean keepsNulls) {}
@@ -166,7 +170,27 @@ final class ViewPlanner {
                 _ -> addSection(stream, window, () -> new DistinctCounter(input, window)));
         yield new FeaturePlan.Distinct(index, window);
       }
+      case QUANTILE ->
+          new FeaturePlan.Quantile(
+              shareSection(feature, stream, () -> new QuantileHistogram(input, window)),
+              BigDecimal.valueOf(feature.quantile()));
+      case TOP_K ->
+          new FeaturePlan.Frequent(
+              shareSection(feature, stream, () -> new FrequentValues(input, window)),
+              feature.limit());
+      case DECAYED_SUM ->
+          new FeaturePlan.Decayed(
+              addSection(
+                  stream, window, () -> new DecayedSum(input, window, feature.halfLifeMillis())));
     };
+  }
+
+  /** Returns the section of all features with this one's function, input and window. */
+  private int shareSection(Feature feature, StreamPlanner stream, Supplier<RowSection> factory) {
+    Window window = Window.of(feature);
+    return countSectionIndexes.computeIfAbsent(
+        new CountKey(feature.streamId(), feature.function(), stream.addInput(feature), window),
+        _ -> addSection(stream, window, factory));
   }
 
   private ExtensionPlan planExtensions(Feature feature) {

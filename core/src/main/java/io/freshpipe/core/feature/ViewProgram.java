@@ -4,7 +4,6 @@ import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.core.expression.SqlStrings;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LegacyOrder;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -34,8 +33,8 @@ public final class ViewProgram {
   /** The limit for all distinct counters of a row together, at 24 bytes a value. */
   private static final int MAX_PENDING_VALUE_COUNT = 1 << 16;
 
-  /** A distinct count takes about as long to update as this many other features. */
-  private static final int DISTINCT_COUNT_COST = 4;
+  /** A sketch or a decayed sum takes about as long to update as this many other features. */
+  private static final int SKETCH_COST = 4;
 
   final StreamPlan[] streams;
   final List<SectionPlan> sections;
@@ -142,12 +141,12 @@ public final class ViewProgram {
           || Window.computeAge(maxTime, evictionTime) > window.computeMaxAge()) {
         continue;
       }
-      boolean dependsOnOrder =
+      boolean needsExactTimes =
           switch (feature.function()) {
-            case FIRST, LAST, LAST_N -> true;
-            case COUNT, SUM, AVG, MIN, MAX, STDDEV, COUNT_DISTINCT -> false;
+            case FIRST, LAST, LAST_N, DECAYED_SUM -> true;
+            case COUNT, SUM, AVG, MIN, MAX, STDDEV, COUNT_DISTINCT, QUANTILE, TOP_K -> false;
           };
-      if (dependsOnOrder
+      if (needsExactTimes
           || stream.isComputed(input.whereIndex())
           || stream.isComputed(input.valueIndex())
           || minTime < input.minEventTime()
@@ -166,7 +165,10 @@ public final class ViewProgram {
         .filter(feature -> age <= Window.of(feature).computeMaxAge())
         .mapToInt(
             feature ->
-                feature.function() == FeatureFunction.COUNT_DISTINCT ? DISTINCT_COUNT_COST : 1)
+                switch (feature.function()) {
+                  case COUNT_DISTINCT, QUANTILE, TOP_K, DECAYED_SUM -> SKETCH_COST;
+                  default -> 1;
+                })
         .sum();
   }
 

@@ -69,6 +69,10 @@ public final class DefinitionHashes {
   private static long hashFeature(Feature feature, ObjIntConsumer<HashStream64> streamHasher) {
     HashStream64 hash = startHash(feature.name());
     streamHasher.accept(hash, feature.streamId());
+    // Stored hashes of the other functions have neither parameter.
+    if (feature.quantile() != 0 || feature.halfLifeMillis() != 0) {
+      hash.putDouble(feature.quantile()).putLong(feature.halfLifeMillis());
+    }
     return hash.putString(feature.function().name())
         .putString(Objects.requireNonNullElse(feature.value(), ""))
         .putString(Objects.requireNonNullElse(feature.where(), ""))

@@ -4,7 +4,6 @@ import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.Scope;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -102,7 +101,7 @@ public final class PromotionCheck {
     List<FieldType> types = ViewScopes.analyzeResultTypes(view, catalog);
     for (int i = 0; i < types.size(); i++) {
       Feature feature = view.features().get(i);
-      String prefix = feature.function() == FeatureFunction.LAST_N ? "a list of " : "";
+      String prefix = feature.function().returnsList() ? "a list of " : "";
       typesByName.put(feature.name(), prefix + types.get(i).name().toLowerCase(Locale.ROOT));
     }
     Scope scope = ViewScopes.createDerivedScope(view.features(), types, view.request());

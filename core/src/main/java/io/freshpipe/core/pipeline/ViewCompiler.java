@@ -20,6 +20,7 @@ import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -112,7 +113,16 @@ final class ViewCompiler {
     int previousErrorCount = diagnostics.getErrorCount();
     YamlValue.Section feature =
         entry.readSection(
-            "stream", "function", "value", "where", "window", "resolution", "n", "nulls");
+            "stream",
+            "function",
+            "value",
+            "where",
+            "window",
+            "resolution",
+            "n",
+            "nulls",
+            "quantile",
+            "half_life");
     if (diagnostics.getErrorCount() > previousErrorCount) {
       return;
     }
@@ -146,7 +156,13 @@ final class ViewCompiler {
             resolveResolution(feature, windowMillis),
             resolveLimit(feature, function),
             resolveKeepsNulls(feature, function),
-            ViewDefinition.NO_MIN_EVENT_TIME));
+            ViewDefinition.NO_MIN_EVENT_TIME,
+            takesParameter(feature, "quantile", function, FeatureFunction.QUANTILE)
+                ? readShare(feature.getValue("quantile"))
+                : 0,
+            takesParameter(feature, "half_life", function, FeatureFunction.DECAYED_SUM)
+                ? feature.getValue("half_life").readDurationMillis()
+                : 0));
     resultTypes.add(resultType);
   }
 
@@ -204,18 +220,42 @@ final class ViewCompiler {
     if (function == FeatureFunction.LAST_N) {
       return feature.getValue("n").readPositiveInt(MAX_LIST_LENGTH);
     }
+    if (function == FeatureFunction.TOP_K) {
+      return feature.getValue("n").readPositiveInt(ViewDefinition.MAX_TOP_VALUES);
+    }
     if (feature.findValue("n") != null) {
-      throw feature.getValue("n").createError("only the function last_n takes 'n'");
+      throw feature.getValue("n").createError("only the functions last_n and top_k take 'n'");
     }
     return 0;
   }
 
   private static boolean resolveKeepsNulls(YamlValue.Section feature, FeatureFunction function) {
-    YamlValue nulls = feature.findValue("nulls");
-    if (nulls != null && function != FeatureFunction.LAST) {
-      throw nulls.createError("only the function last takes 'nulls'");
+    return takesParameter(feature, "nulls", function, FeatureFunction.LAST)
+        && feature.findValue("nulls") != null
+        && feature.getValue("nulls").readEnum("nulls", NullPolicy.values()) == NullPolicy.KEEP;
+  }
+
+  /** Returns whether {@code function} is {@code owner}, and throws if another has its parameter. */
+  private static boolean takesParameter(
+      YamlValue.Section feature, String name, FeatureFunction function, FeatureFunction owner) {
+    if (function != owner && feature.findValue(name) != null) {
+      throw feature
+          .getValue(name)
+          .createError(
+              "only the function %s takes '%s'"
+                  .formatted(owner.name().toLowerCase(Locale.ROOT), name));
     }
-    return nulls != null && nulls.readEnum("nulls", NullPolicy.values()) == NullPolicy.KEEP;
+    return function == owner;
+  }
+
+  private static double readShare(YamlValue value) {
+    String text = value.readText();
+    if (!text.matches("(\\d++\\.?\\d*+|\\.\\d++)([eE]-?\\d{1,2})?")
+        || Double.parseDouble(text) > 1) {
+      throw value.createError(
+          "expected a number from 0 to 1, such as 0.95, but got " + quoteText(text));
+    }
+    return Double.parseDouble(text);
   }
 
   private List<ViewDefinition.GroupPart> compileGroupBy() {

@@ -115,7 +115,7 @@ class DuckDbComparisonTest {
     for (FeatureFunction function : FeatureFunction.values()) {
       int valueCount =
           switch (function) {
-            case SUM, AVG, STDDEV -> 2;
+            case SUM, AVG, STDDEV, QUANTILE, DECAYED_SUM -> 2;
             default -> ALL_VALUES.length;
           };
       for (int i = 0; i < valueCount; i++) {
@@ -130,7 +130,11 @@ class DuckDbComparisonTest {
                 CONDITIONS[random.nextInt(CONDITIONS.length)],
                 isUnbounded ? ViewDefinition.UNBOUNDED_WINDOW : window[0],
                 isUnbounded ? 0 : window[1],
-                function == FeatureFunction.LAST_N ? 1 + random.nextInt(12) : 0));
+                function.returnsList() ? 1 + random.nextInt(12) : 0,
+                false,
+                ViewDefinition.NO_MIN_EVENT_TIME,
+                random.nextInt(17) / 16.0,
+                1 + random.nextLong(MINUTE, HOUR)));
       }
     }
     return features;
@@ -228,6 +232,10 @@ class DuckDbComparisonTest {
   private static void assertValue(Object actual, Object expected, String description)
       throws SQLException {
     switch (expected) {
+      case Number number when description.contains("QUANTILE") ->
+          assertThat(((Number) actual).doubleValue())
+              .as(description)
+              .isCloseTo(number.doubleValue(), within(0.01 * Math.abs(number.doubleValue())));
       case Double number ->
           assertThat((Double) actual)
               .as(description)
@@ -263,6 +271,13 @@ class DuckDbComparisonTest {
       case COUNT_DISTINCT -> "count(DISTINCT " + value + ")" + filter;
       case FIRST -> "first(" + value + " ORDER BY " + RANK_ORDER.formatted("ASC") + ")" + filter;
       case LAST -> "first" + newestFirst;
+      case QUANTILE -> "quantile_disc(" + value + ", " + feature.quantile() + ")" + filter;
+      case DECAYED_SUM ->
+          "coalesce(sum(%s * pow(0.5, (%d - event_time) / %d))%s, 0)"
+              .formatted(value, evaluatedAt, feature.halfLifeMillis(), filter);
+      case TOP_K ->
+          "coalesce([pair.v FOR pair IN list_sort([{c: -entry.value::BIGINT, v: entry.key} FOR entry IN map_entries(histogram(%s)%s)])], [])[1:%d]"
+              .formatted(value, filter, feature.limit());
       case LAST_N -> "coalesce(list" + newestFirst + ", [])[1:" + feature.limit() + "]";
     };
   }

@@ -69,14 +69,30 @@ class FeatureSemanticsTest {
   void expiredWindowHasTheValuesOfAnUnknownKeyWithoutAnyUpdate() {
     Feature[] features =
         Arrays.stream(FeatureFunction.values())
-            .map(function -> new Feature(function.name(), 1, function, "amount", null, 1000, 1, 3))
+            .map(
+                function ->
+                    new Feature(
+                        function.name(),
+                        1,
+                        function,
+                        "amount",
+                        null,
+                        1000,
+                        1,
+                        3,
+                        false,
+                        0,
+                        0.5,
+                        999))
             .toArray(Feature[]::new);
     try (TestView view = new TestView(features)) {
       view.applyEvents(NOW, createLive("k", NOW, 5));
       assertThat(view.readFeatures("k", NOW + 999))
-          .containsExactly(1L, 5L, 5.0, 5L, 5L, null, 5L, 5L, List.of(5L), 1L);
+          .containsExactly(
+              1L, 5L, 5.0, 5L, 5L, null, 5L, 5L, List.of(5L), 1L, 5L, List.of(5L), 2.5);
       assertThat(view.readFeatures("k", NOW + 1000))
-          .containsExactly(0L, 0L, null, null, null, null, null, null, List.of(), 0L)
+          .containsExactly(
+              0L, 0L, null, null, null, null, null, null, List.of(), 0L, null, List.of(), 0.0)
           .isEqualTo(view.readFeatures("unknown", NOW));
     }
   }

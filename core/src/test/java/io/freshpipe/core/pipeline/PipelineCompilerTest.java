@@ -185,7 +185,7 @@ class PipelineCompilerTest {
       where: approved | where: ! approved | 17 | negate a condition with NOT
       value: status | value: staus | 18 | did you mean 'status'?
       n: 3, | n: 1001, | 20 | from 1 to 1000
-      spend * 1.0 | recent | 22 | last_n list
+      spend * 1.0 | recent | 22 | only list_contains
       spend * 1.0 | is_high | 22 | unknown name 'is_high'
       is_high: | SPEND: | 23 | already has a feature
       """)

@@ -1,8 +1,11 @@
 package io.freshpipe.core.simulation;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * A feature as a pipeline file defines it, and its value by the manual's rules. It shares no code
@@ -35,7 +38,11 @@ record FeatureModel(
             .formatted(stream, function.replace(LAST_KEEPING_NULLS, "last, nulls: keep"))
         + (value == null ? "" : ", value: \"" + value + "\"")
         + (isFiltered ? ", where: \"amount % 2 = 0\"" : "")
-        + (function.equals("last_n") ? ", n: " + LIST_LENGTH : "")
+        + switch (function) {
+          case "last_n", "top_k" -> ", n: " + LIST_LENGTH;
+          case "quantile" -> ", quantile: 0.5";
+          default -> "";
+        }
         + (windowMillis == 0
             ? ""
             : ", window: %dms, resolution: %dms".formatted(windowMillis, resolutionMillis))
@@ -96,6 +103,13 @@ record FeatureModel(
       case "first" -> values.isEmpty() ? null : values.getFirst();
       case "last", LAST_KEEPING_NULLS -> values.isEmpty() ? null : values.getLast();
       case "last_n" -> values.reversed().stream().limit(LIST_LENGTH).toList();
+      case "quantile" ->
+          values.stream()
+              .sorted(FeatureModel::compareValues)
+              .skip((values.size() - 1) / 2)
+              .findFirst()
+              .orElse(null);
+      case "top_k" -> listMostFrequent(values);
       default -> throw new IllegalArgumentException("unknown function " + function);
     };
   }
@@ -117,6 +131,11 @@ record FeatureModel(
         && second instanceof Long actual
         && expected > MAX_EXACT_DISTINCT_COUNT) {
       return Math.abs(expected - actual) <= 0.03 * expected;
+    }
+    if (function.equals("quantile")
+        && first instanceof Long expected
+        && second instanceof Long actual) {
+      return Math.abs(expected - actual) <= 0.01 * Math.abs(expected);
     }
     return (first instanceof Double expected && second instanceof Double actual)
         ? Math.abs(expected - actual) <= 1e-9 * Math.max(1, Math.abs(expected))
@@ -150,6 +169,17 @@ record FeatureModel(
 
   private static boolean isOlderBackfillRow(TrueRecord record, TrueRecord other) {
     return record.backfill() && !other.backfill() && record.eventTime() <= other.eventTime();
+  }
+
+  private static List<Object> listMostFrequent(List<Object> values) {
+    Map<Object, Long> counts =
+        values.stream().collect(Collectors.groupingBy(each -> each, Collectors.counting()));
+    return counts.keySet().stream()
+        .sorted(
+            Comparator.comparingLong(each -> -counts.get(each))
+                .thenComparing(FeatureModel::compareValues))
+        .limit(LIST_LENGTH)
+        .toList();
   }
 
   private static long computeSum(List<Object> values) {

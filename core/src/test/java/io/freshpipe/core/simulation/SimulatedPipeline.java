@@ -32,7 +32,7 @@ final class SimulatedPipeline {
   private static final List<String> PAYMENT_FIELDS = List.of("amount", "card", "merchant");
   private static final List<String> PING_FIELDS =
       Stream.concat(Stream.of("amount", "card", "tier"), ADDED_FIELDS.stream()).toList();
-  private static final List<String> NUMERIC_FUNCTIONS = List.of("sum", "avg", "stddev");
+  private static final List<String> NUMERIC_FUNCTIONS = List.of("sum", "avg", "stddev", "quantile");
   private static final List<String> FUNCTIONS =
       List.of(
           "count",
@@ -44,7 +44,9 @@ final class SimulatedPipeline {
           "max",
           "first",
           "last",
-          "last_n");
+          "last_n",
+          "quantile",
+          "top_k");
 
   private SimulatedPipeline() {}
 

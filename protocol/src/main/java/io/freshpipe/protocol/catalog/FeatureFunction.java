@@ -11,5 +11,12 @@ public enum FeatureFunction {
   FIRST,
   LAST,
   LAST_N,
-  COUNT_DISTINCT
+  COUNT_DISTINCT,
+  QUANTILE,
+  TOP_K,
+  DECAYED_SUM;
+
+  public boolean returnsList() {
+    return this == LAST_N || this == TOP_K;
+  }
 }

@@ -29,6 +29,9 @@ public record ViewDefinition(
 
   public static final int MAX_GROUP_PARTS = 8;
 
+  /** The greatest {@code n} of {@code top_k}. */
+  public static final int MAX_TOP_VALUES = 256;
+
   /**
    * The limit on the string parts of a group together. No read can name a larger group, so it has
    * no row.
@@ -74,10 +77,12 @@ public record ViewDefinition(
    * An aggregate over one stream, with all defaults resolved.
    *
    * @param value a SQL expression; null for a {@code count} of events
-   * @param limit the {@code n} of {@code last_n}; otherwise 0
+   * @param limit the {@code n} of {@code last_n} or {@code top_k}; otherwise 0
    * @param keepsNulls whether a null value clears a {@code last}
    * @param minEventTime the feature ignores events with an earlier order time, because retention
    *     may have deleted some of them before the feature was applied; or {@link #NO_MIN_EVENT_TIME}
+   * @param quantile the share of a {@code quantile}; otherwise 0
+   * @param halfLifeMillis that of a {@code decayed_sum}; otherwise 0
    */
   public record Feature(
       String name,
@@ -89,7 +94,36 @@ public record ViewDefinition(
       long resolutionMillis,
       int limit,
       boolean keepsNulls,
-      long minEventTime) {
+      long minEventTime,
+      double quantile,
+      long halfLifeMillis) {
+    /** Creates a feature with no quantile or half-life. */
+    public Feature(
+        String name,
+        int streamId,
+        FeatureFunction function,
+        @Nullable String value,
+        @Nullable String where,
+        long windowMillis,
+        long resolutionMillis,
+        int limit,
+        boolean keepsNulls,
+        long minEventTime) {
+      this(
+          name,
+          streamId,
+          function,
+          value,
+          where,
+          windowMillis,
+          resolutionMillis,
+          limit,
+          keepsNulls,
+          minEventTime,
+          0,
+          0);
+    }
+
     /** Creates a feature that skips nulls, and uses all events. */
     public Feature(
         String name,
@@ -124,7 +158,9 @@ public record ViewDefinition(
           resolutionMillis,
           limit,
           keepsNulls,
-          newMinEventTime);
+          newMinEventTime,
+          quantile,
+          halfLifeMillis);
     }
 
     /** Returns what identifies the computation: the feature without a name or a minimum time. */
@@ -139,7 +175,9 @@ public record ViewDefinition(
           resolutionMillis,
           limit,
           keepsNulls,
-          NO_MIN_EVENT_TIME);
+          NO_MIN_EVENT_TIME,
+          quantile,
+          halfLifeMillis);
     }
   }
 

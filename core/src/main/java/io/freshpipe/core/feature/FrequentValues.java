@@ -1,0 +1,141 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.core.expression.Value;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.record.ValueTag;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * The state of {@code top_k}: a Misra-Gries summary of each bucket. A count is exact while its
+ * bucket has at most {@link #MAX_VALUE_COUNT} values, and otherwise low by at most 1/257 of the
+ * bucket's events.
+ */
+final class FrequentValues extends ValueCounts {
+  private static final int KEPT_VALUE_COUNT = ViewDefinition.MAX_TOP_VALUES;
+  private static final int MAX_VALUE_COUNT = 2 * KEPT_VALUE_COUNT;
+
+  FrequentValues(Input input, Window window) {
+    super(input, window);
+  }
+
+  /** Writes the list of the {@code limit} most frequent values, and overwrites {@code value}. */
+  void writeList(int limit, long time, Value value, ByteWriter output) {
+    CountTable total = computeTotal(time);
+    List<Integer> indexes = selectMostFrequent(total, limit);
+    output.writeByte(ValueTag.LIST);
+    output.writeVarLong(indexes.size());
+    for (int index : indexes) {
+      if (input.type() == FieldType.STRING) {
+        value.setString(total.strings[index], 0, total.strings[index].length);
+      } else {
+        value.setLong(total.keys[index]);
+      }
+      ValueCodec.writeTagged(input.type(), value, output);
+    }
+  }
+
+  @Override
+  void addUpdate(long bucket, CountTable counts, Updates updates, int index) {
+    long bits = updates.values[input.valueIndex()][index];
+    if (input.type() == FieldType.STRING) {
+      countValue(
+          bucket,
+          counts,
+          updates.computeFingerprint(input, index),
+          updates.stringArrays[input.valueIndex()],
+          Updates.extractStringStart(bits),
+          Updates.extractStringLength(bits));
+    } else {
+      // This makes both zeros equal, and all NaNs.
+      long key =
+          input.type() == FieldType.DOUBLE
+              ? Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0)
+              : bits;
+      countValue(bucket, counts, key, Updates.NO_BYTES, 0, 0);
+    }
+    if (counts.size > MAX_VALUE_COUNT) {
+      addToTotal(bucket, counts, -1);
+      removeRareValues(counts);
+      addToTotal(bucket, counts, 1);
+    }
+  }
+
+  @Override
+  void writeState(CountTable counts, ByteWriter output) {
+    output.writeVarLong(counts.size);
+    for (int i = 0; i < counts.size; i++) {
+      output.writeVarLong(counts.counts[i]);
+      if (input.type() == FieldType.STRING) {
+        output.writeBytes(counts.strings[i]);
+      } else {
+        ValueCodec.writeBits(input.type(), counts.keys[i], output);
+      }
+    }
+  }
+
+  @Override
+  void readState(CountTable counts, ByteReader source) {
+    for (int remainingCount = source.readVarInt(); remainingCount > 0; remainingCount--) {
+      long count = source.readVarLong();
+      if (input.type() == FieldType.STRING) {
+        byte[] string = source.readBytes();
+        counts.appendValue(
+            Fingerprints.computeFingerprint(
+                FieldType.STRING, Updates.packString(0, string.length), string),
+            string,
+            count);
+      } else {
+        counts.appendValue(ValueCodec.readBits(input.type(), source), Updates.NO_BYTES, count);
+      }
+    }
+  }
+
+  /** Lowering the kept counts lets a value that becomes frequent later displace them. */
+  private void removeRareValues(CountTable counts) {
+    List<Integer> indexes = selectMostFrequent(counts, KEPT_VALUE_COUNT + 1);
+    long decrement = counts.counts[indexes.getLast()];
+    CountTable kept = new CountTable();
+    for (int index : indexes.subList(0, KEPT_VALUE_COUNT)) {
+      kept.appendValue(
+          counts.keys[index], counts.strings[index], Math.max(1, counts.counts[index] - decrement));
+    }
+    counts.clear();
+    counts.addTable(kept, 1);
+  }
+
+  /** Returns indexes by descending count, and then by ascending value. */
+  private List<Integer> selectMostFrequent(CountTable counts, int limit) {
+    Comparator<Integer> order = (left, right) -> compareEntries(counts, left, right);
+    PriorityQueue<Integer> selected = new PriorityQueue<>(order.reversed());
+    for (int i = 0; i < counts.size; i++) {
+      if (counts.counts[i] > 0
+          && (selected.size() < limit || compareEntries(counts, i, selected.element()) < 0)) {
+        selected.add(i);
+        if (selected.size() > limit) {
+          selected.remove();
+        }
+      }
+    }
+    return selected.stream().sorted(order).toList();
+  }
+
+  private int compareEntries(CountTable counts, int left, int right) {
+    if (counts.counts[left] != counts.counts[right]) {
+      return Long.compare(counts.counts[right], counts.counts[left]);
+    }
+    return switch (input.type()) {
+      case STRING -> Arrays.compareUnsigned(counts.strings[left], counts.strings[right]);
+      case DOUBLE ->
+          Double.compare(
+              Double.longBitsToDouble(counts.keys[left]),
+              Double.longBitsToDouble(counts.keys[right]));
+      case LONG, BOOLEAN -> Long.compare(counts.keys[left], counts.keys[right]);
+    };
+  }
+}
