@@ -34,7 +34,7 @@ final class ArchivedOrderModel {
         }
       }
       // The statuses of the earlier phases had expired, so they keep the served value.
-      if (key.startsWith("segment-") || key.startsWith("wal-")) {
+      if (key.startsWith("wal-")) {
         features.set(
             "last_status_city", sortEvents(writes, "statuses", key).getLast().path("city"));
       }
