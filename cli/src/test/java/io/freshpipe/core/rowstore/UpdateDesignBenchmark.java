@@ -122,7 +122,7 @@ final class UpdateDesignBenchmark {
 
   /** Passes each row of the initial base to {@code action}. */
   void forEachBaseRow(Consumer<BlockCursor> action) {
-    try (BaseScanner scanner = new BaseScanner(base.getIndex(), base.openBlocks())) {
+    try (BaseScanner scanner = new BaseScanner(base)) {
       while (scanner.nextRow()) {
         action.accept(scanner.row);
       }
@@ -137,7 +137,7 @@ final class UpdateDesignBenchmark {
 
     ChainDesign() {
       try {
-        rows.getBase().setImage(SlicedTask.runToCompletion(new LoadImageTask(base.duplicate())));
+        rows.getBase().adoptImage(SlicedTask.runToCompletion(new LoadImageTask(base.duplicate())));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

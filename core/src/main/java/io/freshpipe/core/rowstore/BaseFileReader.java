@@ -5,8 +5,10 @@ import io.freshpipe.core.runtime.RemoteFiles;
 import io.freshpipe.core.runtime.UnreadableFileException;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Reads and verifies a base file. A {@link MalformedDataException} means that the file is lost: it
  * is damaged or, if it is local, missing or unreadable. A lost local file is deleted.
  */
-final class BaseFileReader implements BlockSource {
+final class BaseFileReader implements Closeable {
   private final FileStore.Reader file;
   private final String name;
   private final @Nullable FileStore localFiles;
@@ -44,8 +46,17 @@ final class BaseFileReader implements BlockSource {
     return new BaseFileReader(files.openFile(nodeId, name), name, null);
   }
 
-  /** Reads the index, and checks that it has the given identity. The caller releases it. */
-  BaseIndex readIndex(int partition, int programId, long offset, RowMemory memory)
+  /**
+   * Reads the index, and checks that it has the given identity. The caller closes it.
+   *
+   * @param selectLeaves takes the index's size, and returns the table for all blocks, or null
+   */
+  BaseIndex readIndex(
+      int partition,
+      int programId,
+      long offset,
+      RowMemory memory,
+      LongFunction<@Nullable BlockTable> selectLeaves)
       throws IOException {
     long indexEnd = file.getSizeBytes() - BaseIndex.TRAILER_BYTES;
     if (indexEnd < 0) {
@@ -62,21 +73,31 @@ final class BaseFileReader implements BlockSource {
         || indexStart > indexEnd) {
       throw discardFile("has an invalid trailer");
     }
-    BaseIndex index = decodeIndex(indexStart, indexEnd, (int) checksums, memory);
+    BaseIndex index =
+        decodeIndex(
+            indexStart,
+            indexEnd,
+            (int) checksums,
+            memory,
+            selectLeaves.apply(indexEnd - indexStart));
     if (index.getPartition() != partition
         || index.getSummary().programId() != programId
         || index.getSummary().offset() != offset) {
-      index.release();
+      index.close();
       throw discardFile("holds " + index.getSummary() + " of partition " + index.getPartition());
     }
     return index;
   }
 
-  @Override
-  public void readBlocks(BaseIndex index, int firstBlock, int endBlock, byte[] destination)
+  long getSizeBytes() throws IOException {
+    return file.getSizeBytes();
+  }
+
+  /** Reads and verifies some blocks of {@code index}, whose positions count from {@code origin}. */
+  void readBlocks(long origin, BlockTable index, int firstBlock, int endBlock, byte[] destination)
       throws IOException {
     long position = index.getPosition(firstBlock);
-    readBytes(position, destination, 0, (int) (index.getPosition(endBlock) - position));
+    readBytes(origin + position, destination, 0, (int) (index.getPosition(endBlock) - position));
     for (int block = firstBlock; block < endBlock; block++) {
       int start = (int) (index.getPosition(block) - position);
       if (BaseIndex.computeChecksum(destination, start, index.getLength(block))
@@ -91,12 +112,13 @@ final class BaseFileReader implements BlockSource {
     file.close();
   }
 
-  private BaseIndex decodeIndex(long start, long end, int expectedChecksum, RowMemory memory)
+  private BaseIndex decodeIndex(
+      long start, long end, int expectedChecksum, RowMemory memory, @Nullable BlockTable leaves)
       throws IOException {
     IndexWindow window = new IndexWindow(start, end);
     BaseIndex index;
     try {
-      index = BaseIndex.decodeIndex(window, memory);
+      index = BaseIndex.decodeIndex(window, memory, leaves);
     } catch (MalformedDataException e) {
       if (window.isReading) {
         throw e;
@@ -108,7 +130,7 @@ final class BaseFileReader implements BlockSource {
       window.verifyChecksum(expectedChecksum);
       return index;
     } catch (IOException | RuntimeException e) {
-      index.release();
+      index.close();
       throw e;
     }
   }

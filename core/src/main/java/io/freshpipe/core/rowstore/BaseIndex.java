@@ -6,11 +6,13 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable description of a base file, in off-heap pages with a reference count. See
+ * The immutable description of a base file, with a reference count. Consecutive entries of the
+ * file's index form a <em>leaf</em>. Only the root above the leaves is always in memory. See
  * docs/formats.md.
  *
  * <pre>
@@ -22,8 +24,7 @@ import java.util.zip.CRC32C;
  *
  * <p>A row's data is its encoded state, and then updates that are not yet folded into it.
  */
-final class BaseIndex {
-  static final int NO_BLOCK = -1;
+final class BaseIndex implements AutoCloseable {
   static final int TRAILER_BYTES = 2 * Long.BYTES;
 
   /** The part of an encoded index that is on the heap while it is read or written. */
@@ -34,19 +35,18 @@ final class BaseIndex {
   /** Has the same layout, but its rows may have corrections. */
   private static final int UNMIGRATED_VERSION = 1;
 
-  // The fields of a block's entry in `entries`.
-  private static final int KEY_END_OFFSET = 0;
-  private static final int BLOCK_END_OFFSET = Long.BYTES;
-  private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
-  private static final long ENTRY_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
+  // A leaf ends once it has reached both of these.
+  private static final int MIN_LEAF_BYTES = 2 << 10;
+  private static final int MIN_LEAF_BLOCK_COUNT = 64;
 
   private final int partition;
   private final BaseSummary summary;
   private final long rowCount;
-  private final int blockCount;
-  private final PagedBuffer keys;
-  private final PagedBuffer entries;
   private final RowMemory memory;
+  // Its blocks are the encoded leaves.
+  private final BlockTable root;
+  // The position of each leaf's first block, and then the size of all blocks.
+  private long[] leafStartPositions = {0};
 
   /** The sequential bytes of an encoded index. */
   interface Encoding {
@@ -54,89 +54,56 @@ final class BaseIndex {
     ByteReader loadNextEntry() throws IOException;
   }
 
-  /**
-   * Collects the blocks of an index. Adjacent blocks become one while they fit in {@link
-   * RowMemory#computeCoalescedBlockBytes}, which needs no access to their rows.
-   */
-  static final class Builder implements AutoCloseable {
-    private final PagedBuffer keys;
-    private final PagedBuffer entries;
-    private final RowMemory memory;
-    private final ByteWriter blockKey = new ByteWriter();
+  /** Divides the encoded entries into leaves, and adds those to the root. */
+  private final class RootBuilder {
+    private final LongStream.Builder startPositions = LongStream.builder().add(0);
+    private final ByteWriter firstKey = new ByteWriter();
+    private final CRC32C checksum = new CRC32C();
+    private int leafBytes;
+    private int leafBlockCount;
     private long endPosition;
-    private int lastLength;
-    private boolean isClosed;
 
-    Builder(RowMemory memory) {
-      this.memory = memory;
-      keys = new PagedBuffer(memory);
-      entries = new PagedBuffer(memory);
-    }
-
-    /** Starts a block whose keys are at least the given one, which exceeds all earlier keys. */
-    void beginBlock(byte[] keyArray, int keyStart, int keyLength) {
-      blockKey.truncate(0);
-      blockKey.writeRaw(keyArray, keyStart, keyLength);
-    }
-
-    void endBlock(int length, long checksum) {
-      endPosition += length;
-      if (lastLength > 0 && (long) lastLength + length <= memory.computeCoalescedBlockBytes()) {
-        int lastChecksum = entries.getInt(entries.getSize() - ENTRY_BYTES + CHECKSUM_OFFSET);
-        setLastEntry(Crc32cConcatenation.combineChecksums(lastChecksum, (int) checksum, length));
-        lastLength += length;
-        return;
+    void readEntry(ByteReader input, boolean isLast) {
+      int start = input.getPosition();
+      int keyLength = input.readVarInt();
+      int keyStart = input.skipBytes(keyLength);
+      endPosition += input.readVarInt();
+      long _ = input.readVarLong();
+      if (leafBlockCount++ == 0) {
+        firstKey.writeRaw(input.getArray(), keyStart, keyLength);
       }
-      long previousCapacity = keys.getCapacity() + entries.getCapacity();
-      keys.appendBytes(blockKey.getArray(), 0, blockKey.getSize());
-      entries.allocateBytes((int) ENTRY_BYTES);
-      memory.addBaseIndexBytes(keys.getCapacity() + entries.getCapacity() - previousCapacity);
-      setLastEntry((int) checksum);
-      lastLength = length;
-    }
-
-    /** Returns an index that outlives this builder. The caller releases it. */
-    BaseIndex buildIndex(int partition, BaseSummary summary, long rowCount) {
-      BaseIndex index = new BaseIndex(partition, summary, rowCount, this);
-      index.retain();
-      return index;
-    }
-
-    @Override
-    public void close() {
-      if (!isClosed) {
-        isClosed = true;
-        releaseBuffer(keys, memory);
-        releaseBuffer(entries, memory);
+      checksum.update(input.getArray(), start, input.getPosition() - start);
+      leafBytes += input.getPosition() - start;
+      if (isLast || (leafBytes >= MIN_LEAF_BYTES && leafBlockCount >= MIN_LEAF_BLOCK_COUNT)) {
+        root.addBlock(
+            firstKey.getArray(), 0, firstKey.getSize(), leafBytes, (int) checksum.getValue());
+        startPositions.add(endPosition);
+        firstKey.truncate(0);
+        checksum.reset();
+        leafBytes = 0;
+        leafBlockCount = 0;
       }
-    }
-
-    private void setLastEntry(int checksum) {
-      long entry = entries.getSize() - ENTRY_BYTES;
-      setLong(entry + KEY_END_OFFSET, keys.getSize());
-      setLong(entry + BLOCK_END_OFFSET, endPosition);
-      entries.setInt(entry + CHECKSUM_OFFSET, checksum);
-    }
-
-    /** Writes two ints, since {@code value} can cross a page boundary. */
-    private void setLong(long position, long value) {
-      entries.setInt(position, (int) (value >>> Integer.SIZE));
-      entries.setInt(position + Integer.BYTES, (int) value);
+      if (isLast) {
+        leafStartPositions = startPositions.build().toArray();
+      }
     }
   }
 
-  private BaseIndex(int partition, BaseSummary summary, long rowCount, Builder builder) {
+  /** Creates an index with no leaves, as that of a base with no file. */
+  BaseIndex(int partition, BaseSummary summary, long rowCount, RowMemory memory) {
     this.partition = partition;
     this.summary = summary;
     this.rowCount = rowCount;
-    keys = builder.keys;
-    entries = builder.entries;
-    memory = builder.memory;
-    blockCount = Math.toIntExact(entries.getSize() / ENTRY_BYTES);
+    this.memory = memory;
+    root = new BlockTable(memory, 0);
   }
 
-  /** Decodes an index without its trailer. The caller releases the result. */
-  static BaseIndex decodeIndex(Encoding encoding, RowMemory memory) throws IOException {
+  /**
+   * Decodes an index without its trailer, and adds its blocks to {@code leaves}. The caller closes
+   * the result.
+   */
+  static BaseIndex decodeIndex(Encoding encoding, RowMemory memory, @Nullable BlockTable leaves)
+      throws IOException {
     ByteReader input = encoding.loadNextEntry();
     int version = input.readVarInt();
     int rowVersion = input.readVarInt();
@@ -156,28 +123,28 @@ final class BaseIndex {
             version == UNMIGRATED_VERSION);
     long rowCount = input.readVarLong();
     int blockCount = input.readVarInt();
-    try (Builder builder = new Builder(memory)) {
+    try (BaseIndex index = new BaseIndex(partition, summary, rowCount, memory)) {
+      RootBuilder builder = index.new RootBuilder();
+      ByteReader entry = new ByteReader(new byte[0]);
       for (int block = 0; block < blockCount; block++) {
         input = encoding.loadNextEntry();
-        int keyLength = input.readVarInt();
-        builder.beginBlock(input.getArray(), input.skipBytes(keyLength), keyLength);
-        builder.endBlock(input.readVarInt(), input.readVarLong());
+        int start = input.getPosition();
+        builder.readEntry(input, block == blockCount - 1);
+        if (leaves != null) {
+          entry.reset(input.getArray(), start, input.getPosition() - start);
+          leaves.readEntry(entry);
+        }
       }
-      return builder.buildIndex(partition, summary, rowCount);
+      return index.retain();
     }
   }
 
-  /** Resets {@code input} to at most {@code maxLength} bytes of {@code source}. */
-  private static void loadRange(
-      PagedBuffer source, long position, long maxLength, ByteReader input) {
-    int length = Math.toIntExact(Math.min(maxLength, source.getSize() - position));
-    byte[] array = input.getArray().length < length ? new byte[length] : input.getArray();
-    source.readBytes(position, array, 0, length);
-    input.reset(array, 0, length);
-  }
-
-  /** Appends the index and the trailer to a file that has all the blocks. */
-  void writeIndex(FileStore.Writer file) throws IOException {
+  /**
+   * Appends the index and the trailer to a file that has all the blocks of {@code leaves}, and
+   * builds the root.
+   */
+  void writeIndex(BlockTable leaves, FileStore.Writer file) throws IOException {
+    int blockCount = leaves.getBlockCount();
     ByteWriter output = new ByteWriter();
     output.writeVarLong(summary.needsMigration() ? UNMIGRATED_VERSION : FORMAT_VERSION);
     output.writeVarLong(RowState.FORMAT_VERSION);
@@ -190,40 +157,25 @@ final class BaseIndex {
     output.writeVarLong(blockCount);
     CRC32C checksum = new CRC32C();
     ByteReader key = new ByteReader(new byte[0]);
+    ByteReader entry = new ByteReader(new byte[0]);
+    RootBuilder builder = new RootBuilder();
     for (int block = 0; block < blockCount; block++) {
       if (output.getSize() >= CHUNK_BYTES) {
         checksum.update(output.getArray(), 0, output.getSize());
         file.write(output.getArray(), 0, output.getSize());
         output.truncate(0);
       }
-      loadRange(keys, getKeyStart(block), getKeyLength(block), key);
-      output.writeBytes(key.getArray(), 0, getKeyLength(block));
-      output.writeVarLong(getLength(block));
-      output.writeVarLong(Integer.toUnsignedLong(getChecksum(block)));
+      int start = output.getSize();
+      leaves.writeEntry(block, output, key);
+      entry.reset(output.getArray(), start, output.getSize() - start);
+      builder.readEntry(entry, block == blockCount - 1);
     }
     int trailerStart = output.getSize();
     checksum.update(output.getArray(), 0, trailerStart);
-    output.writeLong(getPosition(blockCount));
+    output.writeLong(leaves.getPosition(blockCount));
     long positionChecksum = computeChecksum(output.getArray(), trailerStart, Long.BYTES);
     output.writeLong(positionChecksum << Integer.SIZE | checksum.getValue());
     file.write(output.getArray(), 0, output.getSize());
-  }
-
-  void retain() {
-    keys.retain();
-    entries.retain();
-  }
-
-  /** Drops a reference. After the last one, an access to a block throws. */
-  void release() {
-    releaseBuffer(keys, memory);
-    releaseBuffer(entries, memory);
-  }
-
-  private static void releaseBuffer(PagedBuffer buffer, RowMemory memory) {
-    if (buffer.release()) {
-      memory.addBaseIndexBytes(-buffer.getCapacity());
-    }
   }
 
   static int computeChecksum(byte[] array, int start, int length) {
@@ -244,57 +196,43 @@ final class BaseIndex {
     return rowCount;
   }
 
-  int getBlockCount() {
-    return blockCount;
-  }
-
-  /** Returns where a block starts. For the block count, that is the size of all blocks. */
-  long getPosition(int block) {
-    return block == 0 ? 0 : getEntryField(block - 1, BLOCK_END_OFFSET);
-  }
-
-  int getLength(int block) {
-    return (int) (getPosition(block + 1) - getPosition(block));
-  }
-
-  int getChecksum(int block) {
-    return entries.getInt(block * ENTRY_BYTES + CHECKSUM_OFFSET);
-  }
-
   long getMemoryBytes() {
-    return keys.getCapacity() + entries.getCapacity();
+    return root.getMemoryBytes();
   }
 
-  /** Returns the only block that can hold {@code key}, or {@link #NO_BLOCK}. */
-  int findBlock(byte[] key) {
-    int low = 0;
-    int high = blockCount;
-    // One byte beyond the length of `key` decides any comparison.
-    byte[] prefix = new byte[key.length + 1];
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      int length = Math.min(getKeyLength(middle), prefix.length);
-      keys.readBytes(getKeyStart(middle), prefix, 0, length);
-      if (Arrays.compareUnsigned(prefix, 0, length, key, 0, key.length) <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+  /** Returns the size of the file's blocks. */
+  long getSizeBytes() {
+    return leafStartPositions[getLeafCount()];
+  }
+
+  int getLeafCount() {
+    return leafStartPositions.length - 1;
+  }
+
+  /** Returns the only leaf that can hold {@code key}. There must be one leaf at least. */
+  int findLeaf(byte[] key) {
+    return Math.max(0, root.findBlock(key));
+  }
+
+  /** Reads a leaf from the base's file. The caller closes it. */
+  BlockTable readLeaf(int leaf, BaseFileReader file) throws IOException {
+    byte[] encoding = new byte[root.getLength(leaf)];
+    long firstLeafPosition = file.getSizeBytes() - TRAILER_BYTES - root.getPosition(getLeafCount());
+    file.readBlocks(firstLeafPosition, root, leaf, leaf + 1, encoding);
+    BlockTable blocks = new BlockTable(memory, leafStartPositions[leaf]);
+    for (ByteReader input = new ByteReader(encoding); input.hasRemaining(); ) {
+      blocks.readEntry(input);
     }
-    return low - 1;
+    return blocks;
   }
 
-  private long getKeyStart(int block) {
-    return block == 0 ? 0 : getEntryField(block - 1, KEY_END_OFFSET);
+  BaseIndex retain() {
+    root.retain();
+    return this;
   }
 
-  private int getKeyLength(int block) {
-    return (int) (getKeyStart(block + 1) - getKeyStart(block));
-  }
-
-  private long getEntryField(int block, int fieldOffset) {
-    long position = block * ENTRY_BYTES + fieldOffset;
-    return (long) entries.getInt(position) << Integer.SIZE
-        | Integer.toUnsignedLong(entries.getInt(position + Integer.BYTES));
+  @Override
+  public void close() {
+    root.close();
   }
 }

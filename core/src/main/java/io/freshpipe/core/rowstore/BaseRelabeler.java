@@ -26,7 +26,7 @@ public final class BaseRelabeler {
         new BaseSummary(
             programId, original.offset(), original.foldedCount(), original.evictionTime());
     Map<byte[], Row> rows = new TreeMap<>(Arrays::compareUnsigned);
-    try (BaseScanner scanner = new BaseScanner(source.getIndex(), source.openBlocks())) {
+    try (BaseScanner scanner = new BaseScanner(source)) {
       while (scanner.nextRow()) {
         BlockCursor row = scanner.row;
         byte[] key =

@@ -153,7 +153,7 @@ public final class BaseRewriter implements RowSink, Closeable {
 
   private BaseScanner openScanner() throws IOException {
     if (scanner == null) {
-      scanner = new BaseScanner(previous.getIndex(), previous.openBlocks());
+      scanner = new BaseScanner(previous);
       hasUnwrittenRow = scanner.nextRow();
     }
     return scanner;

@@ -2,6 +2,7 @@ package io.freshpipe.core.rowstore;
 
 import java.io.Closeable;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a base from its first row to its last, in chunks of whole blocks. */
 final class BaseScanner implements Closeable {
@@ -9,29 +10,47 @@ final class BaseScanner implements Closeable {
 
   final BlockCursor row = new BlockCursor();
 
-  private final BaseIndex index;
-  private final BlockSource source;
+  private final RowBase base;
+  private final @Nullable BaseFileReader file;
+  private BlockTable blocks;
+  private int nextLeaf;
   private int nextBlock;
+  private boolean isClosed;
 
-  /** Takes over {@code source}. */
-  BaseScanner(BaseIndex index, BlockSource source) {
-    this.index = index;
-    this.source = source;
+  /** Opens the image, or else the file, which blocks. */
+  BaseScanner(RowBase base) throws IOException {
+    this(base, base.isResident() ? null : base.openReader());
+  }
+
+  /** Takes over {@code file}, which may be null only if {@code base} is resident. */
+  BaseScanner(RowBase base, @Nullable BaseFileReader file) {
+    this.base = base;
+    this.file = file;
+    BlockTable leaves = base.getLeaves();
+    blocks = leaves == null ? new BlockTable(base.getMemory(), 0) : leaves.retain();
+    nextLeaf = leaves == null ? 0 : base.getIndex().getLeafCount();
   }
 
   /** Moves {@link #row} before the first row of the next chunk. Returns its size; 0 at the end. */
   int readChunk() throws IOException {
+    int leafCount = base.getIndex().getLeafCount();
+    if (file != null && nextBlock == blocks.getBlockCount() && nextLeaf < leafCount) {
+      BlockTable leaf = base.getIndex().readLeaf(nextLeaf++, file);
+      blocks.close();
+      blocks = leaf;
+      nextBlock = 0;
+    }
     int firstBlock = nextBlock;
     int size = 0;
-    while (nextBlock < index.getBlockCount()
-        && (size == 0 || size + index.getLength(nextBlock) <= CHUNK_BYTES)) {
-      size += index.getLength(nextBlock++);
+    while (nextBlock < blocks.getBlockCount()
+        && (size == 0 || size + blocks.getLength(nextBlock) <= CHUNK_BYTES)) {
+      size += blocks.getLength(nextBlock++);
     }
     if (size > 0) {
-      boolean isLast = nextBlock == index.getBlockCount();
+      boolean isLast = nextBlock == blocks.getBlockCount() && nextLeaf == leafCount;
       int capacity = isLast ? size : Math.max(size, CHUNK_BYTES);
       byte[] chunk = row.array.length == capacity ? row.array : new byte[capacity];
-      source.readBlocks(index, firstBlock, nextBlock, chunk);
+      base.readBlocks(file, blocks, firstBlock, nextBlock, chunk);
       row.reset(chunk, size);
     }
     return size;
@@ -48,6 +67,11 @@ final class BaseScanner implements Closeable {
 
   @Override
   public void close() throws IOException {
-    source.close();
+    if (!isClosed) {
+      isClosed = true;
+      try (file) {
+        blocks.close();
+      }
+    }
   }
 }

@@ -16,7 +16,7 @@ final class BaseWriter implements Closeable {
   /** A larger row has a block to itself, so that it slows no other key's reads. */
   static final int BLOCK_BYTES = 4 << 10;
 
-  /** Keys with a long common prefix get larger blocks, since the index stays in memory. */
+  /** Keys with a long common prefix get larger blocks, which keeps the index small. */
   private static final int BLOCK_BYTES_PER_INDEX_KEY_BYTE = 64;
 
   /** Writes of this size bypass the page cache. */
@@ -26,7 +26,8 @@ final class BaseWriter implements Closeable {
   private final String fileName;
   private final RowMemory memory;
   private final boolean isConversion;
-  private final BaseIndex.Builder index;
+  private final BlockTable leaves;
+  private final ByteWriter blockKey = new ByteWriter();
   private final ByteWriter chunk = new ByteWriter();
   private final ByteWriter header = new ByteWriter();
   private final ByteWriter previousKey = new ByteWriter();
@@ -34,6 +35,7 @@ final class BaseWriter implements Closeable {
   private FileStore.@Nullable Writer file;
   private @Nullable PagedBuffer image;
   private boolean needsFile;
+  private boolean isClosed;
   private int blockBytes;
   private long rowCount;
 
@@ -49,7 +51,7 @@ final class BaseWriter implements Closeable {
   BaseWriter(BaseDirectory directory, int programId, long offset, RowMemory memory, Target target) {
     this.directory = directory;
     this.memory = memory;
-    index = new BaseIndex.Builder(memory);
+    leaves = new BlockTable(memory, 0);
     fileName = directory.getFileName(programId, offset);
     needsFile = target != Target.IMAGE;
     isConversion = target == Target.CONVERTED_FILE;
@@ -97,7 +99,8 @@ final class BaseWriter implements Closeable {
                   commonLength * BLOCK_BYTES_PER_INDEX_KEY_BYTE,
                   LayeredRows.MAX_INLINE_ROW_BYTES)) {
         endBlock();
-        index.beginBlock(keyArray, keyStart, commonLength + 1);
+        blockKey.truncate(0);
+        blockKey.writeRaw(keyArray, keyStart, commonLength + 1);
       }
     }
     addToBlock(header.getArray(), 0, header.getSize());
@@ -111,26 +114,30 @@ final class BaseWriter implements Closeable {
   RowBase finishBase(BaseSummary summary) throws IOException {
     endBlock();
     flushChunk();
-    BaseIndex builtIndex = index.buildIndex(directory.partition(), summary, rowCount);
-    try {
+    try (BaseIndex index = new BaseIndex(directory.partition(), summary, rowCount, memory)) {
       if (file != null) {
-        builtIndex.writeIndex(file);
+        index.writeIndex(leaves, file);
         file.publish();
       }
-    } catch (IOException | RuntimeException e) {
-      builtIndex.release();
-      throw e;
+      boolean keepsLeaves = image != null || memory.hasSpaceForLeaves(0);
+      RowBase base =
+          new RowBase(
+              directory,
+              index.retain(),
+              memory,
+              file != null,
+              keepsLeaves ? leaves.retain() : null,
+              image);
+      image = null;
+      releaseLeaves();
+      return base;
     }
-    index.close();
-    RowBase base = RowBase.create(directory, builtIndex, memory, file != null, image);
-    image = null;
-    return base;
   }
 
   @Override
   public void close() throws IOException {
-    try (index;
-        Closeable _ = file) {
+    try (Closeable _ = file) {
+      releaseLeaves();
       dropImage();
     }
   }
@@ -150,7 +157,8 @@ final class BaseWriter implements Closeable {
 
   private void endBlock() {
     if (blockBytes > 0) {
-      index.endBlock(blockBytes, blockChecksum.getValue());
+      leaves.addBlock(
+          blockKey.getArray(), 0, blockKey.getSize(), blockBytes, (int) blockChecksum.getValue());
       blockChecksum.reset();
       blockBytes = 0;
     }
@@ -185,6 +193,13 @@ final class BaseWriter implements Closeable {
       }
     }
     return created;
+  }
+
+  private void releaseLeaves() {
+    if (!isClosed) {
+      isClosed = true;
+      leaves.close();
+    }
   }
 
   private void dropImage() {

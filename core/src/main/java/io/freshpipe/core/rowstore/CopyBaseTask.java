@@ -20,7 +20,7 @@ public final class CopyBaseTask implements SlicedTask<RowBase> {
   private final BaseWriter writer;
   private @Nullable BaseFileReader file;
   private @Nullable BaseScanner scanner;
-  private @Nullable BaseIndex index;
+  private @Nullable RowBase peerBase;
 
   public CopyBaseTask(
       RemoteFiles remoteFiles,
@@ -72,19 +72,26 @@ public final class CopyBaseTask implements SlicedTask<RowBase> {
 
   @Override
   public @Nullable RowBase runSlice() throws IOException {
-    if (scanner == null || index == null) {
+    if (scanner == null || peerBase == null) {
       BaseDirectory source = BaseDirectory.forReplica(directory.files(), directory.partition());
       file = BaseFileReader.openRemote(remoteFiles, peerId, source.getFileName(programId, offset));
-      index = file.readIndex(directory.partition(), programId, offset, memory);
-      if (index.getSummary().needsMigration()) {
+      peerBase =
+          new RowBase(
+              source,
+              file.readIndex(directory.partition(), programId, offset, memory, _ -> null),
+              memory,
+              true,
+              null,
+              null);
+      if (peerBase.getSummary().needsMigration()) {
         throw new IOException(
             "node " + peerId + " has yet to migrate its base of group " + programId);
       }
-      scanner = new BaseScanner(index, file);
+      scanner = new BaseScanner(peerBase, file);
       return null;
     }
     if (scanner.readChunk() == 0) {
-      return writer.finishBase(index.getSummary());
+      return writer.finishBase(peerBase.getSummary());
     }
     while (scanner.row.nextRow()) {
       writer.copyRow(scanner.row);
@@ -97,9 +104,9 @@ public final class CopyBaseTask implements SlicedTask<RowBase> {
     try (writer;
         Closeable _ = file) {
       file = null;
-      if (index != null) {
-        index.release();
-        index = null;
+      if (peerBase != null) {
+        peerBase.close();
+        peerBase = null;
       }
     }
   }

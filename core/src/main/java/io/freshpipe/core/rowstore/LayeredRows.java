@@ -237,8 +237,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     if (cache.hasRowWithin(hash, key, prefixes)) {
       return true;
     }
-    int block = base.getIndex().findBlock(key);
-    long blockBytes = block == BaseIndex.NO_BLOCK ? 0 : base.getIndex().getLength(block);
+    BlockTable leaves = base.getLeaves();
+    long blockBytes = leaves == null ? base.getSizeBytes() : leaves.findBlockLength(key);
     return (blockBytes == 0 || base.isResident())
         && blockBytes <= MAX_INLINE_ROW_BYTES
         && countBytes(prefixes) <= MAX_INLINE_CHAIN_BYTES;
@@ -254,11 +254,13 @@ public final class LayeredRows implements RowStore, AutoCloseable {
       return row;
     }
     BlockCursor cursor = new BlockCursor();
-    int block = base.getIndex().findBlock(key);
-    if (block != BaseIndex.NO_BLOCK) {
-      int length = base.getIndex().getLength(block);
+    // Without its leaves, only an empty base passes prepareRow.
+    BlockTable leaves = base.getSizeBytes() == 0 ? null : Objects.requireNonNull(base.getLeaves());
+    int block = leaves == null ? BlockTable.NO_BLOCK : leaves.findBlock(key);
+    if (leaves != null && block != BlockTable.NO_BLOCK) {
+      int length = leaves.getLength(block);
       cursor.reset(workspace.getBuffer(length), length);
-      base.copyBlock(block, cursor.array);
+      base.copyBlocks(leaves, block, block + 1, cursor.array);
       cursor.seekRow(key);
     }
     row = cursor.decodeRow(workspace, evictionTime, memory);
@@ -301,10 +303,10 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   /** Returns the base's blocks whose row a read would wait for, as many as the heap could cache. */
   List<Integer> listLargeBlocks() {
-    BaseIndex index = base.getIndex();
+    BlockTable index = base.getLeaves();
     List<Integer> blocks = new ArrayList<>();
     long freeBytes = memory.getHeapLimitBytes();
-    for (int block = 0; block < index.getBlockCount() && freeBytes > 0; block++) {
+    for (int block = 0; index != null && block < index.getBlockCount() && freeBytes > 0; block++) {
       if (index.getLength(block) > MAX_INLINE_ROW_BYTES) {
         blocks.add(block);
         freeBytes -= index.getLength(block);

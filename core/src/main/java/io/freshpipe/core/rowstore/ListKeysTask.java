@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the first key of some blocks of a base, whose index has only a prefix of each. */
@@ -22,7 +23,8 @@ final class ListKeysTask implements SlicedTask<List<ByteBuffer>> {
 
   @Override
   public @Nullable List<ByteBuffer> runSlice() throws IOException {
-    BlockCursor row = base.readBlock(blocks.get(keys.size()));
+    BlockCursor row =
+        base.readBlock(Objects.requireNonNull(base.getLeaves()), blocks.get(keys.size()));
     row.nextRow();
     keys.add(
         ByteBuffer.wrap(Arrays.copyOfRange(row.array, row.keyStart, row.keyStart + row.keyLength)));

@@ -303,7 +303,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
                 new LoadImageTask(getBase().duplicate()),
                 image -> {
                   endImageLoad();
-                  getBase().setImage(image);
+                  getBase().adoptImage(image);
                   // Most rows were cached only because they were on disk.
                   getCache().startExpiry();
                   cacheExpiryNanos = manager.getNowNanos() + CACHE_EXPIRY_NANOS;

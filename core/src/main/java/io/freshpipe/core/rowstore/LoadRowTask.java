@@ -7,6 +7,7 @@ import io.freshpipe.core.rowstore.UpdateChains.Range;
 import io.freshpipe.core.runtime.SlicedTask;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one key's row from a base, and folds its chains as they were when the task was made. */
@@ -23,10 +24,11 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
   private final @Nullable DetachedRow initialRow;
   private final List<Range> ranges;
   private final long evictionTime;
-  private final long expectedBytes;
   private final UpdateChains.Reader reader = new UpdateChains.Reader();
   private @Nullable RowWorkspace workspace;
   private @Nullable RowState row;
+  private @Nullable BlockTable blocks;
+  private long inputBytes;
   private int stateBytes;
   private int rangeIndex;
 
@@ -61,17 +63,22 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
     this.initialRow = initialRow;
     this.ranges = ranges;
     this.evictionTime = evictionTime;
-    int block = base.getIndex().findBlock(key);
-    long inputBytes = block == BaseIndex.NO_BLOCK ? 0 : base.getIndex().getLength(block);
+    BlockTable leaves = base.getLeaves();
+    if (leaves != null) {
+      setBlocks(leaves.retain());
+    }
     for (Range range : ranges) {
       inputBytes += range.getByteCount();
     }
-    expectedBytes =
-        Math.min(HEAP_BYTES_PER_INPUT_BYTE * inputBytes, 2 * base.getMemory().getMaxRowBytes());
   }
 
   @Override
   public @Nullable Result runSlice() throws IOException {
+    if (blocks == null) {
+      setBlocks(base.findBlocks(key));
+      // The block's heap is reserved between the slices.
+      return null;
+    }
     if (workspace == null || row == null) {
       workspace = program.acquireWorkspace();
       row = initialRow == null ? readBaseRow(workspace) : openRow(initialRow, workspace);
@@ -91,13 +98,23 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
 
   @Override
   public long estimateHeapBytes() {
+    long expectedBytes =
+        Math.min(HEAP_BYTES_PER_INPUT_BYTE * inputBytes, 2 * base.getMemory().getMaxRowBytes());
     return expectedBytes > MAX_UNRESERVED_BYTES ? expectedBytes : 0;
   }
 
   @Override
   public void close() {
     base.close();
+    if (blocks != null) {
+      blocks.close();
+    }
     ranges.forEach(range -> range.chains().release());
+  }
+
+  private void setBlocks(BlockTable found) {
+    blocks = found;
+    inputBytes += found.findBlockLength(key);
   }
 
   private RowState openRow(DetachedRow source, RowWorkspace scratch) {
@@ -107,9 +124,9 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
 
   private RowState readBaseRow(RowWorkspace scratch) throws IOException {
     BlockCursor cursor = new BlockCursor();
-    int block = base.getIndex().findBlock(key);
-    if (block != BaseIndex.NO_BLOCK) {
-      cursor = base.readBlock(block);
+    int block = Objects.requireNonNull(blocks).findBlock(key);
+    if (block != BlockTable.NO_BLOCK) {
+      cursor = base.readBlock(blocks, block);
       cursor.seekRow(key);
     }
     stateBytes = cursor.stateLength;

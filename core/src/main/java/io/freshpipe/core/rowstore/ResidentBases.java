@@ -101,7 +101,7 @@ final class ResidentBases {
     for (long remainingBytes = byteCount; remainingBytes > 0 && !resident.isEmpty(); ) {
       RowBase base = resident.removeLast().getBase();
       remainingBytes -= base.getImageBytes();
-      base.setImage(null);
+      base.evictImage();
     }
   }
 

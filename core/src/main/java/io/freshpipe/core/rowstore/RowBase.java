@@ -14,53 +14,51 @@ public final class RowBase implements AutoCloseable {
   private final RowMemory memory;
   private final boolean isDurable;
   private final long sizeBytes;
+  private @Nullable BlockTable leaves;
   private @Nullable PagedBuffer image;
   private boolean isClosed;
 
-  private RowBase(
+  /** Takes over {@code index}, {@code leaves} and {@code image}. An image needs the leaves. */
+  RowBase(
       BaseDirectory directory,
       BaseIndex index,
       RowMemory memory,
       boolean isDurable,
+      @Nullable BlockTable leaves,
       @Nullable PagedBuffer image) {
     this.directory = directory;
     this.index = index;
-    sizeBytes = index.getPosition(index.getBlockCount());
+    this.leaves = leaves;
+    sizeBytes = leaves == null ? index.getSizeBytes() : leaves.getPosition(leaves.getBlockCount());
     this.memory = memory;
     this.isDurable = isDurable;
     this.image = image;
   }
 
-  /** Creates the first handle on a base, which takes over {@code index} and {@code image}. */
-  static RowBase create(
-      BaseDirectory directory,
-      BaseIndex index,
-      RowMemory memory,
-      boolean isDurable,
-      @Nullable PagedBuffer image) {
-    return new RowBase(directory, index, memory, isDurable, image);
-  }
-
   /** Returns the base at offset 0, which has no rows and needs no file. */
   public static RowBase createEmpty(BaseDirectory directory, int programId, RowMemory memory) {
     BaseSummary summary = new BaseSummary(programId, 0, 0, Long.MIN_VALUE);
-    try (BaseIndex.Builder builder = new BaseIndex.Builder(memory)) {
-      BaseIndex index = builder.buildIndex(directory.partition(), summary, 0);
-      return create(directory, index, memory, true, new PagedBuffer(memory));
-    }
+    BaseIndex index = new BaseIndex(directory.partition(), summary, 0, memory);
+    return new RowBase(
+        directory, index, memory, true, new BlockTable(memory, 0), new PagedBuffer(memory));
   }
 
   /** Reads the index of a local file, and none of its rows. It blocks. */
   public static RowBase openFile(
       BaseDirectory directory, int programId, long offset, RowMemory memory) throws IOException {
     try (BaseFileReader file =
-        BaseFileReader.openLocal(directory, directory.getFileName(programId, offset))) {
-      return create(
-          directory,
-          file.readIndex(directory.partition(), programId, offset, memory),
-          memory,
-          true,
-          null);
+            BaseFileReader.openLocal(directory, directory.getFileName(programId, offset));
+        BlockTable leaves = new BlockTable(memory, 0)) {
+      BaseIndex index =
+          file.readIndex(
+              directory.partition(),
+              programId,
+              offset,
+              memory,
+              indexBytes -> memory.hasSpaceForLeaves(indexBytes) ? leaves : null);
+      boolean keepsLeaves = leaves.getBlockCount() > 0 && memory.hasSpaceForLeaves(0);
+      return new RowBase(
+          directory, index, memory, true, keepsLeaves ? leaves.retain() : null, null);
     }
   }
 
@@ -87,7 +85,7 @@ public final class RowBase implements AutoCloseable {
 
   /** Returns the off-heap memory of the index. */
   public long getIndexBytes() {
-    return index.getMemoryBytes();
+    return index.getMemoryBytes() + (leaves == null ? 0 : leaves.getMemoryBytes());
   }
 
   /** Returns false for an intermediate result that is only in memory. */
@@ -101,19 +99,24 @@ public final class RowBase implements AutoCloseable {
 
   @Override
   public void close() {
-    setImage(null);
+    releasePages(true);
     if (!isClosed) {
       isClosed = true;
-      index.release();
+      index.close();
     }
   }
 
   RowBase duplicate() {
-    index.retain();
     if (image != null) {
       image.retain();
     }
-    return new RowBase(directory, index, memory, isDurable, image);
+    return new RowBase(
+        directory,
+        index.retain(),
+        memory,
+        isDurable,
+        leaves == null ? null : leaves.retain(),
+        image);
   }
 
   BaseIndex getIndex() {
@@ -128,41 +131,91 @@ public final class RowBase implements AutoCloseable {
     return image == null ? 0 : image.getCapacity();
   }
 
-  /** Takes over {@code newImage}, or with null leaves the rows only in the file. */
-  void setImage(@Nullable PagedBuffer newImage) {
-    if (image != null) {
-      image.release();
-    }
-    image = newImage;
+  /** Returns all blocks, or null if the leaves of the index are only in the file. */
+  @Nullable BlockTable getLeaves() {
+    return leaves;
   }
 
-  /** Copies a block of a resident base into {@code destination}. */
-  void copyBlock(int block, byte[] destination) {
-    Objects.requireNonNull(image)
-        .readBytes(index.getPosition(block), destination, 0, index.getLength(block));
+  /**
+   * Takes the image and the leaves of {@code loaded}, another handle on this base, and closes it.
+   */
+  void adoptImage(RowBase loaded) {
+    releasePages(true);
+    image = loaded.image;
+    leaves = loaded.leaves;
+    loaded.image = null;
+    loaded.leaves = null;
+    loaded.close();
+  }
+
+  /** Frees the image, and the leaves too unless {@link RowMemory#hasSpaceForLeaves}. */
+  void evictImage() {
+    releasePages(!memory.hasSpaceForLeaves(0));
+  }
+
+  /**
+   * Returns the blocks among which {@code key} is. It blocks without the leaves. The caller closes
+   * them.
+   */
+  BlockTable findBlocks(byte[] key) throws IOException {
+    if (leaves != null) {
+      return leaves.retain();
+    }
+    if (index.getLeafCount() == 0) {
+      return new BlockTable(memory, 0);
+    }
+    try (BaseFileReader file = openReader()) {
+      return index.readLeaf(index.findLeaf(key), file);
+    }
   }
 
   /** Returns a cursor before the first row of a block. It blocks unless the base is resident. */
-  BlockCursor readBlock(int block) throws IOException {
-    byte[] bytes = new byte[index.getLength(block)];
-    try (BlockSource source = openBlocks()) {
-      source.readBlocks(index, block, block + 1, bytes);
+  BlockCursor readBlock(BlockTable blocks, int block) throws IOException {
+    byte[] bytes = new byte[blocks.getLength(block)];
+    try (BaseFileReader file = isResident() ? null : openReader()) {
+      readBlocks(file, blocks, block, block + 1, bytes);
     }
     BlockCursor cursor = new BlockCursor();
     cursor.reset(bytes, bytes.length);
     return cursor;
   }
 
-  /** Opens the image, or else the file, which blocks. */
-  BlockSource openBlocks() throws IOException {
-    PagedBuffer source = image;
-    if (source == null) {
-      return BaseFileReader.openLocal(
-          directory, directory.getFileName(getSummary().programId(), getOffset()));
+  /**
+   * Reads the blocks before {@code endBlock} from {@code file}, or from the image if that is null.
+   */
+  void readBlocks(
+      @Nullable BaseFileReader file,
+      BlockTable blocks,
+      int firstBlock,
+      int endBlock,
+      byte[] destination)
+      throws IOException {
+    if (file == null) {
+      copyBlocks(blocks, firstBlock, endBlock, destination);
+    } else {
+      file.readBlocks(0, blocks, firstBlock, endBlock, destination);
     }
-    return (_, firstBlock, endBlock, destination) -> {
-      long position = index.getPosition(firstBlock);
-      source.readBytes(position, destination, 0, (int) (index.getPosition(endBlock) - position));
-    };
+  }
+
+  void copyBlocks(BlockTable blocks, int firstBlock, int endBlock, byte[] destination) {
+    long position = blocks.getPosition(firstBlock);
+    Objects.requireNonNull(image)
+        .readBytes(position, destination, 0, (int) (blocks.getPosition(endBlock) - position));
+  }
+
+  BaseFileReader openReader() throws IOException {
+    return BaseFileReader.openLocal(
+        directory, directory.getFileName(getSummary().programId(), getOffset()));
+  }
+
+  private void releasePages(boolean includesLeaves) {
+    if (image != null) {
+      image.release();
+      image = null;
+    }
+    if (leaves != null && includesLeaves) {
+      leaves.close();
+      leaves = null;
+    }
   }
 }

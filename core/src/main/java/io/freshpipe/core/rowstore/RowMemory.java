@@ -21,10 +21,8 @@ public final class RowMemory implements AutoCloseable {
   /** Several tasks may each hold a row, its encoding and its source on the heap at once. */
   private static final int HEAP_BYTES_PER_ROW_BYTE = 32;
 
-  /** The indexes of bases may take this fraction of the limit before blocks are coalesced. */
+  /** The indexes of bases may take this fraction of the limit before leaves are evicted. */
   private static final double FULL_BASE_INDEX_FRACTION = 0.25;
-
-  private static final double BASE_INDEX_FRACTION_PER_DOUBLING = 1.0 / 32;
 
   private final PagePool pool = new PagePool();
   private final AtomicLong pageBytes = new AtomicLong();
@@ -77,18 +75,11 @@ public final class RowMemory implements AutoCloseable {
   }
 
   /**
-   * Returns the size up to which a new index coalesces adjacent blocks, or 0. It grows
-   * exponentially with the memory of all indexes of bases, up to the size that one row can give a
-   * block.
+   * Returns whether a base with no image may keep the leaves of its index, with {@code addedBytes}
+   * more.
    */
-  long computeCoalescedBlockBytes() {
-    double excess = (double) baseIndexBytes.get() / limitBytes - FULL_BASE_INDEX_FRACTION;
-    if (excess <= 0) {
-      return 0;
-    }
-    int doublingCount = (int) Math.ceil(excess / BASE_INDEX_FRACTION_PER_DOUBLING);
-    return (long)
-        Math.min(Math.scalb((double) BaseWriter.BLOCK_BYTES, doublingCount), (double) maxRowBytes);
+  boolean hasSpaceForLeaves(long addedBytes) {
+    return baseIndexBytes.get() + addedBytes <= limitBytes * FULL_BASE_INDEX_FRACTION;
   }
 
   /** Returns the size limit of one decoded row; see {@link RowState#isOversized}. */

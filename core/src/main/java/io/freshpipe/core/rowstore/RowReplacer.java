@@ -108,7 +108,7 @@ public final class RowReplacer implements Closeable {
   /** Returns null after the last chunk, and then starts again. */
   private @Nullable BlockCursor readChunk() throws IOException {
     if (scanner == null) {
-      scanner = new BaseScanner(base.getIndex(), base.openBlocks());
+      scanner = new BaseScanner(base);
     }
     if (scanner.readChunk() > 0) {
       return scanner.row;

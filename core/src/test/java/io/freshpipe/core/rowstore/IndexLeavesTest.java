@@ -2,14 +2,19 @@ package io.freshpipe.core.rowstore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
 import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-class CoalescedBlocksTest {
+/** Bases whose index exceeds {@code memory_limit}. */
+class IndexLeavesTest {
   private static final int ROW_COUNT = 20_000;
   private static final long LIMIT_BYTES = 128 << 10;
 
@@ -26,19 +31,56 @@ class CoalescedBlocksTest {
     try (RowBase base = openBase(smallMemory)) {
       assertThat(smallMemory.getReservedBytes()).isLessThan(LIMIT_BYTES);
       assertRows(base);
+      assertThat(smallMemory.getUsedBytes()).isLessThan(LIMIT_BYTES / 4);
     }
-    assertThat(smallMemory.computeCoalescedBlockBytes()).isZero();
+    assertThat(smallMemory.getUsedBytes()).isZero();
   }
 
   @Test
-  void fileWithCoalescedBlocksOpensWithAnyLimit() throws IOException {
+  void writtenBaseKeepsOnlyItsRoot() throws IOException {
     try (RowBase written = writeBase(smallMemory)) {
-      assertThat(smallMemory.getReservedBytes()).isLessThan(LIMIT_BYTES);
       assertRows(written);
+      assertThat(smallMemory.getUsedBytes()).isLessThan(LIMIT_BYTES / 4);
     }
 
     try (RowBase base = openBase(largeMemory)) {
       assertRows(base);
+    }
+  }
+
+  @Test
+  void leavesAreLoadedAndEvictedWithTheImage() throws IOException {
+    try (RowBase base = writeBase(smallMemory)) {
+      base.adoptImage(SlicedTask.runToCompletion(new LoadImageTask(base.duplicate())));
+      assertThat(base.isResident()).isTrue();
+      assertRows(base);
+
+      base.evictImage();
+
+      assertRows(base);
+      assertThat(smallMemory.getUsedBytes()).isLessThan(LIMIT_BYTES / 4);
+    }
+  }
+
+  @Test
+  void leafThatIsDamagedAfterOpeningDiscardsTheFile() throws IOException {
+    try (RowBase base = writeBase(smallMemory)) {
+      String name = directory.getFileName(1, 1);
+      byte[] content;
+      try (FileStore.Reader file = directory.files().openFile(name)) {
+        content = new byte[(int) file.getSizeBytes()];
+        file.readFully(0, content, 0, content.length);
+      }
+      content[content.length - BaseIndex.TRAILER_BYTES - 100] ^= 1;
+      try (FileStore.Writer file = directory.files().createFile(name)) {
+        file.write(content, 0, content.length);
+        file.publish();
+      }
+
+      assertThatThrownBy(() -> base.findBlocks(createKey(ROW_COUNT - 1)))
+          .isInstanceOf(MalformedDataException.class)
+          .hasMessageContaining("checksum");
+      assertThat(directory.listFiles()).isEmpty();
     }
   }
 
@@ -59,12 +101,15 @@ class CoalescedBlocksTest {
 
   private static void assertRows(RowBase base) throws IOException {
     for (int index = 0; index < ROW_COUNT; index += 97) {
-      BlockCursor row = base.readBlock(base.getIndex().findBlock(createKey(index)));
+      BlockCursor row;
+      try (BlockTable blocks = base.findBlocks(createKey(index))) {
+        row = base.readBlock(blocks, blocks.findBlock(createKey(index)));
+      }
       row.seekRow(createKey(index));
       assertThat(Arrays.copyOfRange(row.array, row.dataStart, row.dataStart + row.dataLength))
           .isEqualTo(createData(index));
     }
-    try (BaseScanner scanner = new BaseScanner(base.getIndex(), base.openBlocks())) {
+    try (BaseScanner scanner = new BaseScanner(base)) {
       for (int index = 0; index < ROW_COUNT; index++) {
         byte[] key = createKey(index);
         assertThat(scanner.nextRow()).isTrue();
