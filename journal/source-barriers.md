@@ -37,3 +37,10 @@ discards its reports when it detects a loss of time.
 - Every source must change, except a Java one that already calls `advanceTo` with its poll time.
 - A report whose issuer has died has no effect, so the source's age rises by one more round.
 - A source that is behind from its start has no age until it reaches its first barrier. It used to show its lag.
+
+## Results
+
+Three nodes and their clients shared three cores. Over HTTP, with 60 partitions and a different node for each call, the medians of 100 rounds were 3.4 ms for a
+barrier, 51 ms for a report, and 63 ms for the next read's bound. A report's answer waits 40 ms on purpose, so that this read includes it.
+
+`declared-sources.yaml` at load factor 0.15, with one node killed for 3 s, had no violation in 13,662 answers that were checked against `event_time`.

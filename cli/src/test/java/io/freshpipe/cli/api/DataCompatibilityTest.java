@@ -50,6 +50,9 @@ class DataCompatibilityTest {
           archivePath.endsWith("0.1.0-pre.zip") ? List.of() : listCheckpoints();
       fixture.startNodes();
       checkpoints.forEach(DataCompatibilityTest::assertConverted);
+      if (expected.has("served_results")) {
+        assertInvalidRecordIsListedAndCleared(fixture);
+      }
       for (LocalNode node : fixture.getCluster().getNodes()) {
         assertThat(
                 fixture
@@ -150,6 +153,15 @@ class DataCompatibilityTest {
         fixture,
         version,
         ArchivedOrderModel.computeResults(expected.path("served_results"), writes));
+  }
+
+  private static void assertInvalidRecordIsListedAndCleared(ClusterFixture fixture)
+      throws Exception {
+    JsonNode listing =
+        fixture.runSuccessfully("rejected", "logins", "--json", "--clear").parseJson();
+    assertThat(listing.findValuesAsString("value")).containsExactly("not JSON");
+    assertThat(fixture.runSuccessfully("rejected", "logins", "--json").parseJson().path("records"))
+        .isEmpty();
   }
 
   private List<Path> listCheckpoints() throws IOException {
