@@ -9,6 +9,7 @@ import com.google.protobuf.StringValue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,7 @@ class TopicIntegrationTest {
   static void startServers() throws Exception {
     kafka = new KafkaFixture(directory.resolve("kafka"));
     fixture = new ClusterFixture(directory, kafka.createNodeConfig());
+    fixture.getCluster().setExtraJvmOptions("-Xms128m", "-Xmx1g");
     fixture.startNodes();
     producer = createProducer(Map.of("bootstrap.servers", kafka.getAddress()));
   }
@@ -242,6 +244,63 @@ class TopicIntegrationTest {
     fixture.runSuccessfully(
         "apply", fixture.writeFile("none.yaml", "streams: {refused: {topic: none}}"));
     waitForTotal("refused", 0);
+  }
+
+  @Test
+  void staysFreshBesideANodeThatKafkaRefuses() throws Exception {
+    kafka.createTopic("covered", 3);
+    applyTopic("covered", "");
+    waitForTotal("covered", 0);
+    Path manifest = fixture.getCluster().getDirectory().resolve("cluster.json");
+
+    try {
+      Files.writeString(manifest, Files.readString(manifest).replace("secret", "expired"));
+      fixture.getCluster().restartNode(1);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(fixture.runSuccessfully("status").output())
+                      .containsPattern("Topic covered.*Authentication failed"));
+      for (int partition = 0; partition < 3; partition++) {
+        // The former reader continues for 2 s.
+        Thread.sleep(1500);
+        sendValue("covered", partition, createJson(1, Duration.ZERO));
+      }
+      waitForTotal("covered", 3);
+    } finally {
+      Files.writeString(manifest, Files.readString(manifest).replace("expired", "secret"));
+      fixture.getCluster().restartNode(1);
+      fixture.getCluster().waitUntilReady(1);
+    }
+  }
+
+  @Test
+  void readsAStalledPartitionsRecordsAgainAfterItsBufferWasFull() throws Exception {
+    kafka.createTopic("stalled", 1);
+    applyTopic("stalled", "");
+    waitForTotal("stalled", 0);
+    int partition = readView("stalled", 2000).at("/results/0/partition").asInt();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      assertThat(
+              fixture
+                  .callRoute(
+                      nodeId,
+                      "POST",
+                      "/v1/faults",
+                      "{\"stage\": \"log\", \"partition\": %d, \"delay_ms\": 8000, \"duration_ms\": 8000}"
+                          .formatted(partition))
+                  .status())
+          .isEqualTo(200);
+    }
+    // 30 MB, which is more than the readers' share of the heap.
+    for (int i = 0; i < 300; i++) {
+      sendValue(
+          "stalled",
+          0,
+          (new String(createJson(1, Duration.ZERO), UTF_8) + " ".repeat(100_000)).getBytes(UTF_8));
+    }
+    waitForTotal("stalled", 300);
   }
 
   private static String createPipeline(String name, String topicOptions) {

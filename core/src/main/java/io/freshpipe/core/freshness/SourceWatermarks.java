@@ -189,6 +189,14 @@ public final class SourceWatermarks {
     return SourceInstant.NONE;
   }
 
+  /** Returns the cluster time of a part's newest claim, or 0 if it has none. */
+  public long getClaimedMillis(SourceId id, SourcePart part) {
+    List<Receipt> receipts = getParts(id).getOrDefault(part, List.of());
+    return receipts.isEmpty()
+        ? 0
+        : receipts.getLast().claim().instants().commonValue().clusterMillis();
+  }
+
   private Map<SourcePart, List<Receipt>> getParts(SourceId id) {
     return partsBySource.getOrDefault(id, Map.of());
   }

@@ -289,6 +289,10 @@ public final class Node {
     monitor.setTopicReaders(statuses);
   }
 
+  public SourceWatermarks getSourceWatermarks() {
+    return context.getSourceWatermarks();
+  }
+
   public boolean isPartitionLeader(int partition) {
     RaftGroup group = replicaSet.findGroup(partition);
     return group != null && group.isLeader();

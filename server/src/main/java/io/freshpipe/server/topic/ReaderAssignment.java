@@ -11,8 +11,7 @@ import java.util.TreeMap;
 
 /**
  * Assigns one part of a topic to whichever node leads {@code anchorPartition}. So readers leave a
- * failed, slow or draining node as quickly as leaderships do, with no failure detector of their
- * own.
+ * failed, slow or draining node as quickly as leaderships do.
  */
 record ReaderAssignment(StreamSchema stream, SourcePart part, int anchorPartition) {
   /**

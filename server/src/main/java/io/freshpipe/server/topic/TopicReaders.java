@@ -2,6 +2,7 @@ package io.freshpipe.server.topic;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -12,6 +13,7 @@ import io.freshpipe.server.http.NodeGateway;
 import io.freshpipe.server.kafka.KafkaMetrics;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +55,7 @@ public final class TopicReaders {
 
   private record ReaderId(TopicKey key, SourcePart part) {}
 
-  private record RunningReader(ReaderThread thread, long assignedNanos) {}
+  private record RunningReader(ReaderThread thread, StandbyRule standby, long assignedNanos) {}
 
   public TopicReaders(Services services, Map<String, KafkaClusterConfig> clusters) {
     this.services = services;
@@ -71,11 +73,7 @@ public final class TopicReaders {
     updateNanos = System.nanoTime();
     for (ReaderAssignment assignment : assignments) {
       if (services.node().isPartitionLeader(assignment.anchorPartition())) {
-        readers.compute(
-            new ReaderId(TopicKey.of(assignment.stream()), assignment.part()),
-            (_, running) ->
-                new RunningReader(
-                    running == null ? startReader(assignment) : running.thread(), updateNanos));
+        runAssignment(assignment.stream(), assignment.part());
       }
     }
     readers.forEach(
@@ -95,11 +93,36 @@ public final class TopicReaders {
             readers.values().stream().map(reader -> reader.thread().getStatus()).toList());
   }
 
-  private ReaderThread startReader(ReaderAssignment assignment) {
-    StreamSchema stream = assignment.stream();
+  private void runAssignment(StreamSchema stream, SourcePart part) {
+    SourcePart nextPart = new SourcePart((part.index() + 1) % part.count(), part.count());
+    SourceWatermarks claims = services.node().getSourceWatermarks();
+    SourceWatermarks.SourceId id =
+        new SourceWatermarks.SourceId(stream.id(), stream.getTopic().getSourceName());
+    if (renewReader(stream, part)
+        .standby()
+        .updateClaims(
+            claims.getClaimedMillis(id, part),
+            claims.getClaimedMillis(id, nextPart),
+            updateNanos)) {
+      renewReader(stream, nextPart);
+    }
+  }
+
+  private RunningReader renewReader(StreamSchema stream, SourcePart part) {
+    return Objects.requireNonNull(
+        readers.compute(
+            new ReaderId(TopicKey.of(stream), part),
+            (_, running) ->
+                running == null
+                    ? new RunningReader(
+                        startReader(stream, part), new StandbyRule(updateNanos), updateNanos)
+                    : new RunningReader(running.thread(), running.standby(), updateNanos)));
+  }
+
+  private ReaderThread startReader(StreamSchema stream, SourcePart part) {
     return new ReaderThread(
         stream,
-        assignment.part(),
+        part,
         clusters.get(stream.getTopic().cluster()),
         new NodeReaderHost(stream, services),
         () -> services.heapBytes() / Math.max(1, readers.size()));
