@@ -62,6 +62,9 @@ class DataCompatibilityTest {
             .contains(node.httpUrl());
       }
       assertResults(fixture, 1, expected.path("results"));
+      if (expected.has("session_token")) {
+        assertTokenIsRefusedOnce(fixture, expected);
+      }
 
       List<String> events = Files.readAllLines(archive.getPath("events.jsonl"));
       assertThat(fixture.writePayments(events.toArray()))
@@ -210,6 +213,21 @@ class DataCompatibilityTest {
         assertFeatures(answer.path("results").path(index), expectedResults.path(index));
       }
     }
+  }
+
+  private static void assertTokenIsRefusedOnce(ClusterFixture fixture, JsonNode expected)
+      throws Exception {
+    ObjectNode request = JSON.createObjectNode().put("timeout_ms", 20_000);
+    request
+        .withArrayProperty("reads")
+        .add(((ObjectNode) expected.at("/results/0").deepCopy()).retain("view", "key"));
+    request.set("session_token", expected.path("session_token"));
+    JsonNode refusal = fixture.callRoute(1, "POST", "/v1/context", request.toString()).json();
+    assertThat(refusal.at("/results/0/cause").asString()).isEqualTo("CLUSTER_RESTORED");
+
+    request.set("session_token", refusal.path("session_token"));
+    JsonNode answer = fixture.callRoute(2, "POST", "/v1/context", request.toString()).json();
+    assertThat(answer.path("status").asString()).as("%s", answer).isEqualTo("FRESH");
   }
 
   private static void assertFeatures(JsonNode result, JsonNode expectedResult) {

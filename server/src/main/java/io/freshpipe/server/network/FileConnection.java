@@ -44,7 +44,7 @@ final class FileConnection implements Closeable {
     output = stream.getOutputStream();
     sendRequest(directory.createHello(nodeId, true, 0).encodeHello());
     PeerHello.Reply reply = PeerHello.Reply.decodeReply(readBytes(readFrameLength()));
-    String refusalReason = directory.checkReply(nodeId, reply, /* fileTransfer= */ true);
+    String refusalReason = directory.checkReply(nodeId, reply);
     if (refusalReason != null) {
       throw new IOException("the connection with node " + nodeId + " is refused: " + refusalReason);
     }

@@ -140,7 +140,7 @@ public final class PeerDirectory {
   }
 
   /** Returns why either end refuses a connection that this node dialed, or null. */
-  @Nullable String checkReply(int peerId, PeerHello.Reply reply, boolean fileTransfer) {
+  @Nullable String checkReply(int peerId, PeerHello.Reply reply) {
     if (reply.isRetired()) {
       onRetired.accept("node " + peerId + " reports that " + reply.refusalReason());
     }

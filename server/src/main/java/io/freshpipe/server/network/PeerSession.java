@@ -116,7 +116,7 @@ final class PeerSession {
 
   /** Returns why either end refuses a connection that this node dialed, or null. */
   @Nullable String checkReply(PeerHello.Reply reply) {
-    String refusal = transport.getDirectory().checkReply(peerId, reply, /* fileTransfer= */ false);
+    String refusal = transport.getDirectory().checkReply(peerId, reply);
     if (refusal == null) {
       refusal = findDuplicateRefusal(reply.identity());
     }
