@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param receivedNanos no earlier than the delivery of the result
  * @param latest whether the read had {@code latest} consistency
  * @param features called only if the values are checked
+ * @param written the event of a decision with {@code write}
  */
 public record Answer(
     int clientIndex,
@@ -27,7 +28,8 @@ public record Answer(
     long boundMillis,
     long offset,
     long evaluatedAt,
-    Supplier<Map<String, @Nullable Object>> features) {
+    Supplier<Map<String, @Nullable Object>> features,
+    @Nullable TrackedWrite written) {
   /** The freshness budget of every read. */
   public static final long BUDGET_MILLIS = 2000;
 

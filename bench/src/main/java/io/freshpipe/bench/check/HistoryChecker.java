@@ -43,6 +43,8 @@ public final class HistoryChecker {
   private long answerCount;
   private long acknowledgmentCount;
   private long readBackCount;
+  private long positionCount;
+  private long fallbackCount;
 
   /** Each session that reads has an index below {@code clientCount}. */
   public HistoryChecker(
@@ -227,6 +229,33 @@ public final class HistoryChecker {
     advanceTime(answer.receivedNanos());
   }
 
+  /** Checks a decision's answer that has {@code before_write}, which fixes its event's offset. */
+  public void checkBeforeWrite(Answer answer) {
+    positionCount++;
+    long offset = answer.offset() + 1;
+    for (KeyWrite write : Objects.requireNonNull(answer.written()).keyWrites) {
+      if (write.keySpace.getId() != answer.view().keySpace().getId()) {
+        continue;
+      }
+      if (offset > write.offset || (write.exactOffset && offset != write.offset)) {
+        reportAnswer(
+            Violation.Kind.WRONG_POSITION,
+            answer,
+            "its event was acknowledged with offset " + write.offset);
+      } else {
+        write.offset = offset;
+        write.exactOffset = true;
+      }
+    }
+    checkAnswer(answer);
+  }
+
+  /** Checks a decision's answer that lacks {@code before_write}. */
+  public void checkFallback(Answer answer) {
+    fallbackCount++;
+    checkAnswer(answer);
+  }
+
   /** Skips the value checks of decisions, since another generator writes these keys. */
   public void skipValueChecks() {
     hasAllOffsets = false;
@@ -263,6 +292,8 @@ public final class HistoryChecker {
     counts.put("stored_record_count", eventCounts.getRecordCount());
     counts.put("checked_acknowledgment_count", acknowledgmentCount);
     counts.put("checked_answer_count", answerCount);
+    counts.put("checked_position_count", positionCount);
+    counts.put("not_before_write_count", fallbackCount);
     valueChecker.exportCounts(counts);
     if (eventTimeChecker != null) {
       counts.put("event_time_checked_answer_count", eventTimeChecker.getCheckedCount());

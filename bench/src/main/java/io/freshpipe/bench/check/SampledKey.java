@@ -2,6 +2,7 @@ package io.freshpipe.bench.check;
 
 import io.freshpipe.bench.oracle.LoggedEvent;
 import io.freshpipe.bench.oracle.ViewOracle;
+import io.freshpipe.bench.workload.GeneratedEvent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -163,11 +164,13 @@ final class SampledKey {
       settled = Objects.requireNonNull(oraclesByView.get(answer.view().id())).createKeyState();
     }
     Map<String, @Nullable Object> actual = answer.features().get();
-    List<String> closest = settled.findMismatches(included, answer.evaluatedAt(), actual);
+    GeneratedEvent written = answer.written() == null ? null : answer.written().getEvent();
+    List<String> closest = settled.findMismatches(included, answer.evaluatedAt(), written, actual);
     for (int subset = 1; subset < 1 << ambiguous.size() && !closest.isEmpty(); subset++) {
       List<LoggedEvent> events = new ArrayList<>(included);
       BitSet.valueOf(new long[] {subset}).stream().forEach(bit -> events.add(ambiguous.get(bit)));
-      List<String> mismatches = settled.findMismatches(events, answer.evaluatedAt(), actual);
+      List<String> mismatches =
+          settled.findMismatches(events, answer.evaluatedAt(), written, actual);
       closest = mismatches.size() < closest.size() ? mismatches : closest;
     }
     return closest;

@@ -14,6 +14,8 @@ public record Violation(Kind kind, String detail) {
     FALSELY_FRESH,
     BACKWARD_READ,
     WRITE_ORDER,
+    /** A {@code before_write} answer is not at the offset just before its event. */
+    WRONG_POSITION,
     WRONG_VALUE,
     VALID_EVENT_REJECTED,
     /** A key or version could not be read back, so its writes are not shown to be kept. */

@@ -21,6 +21,8 @@ abstract class Accumulator {
     return switch (feature.function()) {
       case "count_distinct" -> new DistinctAccumulator(feature);
       case "first", "last", "last_n" -> new OrderedAccumulator(feature);
+      case "quantile", "top_k" -> new FrequencyAccumulator(feature);
+      case "decayed_sum" -> new DecayAccumulator(feature);
       default -> new NumericAccumulator(feature);
     };
   }
@@ -31,8 +33,8 @@ abstract class Accumulator {
   abstract void evictBefore(long firstBucket);
 
   /**
-   * Evaluates the buckets from {@code firstBucket} on, together with {@code recent}, whose samples
-   * are all in the window. The state does not change.
+   * Evaluates the window at {@code evaluatedAt}, together with {@code recent}, whose samples are
+   * all in the window. The state does not change.
    */
-  abstract Expectation evaluate(long firstBucket, List<Sample> recent);
+  abstract Expectation evaluate(long evaluatedAt, List<Sample> recent);
 }

@@ -40,7 +40,8 @@ final class DistinctAccumulator extends Accumulator {
   }
 
   @Override
-  Expectation evaluate(long firstBucket, List<Sample> recent) {
+  Expectation evaluate(long evaluatedAt, List<Sample> recent) {
+    long firstBucket = feature.computeFirstBucket(evaluatedAt);
     long count =
         countValues(firstBucket)
             + recent.stream()

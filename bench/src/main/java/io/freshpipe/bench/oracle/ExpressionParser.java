@@ -1,21 +1,27 @@
 package io.freshpipe.bench.oracle;
 
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoField;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the SQL forms that workloads use: names, literals, {@code + - * /}, comparisons, {@code
- * and}, {@code or}, {@code not} and {@code nullif}. It shares no code with the engine's compiler.
+ * and}, {@code or}, {@code not} and a few functions. It shares no code with the engine's compiler.
  */
 final class ExpressionParser {
-  private static final Pattern TOKEN = Pattern.compile("'[^']*'|\\d+\\.\\d+|\\w+|<>|<=|>=|\\S");
+  private static final Pattern TOKEN = Pattern.compile("'[^']*'|\\d+\\.\\d+|[\\w.]+|<>|<=|>=|\\S");
 
   /** Binary operators, from the lowest precedence to the highest. */
   private static final List<Set<String>> OPERATORS =
@@ -27,6 +33,7 @@ final class ExpressionParser {
           Set.of("*", "/"));
 
   private static final int COMPARISON_LEVEL = 2;
+  private static final double EARTH_RADIUS_KM = 6371.0088;
 
   private final String text;
   private final List<String> columnNames;
@@ -78,8 +85,8 @@ final class ExpressionParser {
       expectToken(")");
       return inner;
     }
-    if (token.equalsIgnoreCase("nullif")) {
-      return parseNullIf();
+    if (peekToken().equals("(")) {
+      return parseCall(token.toLowerCase(Locale.ROOT));
     }
     if (token.equals(timeName)) {
       return (_, time) -> time;
@@ -92,17 +99,63 @@ final class ExpressionParser {
     return (_, _) -> literal;
   }
 
-  private Expression parseNullIf() {
-    expectToken("(");
-    Expression value = parseLevel(0);
-    expectToken(",");
-    Expression excluded = parseLevel(0);
+  private Expression parseCall(String name) {
+    List<Expression> arguments = new ArrayList<>();
+    do {
+      tokens.remove();
+      arguments.add(parseLevel(0));
+    } while (peekToken().equals(","));
     expectToken(")");
+    if (name.equals("nullif") && arguments.size() == 2) {
+      return (columns, time) -> {
+        Object result = arguments.getFirst().evaluate(columns, time);
+        Object equal = applyOperator("=", result, arguments.getLast().evaluate(columns, time));
+        return Boolean.TRUE.equals(equal) ? null : result;
+      };
+    }
+    Function<List<Object>, Object> function =
+        switch (name + "/" + arguments.size()) {
+          case "list_contains/2" ->
+              values -> ((List<?>) values.getFirst()).contains(values.getLast());
+          case "haversine_km/4" -> ExpressionParser::computeDistanceKm;
+          case "date_part/3" -> this::extractDatePart;
+          default -> throw createError(name);
+        };
     return (columns, time) -> {
-      Object result = value.evaluate(columns, time);
-      Object equal = applyOperator("=", result, excluded.evaluate(columns, time));
-      return Boolean.TRUE.equals(equal) ? null : result;
+      List<Object> values = new ArrayList<>();
+      for (Expression argument : arguments) {
+        Object value = argument.evaluate(columns, time);
+        if (value == null) {
+          return null;
+        }
+        values.add(value);
+      }
+      return function.apply(values);
     };
+  }
+
+  private Object extractDatePart(List<Object> values) {
+    ZonedDateTime time =
+        Instant.ofEpochMilli((Long) values.get(1)).atZone(ZoneId.of((String) values.get(2)));
+    return switch ((String) values.getFirst()) {
+      case "hour" -> time.getLong(ChronoField.HOUR_OF_DAY);
+      case "isodow" -> time.getLong(ChronoField.DAY_OF_WEEK);
+      case "doy" -> time.getLong(ChronoField.DAY_OF_YEAR);
+      default -> throw createError((String) values.getFirst());
+    };
+  }
+
+  /** Uses the chord between the two points, where the engine uses the haversine formula. */
+  private static Object computeDistanceKm(List<Object> values) {
+    double[] radians =
+        values.stream()
+            .mapToDouble(value -> Math.toRadians(((Number) value).doubleValue()))
+            .toArray();
+    double longitudeDifference = radians[3] - radians[1];
+    double x = Math.cos(radians[2]) * Math.cos(longitudeDifference) - Math.cos(radians[0]);
+    double y = Math.cos(radians[2]) * Math.sin(longitudeDifference);
+    double z = Math.sin(radians[2]) - Math.sin(radians[0]);
+    return 2 * EARTH_RADIUS_KM * Math.asin(Math.sqrt(x * x + y * y + z * z) / 2);
   }
 
   private Object parseLiteral(String token) {

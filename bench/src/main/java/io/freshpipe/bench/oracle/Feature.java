@@ -21,7 +21,9 @@ record Feature(
     Expression where,
     long windowMillis,
     long resolutionMillis,
-    int length) {
+    int length,
+    double quantile,
+    long halfLifeMillis) {
   private static final Set<String> FUNCTIONS =
       Set.of(
           "count",
@@ -33,7 +35,10 @@ record Feature(
           "first",
           "last",
           "last_n",
-          "count_distinct");
+          "count_distinct",
+          "quantile",
+          "top_k",
+          "decayed_sum");
 
   static Feature compile(String name, WorkloadFile.FeatureSpec spec, StreamModel stream) {
     if (!FUNCTIONS.contains(spec.function())) {
@@ -51,7 +56,9 @@ record Feature(
         spec.resolution() == null
             ? Math.max(1, window / 30)
             : Durations.parse(spec.resolution()).toMillis(),
-        Objects.requireNonNullElse(spec.n(), 1));
+        Objects.requireNonNullElse(spec.n(), 1),
+        Objects.requireNonNullElse(spec.quantile(), 0.0),
+        spec.halfLife() == null ? 0 : Durations.parse(spec.halfLife()).toMillis());
   }
 
   private static Expression compileExpression(@Nullable String text, StreamModel stream) {

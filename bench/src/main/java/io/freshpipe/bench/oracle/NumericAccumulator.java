@@ -26,7 +26,8 @@ final class NumericAccumulator extends Accumulator {
   }
 
   @Override
-  Expectation evaluate(long firstBucket, List<Sample> recent) {
+  Expectation evaluate(long evaluatedAt, List<Sample> recent) {
+    long firstBucket = feature.computeFirstBucket(evaluatedAt);
     Moments total = new Moments();
     buckets.tailMap(firstBucket).values().forEach(total::addMoments);
     recent.forEach(sample -> total.addValue(sample.value()));

@@ -44,7 +44,8 @@ final class OrderedAccumulator extends Accumulator {
   }
 
   @Override
-  Expectation evaluate(long firstBucket, List<Sample> recent) {
+  Expectation evaluate(long evaluatedAt, List<Sample> recent) {
+    long firstBucket = feature.computeFirstBucket(evaluatedAt);
     List<Sample> candidates = new ArrayList<>();
     for (List<Sample> bucket : buckets.tailMap(firstBucket).values()) {
       bucket.forEach(sample -> insertCandidate(candidates, sample));

@@ -1,12 +1,16 @@
 package io.freshpipe.bench.oracle;
 
+import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.bench.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a view's expected values from events, with no code from the engine. */
@@ -15,7 +19,8 @@ public final class ViewOracle {
   private static final long EVICTION_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
 
   private final List<Feature> features = new ArrayList<>();
-  private final List<String> featureNames;
+  private final List<String> requestNames;
+  private final Map<Integer, List<Expression>> groupPartsByStream = new HashMap<>();
   private final Map<String, Expression> derived = new LinkedHashMap<>();
 
   public ViewOracle(Workload workload, ViewModel view) {
@@ -24,13 +29,24 @@ public final class ViewOracle {
         .forEach(
             (name, spec) ->
                 features.add(Feature.compile(name, spec, workload.getStream(spec.stream()))));
-    featureNames = List.copyOf(view.spec().features().keySet());
+    for (Feature feature : features) {
+      List<String> fieldNames = workload.getStreams().get(feature.streamId()).fieldNames();
+      groupPartsByStream.put(
+          feature.streamId(),
+          Objects.requireNonNullElse(view.spec().groupBy(), List.<String>of()).stream()
+              .map(text -> ExpressionParser.parse(text, fieldNames, "event_time"))
+              .toList());
+    }
+    requestNames =
+        view.spec().request() == null ? List.of() : List.copyOf(view.spec().request().keySet());
+    List<String> columnNames = new ArrayList<>(view.spec().features().keySet());
+    requestNames.forEach(name -> columnNames.add("request." + name));
     if (view.spec().derived() != null) {
       view.spec()
           .derived()
           .forEach(
               (name, text) ->
-                  derived.put(name, ExpressionParser.parse(text, featureNames, "evaluated_at")));
+                  derived.put(name, ExpressionParser.parse(text, columnNames, "evaluated_at")));
     }
   }
 
@@ -45,13 +61,23 @@ public final class ViewOracle {
 
   /** The settled events of one key, in memory that does not grow with their count. */
   public final class KeyState {
-    private final List<Accumulator> accumulators =
-        features.stream().map(Accumulator::create).toList();
+    private final Map<List<@Nullable Object>, List<Accumulator>> accumulatorsByGroup =
+        new HashMap<>();
 
     private KeyState() {}
 
     /** Adds events that every later comparison includes. */
     public void addEvents(List<LoggedEvent> events) {
+      events.stream()
+          .collect(Collectors.groupingBy(logged -> computeGroup(logged.event())))
+          .forEach(
+              (group, groupEvents) ->
+                  addToGroup(
+                      accumulatorsByGroup.computeIfAbsent(group, _ -> createAccumulators()),
+                      groupEvents));
+    }
+
+    private void addToGroup(List<Accumulator> accumulators, List<LoggedEvent> events) {
       long newestTime = events.stream().mapToLong(e -> e.event().eventTime()).max().orElse(0);
       for (Accumulator accumulator : accumulators) {
         long firstBucket =
@@ -66,15 +92,34 @@ public final class ViewOracle {
         List<LoggedEvent> recent,
         long evaluatedAt,
         Map<String, ? extends @Nullable Object> actual) {
+      return findMismatches(recent, evaluatedAt, null, actual);
+    }
+
+    /** The same for a read whose group and request fields come from {@code written}. */
+    public List<String> findMismatches(
+        List<LoggedEvent> recent,
+        long evaluatedAt,
+        @Nullable GeneratedEvent written,
+        Map<String, ? extends @Nullable Object> actual) {
+      List<@Nullable Object> group = computeGroup(written);
+      List<Accumulator> accumulators =
+          Objects.requireNonNullElseGet(
+              accumulatorsByGroup.get(group), ViewOracle.this::createAccumulators);
+      List<LoggedEvent> groupEvents =
+          recent.stream().filter(logged -> computeGroup(logged.event()).equals(group)).toList();
       List<String> mismatches = new ArrayList<>();
-      @Nullable Object[] columns = new Object[features.size()];
-      for (int index = 0; index < columns.length; index++) {
+      @Nullable Object[] columns = new Object[features.size() + requestNames.size()];
+      for (int index = 0; written != null && index < requestNames.size(); index++) {
+        int fieldIndex = written.stream().fieldNames().indexOf(requestNames.get(index));
+        columns[features.size() + index] = fieldIndex < 0 ? null : written.values()[fieldIndex];
+      }
+      for (int index = 0; index < features.size(); index++) {
         Feature feature = features.get(index);
         long firstBucket = feature.computeFirstBucket(evaluatedAt);
         Expectation expected =
             accumulators
                 .get(index)
-                .evaluate(firstBucket, extractSamples(feature, recent, firstBucket));
+                .evaluate(evaluatedAt, extractSamples(feature, groupEvents, firstBucket));
         columns[index] = actual.get(feature.name());
         compareValue(feature.name(), expected, actual, mismatches);
       }
@@ -92,6 +137,20 @@ public final class ViewOracle {
       }
       return mismatches;
     }
+  }
+
+  private List<Accumulator> createAccumulators() {
+    return features.stream().map(Accumulator::create).toList();
+  }
+
+  private List<@Nullable Object> computeGroup(@Nullable GeneratedEvent event) {
+    List<@Nullable Object> group = new ArrayList<>();
+    if (event != null) {
+      for (Expression part : groupPartsByStream.getOrDefault(event.stream().id(), List.of())) {
+        group.add(part.evaluate(event.values(), event.eventTime()));
+      }
+    }
+    return group;
   }
 
   private static List<Accumulator.Sample> extractSamples(

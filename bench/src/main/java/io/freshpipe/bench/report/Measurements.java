@@ -20,6 +20,9 @@ public final class Measurements {
   /** A decision that is answered later than this after it was due has an infinite context age. */
   public static final long DECISION_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** The same for a decision with {@code write}. */
+  public static final long WRITE_DECISION_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** The histogram value that stands for infinity. */
   static final long INFINITE = 1L << 32;
 
@@ -71,10 +74,12 @@ public final class Measurements {
   private long notFreshCount;
   private long acknowledgedCount;
   private long arrivedAcknowledgmentCount;
+  private final long deadlineNanos;
   private long duplicateCount;
   private long refusedCount;
 
-  public Measurements(Schedule schedule, int partitionCount) {
+  public Measurements(Schedule schedule, int partitionCount, long deadlineNanos) {
+    this.deadlineNanos = deadlineNanos;
     this.schedule = schedule;
     timeline = new Timeline(schedule);
     lastAckNanosByPartition = new long[partitionCount];
@@ -103,7 +108,7 @@ public final class Measurements {
 
   public void recordDecision(
       String client, long dueNanos, long receivedNanos, List<KeyResult> results) {
-    String lateFailure = receivedNanos - dueNanos > DECISION_DEADLINE_NANOS ? "late" : null;
+    String lateFailure = receivedNanos - dueNanos > deadlineNanos ? "late" : null;
     String failure = lateFailure;
     long bound = -1;
     boolean answered = true;

@@ -43,6 +43,12 @@ public final class Report {
     figures.putAll(result.maxima());
     figures.putAll(result.facts());
     figures.putAll(result.counts());
+    long decisionCount = result.counts().getOrDefault("sent_decision_count", 0L);
+    figures.put(
+        "client_frames_per_decision",
+        decisionCount == 0
+            ? null
+            : (double) result.counts().getOrDefault("client_frame_count", 0L) / decisionCount);
   }
 
   /** Returns a figure: null if it was not measured, and an infinite Double if it is infinite. */

@@ -94,6 +94,7 @@ public final class BenchRun {
     if (options.topics() != null && workload.getFile().load().expiryWindow() != null) {
       throw new IllegalArgumentException("--topics needs a workload without expiry_window");
     }
+    checkDecisionOptions(workload, options);
     RunClock clock = new RunClock();
     Recorder recorder = new Recorder(workload, options.decisionClientCount() + 1, listener);
     try (TaskGroup tasks = new TaskGroup()) {
@@ -104,6 +105,30 @@ public final class BenchRun {
       // The phases have their own thread, so that a failure of any other thread ends the wait.
       tasks.awaitTasks(List.of(tasks.startTask("phases", run::runPhases)));
       return run.result;
+    }
+  }
+
+  private static void checkDecisionOptions(Workload workload, RunOptions options) {
+    boolean hasGroups = workload.getViews().stream().anyMatch(view -> view.spec().hasGroups());
+    if (hasGroups && (!options.decides() || options.seededHistory() != null)) {
+      throw new IllegalArgumentException(
+          "a workload with group_by needs --decide, and cannot use --seeded-history");
+    }
+    if (!options.decides()) {
+      return;
+    }
+    if (options.loadInterface() == LoadInterface.KAFKA
+        || workload.getFile().sources() != null
+        || options.generator().writerCount() < options.generator().count()) {
+      throw new IllegalArgumentException(
+          "--decide cannot be combined with Kafka, sources or --writer-count");
+    }
+    if (workload.getDecidedShare() > 1
+        || !workload.getViews().stream()
+            .allMatch(
+                view -> workload.getStreams().getFirst().keySpaces().contains(view.keySpace()))) {
+      throw new IllegalArgumentException(
+          "--decide needs a first stream with an event for each decision, and a key for each view");
     }
   }
 
@@ -197,18 +222,29 @@ public final class BenchRun {
   }
 
   private DecisionReader createReader(FreshpipeClient client) {
+    EventEncoder encoder = new EventEncoder(workload, client::newEventBuilder);
     return options.loadInterface() == LoadInterface.HTTP
         ? new HttpDecisionReader(connectHttpClient())
-        : reads -> client.read(reads, DecisionDriver.READ_OPTIONS);
+        : (reads, write) ->
+            write == null
+                ? client.read(reads, DecisionDriver.READ_OPTIONS)
+                : client.decide(
+                    encoder.encodeWrites(List.of(write)).getFirst(),
+                    reads,
+                    DecisionDriver.READ_OPTIONS);
   }
 
   /** Adds counts that include the warm-up. Over HTTP, the nodes hedge instead. */
-  private void exportHedgeCounts(List<FreshpipeClient> deciders) {
+  private void exportClientCounts(List<FreshpipeClient> deciders, List<DecisionDriver> drivers) {
     if (options.loadInterface() == LoadInterface.HTTP) {
       return;
     }
+    result
+        .counts()
+        .put("sent_decision_count", drivers.stream().mapToLong(DecisionDriver::getSentCount).sum());
     for (FreshpipeClient client : deciders) {
       ClientMetrics metrics = client.getMetrics();
+      result.counts().merge("client_frame_count", metrics.sentFrameCount(), Long::sum);
       result.counts().merge("hedge_sent_count", metrics.hedgedReadCount(), Long::sum);
       result.counts().merge("hedge_won_count", metrics.wonHedgeCount(), Long::sum);
       result.counts().merge("hedge_refused_count", metrics.refusedHedgeCount(), Long::sum);
@@ -222,6 +258,7 @@ public final class BenchRun {
         options.topics() != null
             ? "topic"
             : options.loadInterface().name().toLowerCase(Locale.ROOT));
+    facts.put("decide", options.decides());
     facts.put("node_count", workload.getScale().nodeCount());
     facts.put("partition_count", context.admin().getPartitionCount());
     facts.put("duration_s", options.duration().toMillis() / 1000.0);
@@ -280,7 +317,13 @@ public final class BenchRun {
     }
     List<@Nullable ProducerSources> sources = openSources(producers);
     Schedule schedule = createSchedule();
-    Measurements measurements = new Measurements(schedule, context.admin().getPartitionCount());
+    Measurements measurements =
+        new Measurements(
+            schedule,
+            context.admin().getPartitionCount(),
+            options.decides()
+                ? Measurements.WRITE_DECISION_DEADLINE_NANOS
+                : Measurements.DECISION_DEADLINE_NANOS);
     ProbeReader probes = new ProbeReader(context, measurements, observer);
     List<TaskGroup.Task> drivers = new ArrayList<>();
     for (int index = 0; index < producers.size(); index++) {
@@ -296,11 +339,20 @@ public final class BenchRun {
                   sources.get(index))
               ::sendEvents);
     }
+    List<DecisionDriver> decisionDrivers = new ArrayList<>();
     for (int index = 0; index < deciders.size(); index++) {
-      drivers.add(
-          new DecisionDriver(
-                  context, schedule, measurements, createReader(deciders.get(index)), index)
-              ::sendDecisions);
+      FreshpipeClient client = deciders.get(index);
+      DecisionWrites writes =
+          options.decides()
+              ? new DecisionWrites(
+                  context,
+                  measurements,
+                  createSender(client, index),
+                  ProducerDriver.createPartitioner(workload, observer.getRoutingTable()))
+              : null;
+      decisionDrivers.add(
+          new DecisionDriver(context, schedule, measurements, createReader(client), writes, index));
+      drivers.add(decisionDrivers.getLast()::sendDecisions);
     }
     ReplayDriver replays =
         new ReplayDriver(context, schedule, measurements.getTimeline(), observer);
@@ -321,7 +373,7 @@ public final class BenchRun {
     TaskGroup tasks = context.tasks();
     tasks.awaitTasks(drivers.stream().map(driver -> tasks.startTask("driver", driver)).toList());
     probes.awaitProbes();
-    exportHedgeCounts(deciders);
+    exportClientCounts(deciders, decisionDrivers);
     exportFigures(context.recorder().queryState(() -> measurements), replays);
   }
 

@@ -36,10 +36,12 @@ final class ClusterSetup {
           new WorkloadFile.StreamSpec(
               "2d", Map.of("run_id", "string"), Map.of("generator_group", "run_id")));
       WorkloadFile.FeatureSpec count =
-          new WorkloadFile.FeatureSpec(BARRIER_NAME, "count", null, null, "1d", null, null);
+          new WorkloadFile.FeatureSpec(
+              BARRIER_NAME, "count", null, null, "1d", null, null, null, null);
       views.put(
           BARRIER_NAME,
-          new WorkloadFile.ViewSpec(1, "generator_group", Map.of("arrival_count", count), null));
+          new WorkloadFile.ViewSpec(
+              1, "generator_group", Map.of("arrival_count", count), null, null, null));
     }
     Set<String> unreadyViews = new TreeSet<>(views.keySet());
     if (context.options().generator().index() == 0) {

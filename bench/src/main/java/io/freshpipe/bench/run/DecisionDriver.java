@@ -1,6 +1,8 @@
 package io.freshpipe.bench.run;
 
+import io.freshpipe.bench.check.Answer;
 import io.freshpipe.bench.check.HistoryChecker;
+import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.bench.report.Measurements;
 import io.freshpipe.bench.report.Schedule;
 import io.freshpipe.bench.workload.EventGenerator;
@@ -15,6 +17,9 @@ import io.freshpipe.protocol.message.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One decision client's thread. A decision reads one key of every view. */
 final class DecisionDriver {
@@ -32,22 +37,26 @@ final class DecisionDriver {
   private final RunContext context;
   private final Measurements measurements;
   private final DecisionReader reader;
+  private final @Nullable DecisionWrites writes;
   private final int index;
   private final String name;
   private final Pacer pacer;
   private final long tickNanos;
   private final EventGenerator generator;
   private final PendingRequests pending = new PendingRequests();
+  private long sentCount;
 
   DecisionDriver(
       RunContext context,
       Schedule schedule,
       Measurements measurements,
       DecisionReader reader,
+      @Nullable DecisionWrites writes,
       int index) {
     this.context = context;
     this.measurements = measurements;
     this.reader = reader;
+    this.writes = writes;
     this.index = index;
 
     Generator process = context.options().generator();
@@ -81,27 +90,63 @@ final class DecisionDriver {
       } else {
         sendDecision(dueNanos, sentNanos);
       }
+      if (writes != null) {
+        writes.resendUnknownEvents(pending);
+      }
     }
     pending.awaitResponses("decisions");
+    if (writes != null) {
+      writes.resendUnknownEvents(pending);
+      pending.awaitResponses("writes");
+    }
+  }
+
+  /** Returns the decisions that were sent, in the warm-up too. Call it after the thread's end. */
+  long getSentCount() {
+    return sentCount;
   }
 
   private void sendDecision(long dueNanos, long sentNanos) {
-    int[] keys = generator.sampleDecisionKeys(pacer.computeElapsedMillis(dueNanos));
+    long elapsedMillis = pacer.computeElapsedMillis(dueNanos);
+    TrackedWrite write =
+        writes == null
+            ? null
+            : new TrackedWrite(
+                generator.createDecisionEvent(System.currentTimeMillis(), elapsedMillis),
+                sentNanos);
+    int[] keys =
+        write == null ? generator.sampleDecisionKeys(elapsedMillis) : write.getEvent().keyIndexes();
     List<ReadRequest> requests = new ArrayList<>();
     List<KeyRead> reads = new ArrayList<>();
     for (ViewModel view : context.workload().getViews()) {
+      int slot =
+          write == null
+              ? view.keySpace().getId()
+              : write.getEvent().stream().keySpaces().indexOf(view.keySpace());
       requests.add(
           new ReadRequest(
-              index, view, keys[view.keySpace().getId()], sentNanos, reader.readsLatest()));
-      reads.add(requests.getLast().toKeyRead(Catalog.ACTIVE_VERSION));
+              index, view, keys[slot], sentNanos, write != null || reader.readsLatest(), write));
+      reads.add(
+          write == null
+              ? requests.getLast().toKeyRead(Catalog.ACTIVE_VERSION)
+              : KeyRead.ofEvent(view.name()));
     }
+    if (write != null) {
+      context.recorder().recordSends(List.of(write));
+    }
+    sentCount++;
     pending.addRequest();
     context
         .tasks()
         .handleResult(
-            reader.readDecision(reads),
+            reader.readDecision(reads, write),
             decision -> {
               long receivedNanos = context.clock().getNanos();
+              if (writes != null && write != null) {
+                writes.recordResult(
+                    new DecisionWrites.Send(write, dueNanos, sentNanos),
+                    Objects.requireNonNull(decision.write()));
+              }
               context
                   .recorder()
                   .submitTask(
@@ -126,9 +171,13 @@ final class DecisionDriver {
               result.nodeId(),
               result.stalenessBoundMillis().orElse(-1),
               failure));
-      context
-          .recorder()
-          .checkResult(requests.get(position), result, receivedNanos, HistoryChecker::checkAnswer);
+      ReadRequest request = requests.get(position);
+      BiConsumer<HistoryChecker, Answer> check = HistoryChecker::checkAnswer;
+      if (request.written() != null) {
+        check =
+            result.beforeWrite() ? HistoryChecker::checkBeforeWrite : HistoryChecker::checkFallback;
+      }
+      context.recorder().checkResult(request, result, receivedNanos, check);
     }
     measurements.recordLateness(dueNanos, requests.getFirst().sentNanos());
     measurements.recordDecision(name, dueNanos, receivedNanos, keyResults);

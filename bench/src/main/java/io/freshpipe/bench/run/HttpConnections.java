@@ -62,6 +62,11 @@ final class HttpConnections implements AutoCloseable {
   /** Returns the reply's results. If the request fails, each has only an {@code error}. */
   CompletableFuture<List<JsonNode>> postJson(
       String path, byte[] body, Duration timeout, int resultCount) {
+    return postJson(path, body, timeout).thenApply(reply -> listResults(reply, resultCount));
+  }
+
+  /** Returns the reply. If the request fails, it has only an {@code error}. */
+  CompletableFuture<JsonNode> postJson(String path, byte[] body, Duration timeout) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     eventLoop.execute(
         () -> {
@@ -78,12 +83,13 @@ final class HttpConnections implements AutoCloseable {
     return response
         .thenApply(bytes -> JsonMapper.shared().readTree(bytes))
         .exceptionally(
-            error -> JsonMapper.shared().createObjectNode().put("error", error.toString()))
-        .thenApply(
-            reply ->
-                reply.has("results")
-                    ? reply.path("results").valueStream().toList()
-                    : Collections.nCopies(resultCount, reply));
+            error -> JsonMapper.shared().createObjectNode().put("error", error.toString()));
+  }
+
+  static List<JsonNode> listResults(JsonNode reply, int resultCount) {
+    return reply.has("results")
+        ? reply.path("results").valueStream().toList()
+        : Collections.nCopies(resultCount, reply);
   }
 
   @Override

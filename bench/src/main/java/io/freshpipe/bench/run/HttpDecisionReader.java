@@ -1,5 +1,6 @@
 package io.freshpipe.bench.run;
 
+import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
@@ -7,12 +8,15 @@ import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.protocol.message.NodeAddress;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
@@ -29,18 +33,45 @@ record HttpDecisionReader(HttpConnections connections) implements DecisionReader
           .with(DeserializationFeature.USE_LONG_FOR_INTS);
 
   @Override
-  public CompletableFuture<DecisionContext> readDecision(List<KeyRead> reads) {
-    List<Map<String, String>> keys =
-        reads.stream().map(read -> Map.of("view", read.view(), "key", read.key())).toList();
-    byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("reads", keys, "on_stale", "mark"));
+  public CompletableFuture<DecisionContext> readDecision(
+      List<KeyRead> reads, @Nullable TrackedWrite write) {
     return connections
-        .postJson("/v1/context", body, REQUEST_TIMEOUT, reads.size())
+        .postJson("/v1/context", encodeRequest(reads, write), REQUEST_TIMEOUT)
         .thenApply(
-            results ->
-                new DecisionContext(
-                    IntStream.range(0, reads.size())
-                        .mapToObj(index -> parseResult(reads.get(index), results.get(index)))
-                        .toList()));
+            reply -> {
+              List<JsonNode> results = HttpConnections.listResults(reply, reads.size());
+              return new DecisionContext(
+                  IntStream.range(0, reads.size())
+                      .mapToObj(index -> parseResult(reads.get(index), results.get(index)))
+                      .toList(),
+                  0,
+                  write == null ? null : HttpEventSender.parseResult(reply.path("write")));
+            });
+  }
+
+  private static byte[] encodeRequest(List<KeyRead> reads, @Nullable TrackedWrite write) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    try (JsonGenerator json = JsonMapper.shared().createGenerator(body)) {
+      json.writeStartObject().writeStringProperty("on_stale", "mark");
+      json.writePOJOProperty(
+          "reads",
+          reads.stream()
+              .map(
+                  read ->
+                      read.key() == null
+                          ? Map.of("view", read.view())
+                          : Map.of("view", read.view(), "key", read.key()))
+              .toList());
+      if (write != null) {
+        json.writeObjectPropertyStart("write")
+            .writeStringProperty("stream", write.getEvent().stream().name())
+            .writeName("event");
+        HttpEventSender.writeEvent(json, write.getEvent());
+        json.writeEndObject();
+      }
+      json.writeEndObject();
+    }
+    return body.toByteArray();
   }
 
   @Override
@@ -68,6 +99,8 @@ record HttpDecisionReader(HttpConnections connections) implements DecisionReader
         status == ReadStatus.FRESH
             ? null
             : ReadCause.valueOf(result.path("cause").asString("UNAVAILABLE")),
-        result.path("error").asString(""));
+        result.path("error").asString(""),
+        List.of(),
+        result.path("before_write").asBoolean(false));
   }
 }

@@ -98,7 +98,7 @@ final class HttpEventSender implements EventSender {
         });
   }
 
-  private static WriteResult parseResult(JsonNode result) {
+  static WriteResult parseResult(JsonNode result) {
     Map<String, Long> offsets = new HashMap<>();
     result.path("offsets").forEachEntry((entity, offset) -> offsets.put(entity, offset.asLong()));
     return new WriteResult(

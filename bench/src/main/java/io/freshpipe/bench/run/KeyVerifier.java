@@ -58,6 +58,10 @@ final class KeyVerifier {
    * reads.
    */
   void verifyKeys(IntStream keyIndexes) throws InterruptedException {
+    // Only decisions, which name a group, read and check such a view.
+    if (view.spec().hasGroups()) {
+      return;
+    }
     Iterator<List<Integer>> batches =
         keyIndexes.boxed().gather(Gatherers.windowFixed(BATCH_SIZE)).iterator();
     while (batches.hasNext() && !failed) {

@@ -47,6 +47,7 @@ final class ProbeReader {
     int keySpaceId = event.stream().keySpaces().getFirst().getId();
     Optional<ViewModel> view =
         context.workload().getViews().stream()
+            .filter(each -> !each.spec().hasGroups())
             .filter(v -> v.keySpace().getId() == keySpaceId)
             .findFirst();
     if (view.isPresent() && context.options().isLatestComplete()) {

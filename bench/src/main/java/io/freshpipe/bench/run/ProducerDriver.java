@@ -44,6 +44,7 @@ final class ProducerDriver {
   private final boolean timesEachEvent;
   private final double resentShare;
   private final double probeShare;
+  private final double decidedShare;
   private final @Nullable ProducerSources sources;
   private long sequence;
 
@@ -80,11 +81,11 @@ final class ProducerDriver {
     partitioner = createPartitioner(workload, table);
     resentShare = workload.getFile().load().resentShare();
     probeShare = workload.getProbeShare();
+    decidedShare = context.options().decides() ? workload.getDecidedShare() : 0;
   }
 
   /** Maps an event to its first key's partition. Only the measurements use it, not the checker. */
-  private static ToIntFunction<GeneratedEvent> createPartitioner(
-      Workload workload, RoutingTable table) {
+  static ToIntFunction<GeneratedEvent> createPartitioner(Workload workload, RoutingTable table) {
 
     int[] firstEntityIds =
         workload.getStreams().stream()
@@ -142,6 +143,10 @@ final class ProducerDriver {
     } else {
       GeneratedEvent event =
           generator.createLiveEvent(eventTime, pacer.computeElapsedMillis(dueNanos));
+      // Decisions send this share of the first stream. What remains is still a Poisson process.
+      if (decidedShare > 0 && event.stream().id() == 0 && random.nextDouble() < decidedShare) {
+        return;
+      }
       batch.add(
           new Send(new TrackedWrite(event, nowNanos), dueNanos, random.nextDouble() < probeShare));
     }
@@ -191,15 +196,24 @@ final class ProducerDriver {
       WriteOutcome outcome = outcomes.get(index);
       long dueNanos = batch.get(index).dueNanos;
       measurements.recordLateness(dueNanos, sentNanos);
-      if (outcome.isAcknowledged()) {
-        measurements.recordAcknowledgment(
-            dueNanos,
-            receivedNanos,
-            partitioner.applyAsInt(outcome.write().getEvent()),
-            outcome.status() == WriteOutcome.Status.DUPLICATE);
-      } else {
-        measurements.recordRefusedWrite(dueNanos);
-      }
+      recordOutcome(measurements, partitioner, outcome, dueNanos, receivedNanos);
+    }
+  }
+
+  static void recordOutcome(
+      Measurements measurements,
+      ToIntFunction<GeneratedEvent> partitioner,
+      WriteOutcome outcome,
+      long dueNanos,
+      long receivedNanos) {
+    if (outcome.isAcknowledged()) {
+      measurements.recordAcknowledgment(
+          dueNanos,
+          receivedNanos,
+          partitioner.applyAsInt(outcome.write().getEvent()),
+          outcome.status() == WriteOutcome.Status.DUPLICATE);
+    } else {
+      measurements.recordRefusedWrite(dueNanos);
     }
   }
 }

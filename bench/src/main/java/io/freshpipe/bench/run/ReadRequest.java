@@ -1,13 +1,25 @@
 package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.check.Answer;
+import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import org.jspecify.annotations.Nullable;
 
 /** One key's read, as the checker needs it. */
-record ReadRequest(int clientIndex, ViewModel view, int keyIndex, long sentNanos, boolean latest) {
+record ReadRequest(
+    int clientIndex,
+    ViewModel view,
+    int keyIndex,
+    long sentNanos,
+    boolean latest,
+    @Nullable TrackedWrite written) {
+  ReadRequest(int clientIndex, ViewModel view, int keyIndex, long sentNanos, boolean latest) {
+    this(clientIndex, view, keyIndex, sentNanos, latest, null);
+  }
+
   /**
    * Returns whether {@code result} must have every event that was acknowledged before {@code
    * nanos}.
@@ -35,6 +47,7 @@ record ReadRequest(int clientIndex, ViewModel view, int keyIndex, long sentNanos
         result.stalenessBoundMillis().orElseThrow(),
         result.offset(),
         result.evaluatedAt(),
-        result.features()::getValues);
+        result.features()::getValues,
+        written);
   }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a run, beyond its {@link Workload}.
  *
+ * @param decides whether each decision writes an event of the first stream
  * @param topics where Kafka producers send, or null for the nodes' Kafka ports
  * @param runId the name that the generators of one run share
  * @param generator this process among them
@@ -26,6 +27,7 @@ public record RunOptions(
     String url,
     Credentials credentials,
     LoadInterface loadInterface,
+    boolean decides,
     @Nullable TopicOptions topics,
     String runId,
     Generator generator,

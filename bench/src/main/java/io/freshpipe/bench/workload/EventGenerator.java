@@ -82,6 +82,11 @@ public final class EventGenerator {
         nowMillis - sampleLatenessMillis(workload.getFile().load(), random), elapsedMillis, false);
   }
 
+  /** Returns the event of a decision, which is of the first stream and is never late. */
+  public GeneratedEvent createDecisionEvent(long nowMillis, long elapsedMillis) {
+    return createEvent(streams.getFirst(), nowMillis, elapsedMillis, false);
+  }
+
   /** Returns how long after its event time a live event is sent. */
   public static long sampleLatenessMillis(WorkloadFile.Load load, RandomGenerator random) {
     if (random.nextDouble() >= load.lateShare()) {
@@ -109,6 +114,11 @@ public final class EventGenerator {
 
   private GeneratedEvent createEvent(long eventTime, long elapsedMillis, boolean backfill) {
     StreamModel stream = streams.get(ValueSampler.sampleWeighted(cumulativeRates, random));
+    return createEvent(stream, eventTime, elapsedMillis, backfill);
+  }
+
+  private GeneratedEvent createEvent(
+      StreamModel stream, long eventTime, long elapsedMillis, boolean backfill) {
     boolean inBurst = sampleKeys(stream.id() == 0, hotKeyShare, elapsedMillis);
     @Nullable ValueSampler[] fieldSamplers = inBurst ? burstSamplers : samplers.get(stream.id());
     @Nullable Object[] values = new Object[fieldSamplers.length];

@@ -7,8 +7,14 @@ import java.util.List;
 public record TotalFeature(String name, StreamModel stream, Duration window) {
   private static final int BUCKET_COUNT = 30;
 
-  /** Throws {@link IllegalArgumentException} if {@code view} has none. */
+  /**
+   * Throws {@link IllegalArgumentException} if {@code view} has none, unless it has groups, which
+   * are not read back.
+   */
   public static List<TotalFeature> findAll(Workload workload, ViewModel view) {
+    if (view.spec().hasGroups()) {
+      return List.of();
+    }
     Duration window = workload.getFile().load().computeHistoryLength();
     List<TotalFeature> totals =
         view.spec().features().entrySet().stream()

@@ -110,6 +110,11 @@ public final class Workload {
         * getKeySpaces().getFirst().getTrafficShare();
   }
 
+  /** Returns this generator's decisions for each of its events of the first stream. */
+  public double getDecidedShare() {
+    return getDecisionRate() / (getHotKeyRate() + getZipfRate(getStreams().getFirst()));
+  }
+
   /** Returns the share of decisions that read the hot key. It is the same for every generator. */
   double getHotKeyDecisionShare() {
     return getClusterHotKeyRate() / getClusterRate(getStreams().getFirst());

@@ -190,9 +190,15 @@ public record WorkloadFile(
       @Nullable Integer version,
       String entity,
       Map<String, FeatureSpec> features,
-      @Nullable Map<String, String> derived) {
+      @Nullable Map<String, String> derived,
+      @Nullable List<String> groupBy,
+      @Nullable Map<String, String> request) {
     public ViewSpec withVersion(int newVersion) {
-      return new ViewSpec(newVersion, entity, features, derived);
+      return new ViewSpec(newVersion, entity, features, derived, groupBy, request);
+    }
+
+    public boolean hasGroups() {
+      return groupBy != null && !groupBy.isEmpty();
     }
   }
 
@@ -204,5 +210,7 @@ public record WorkloadFile(
       @Nullable String where,
       @Nullable String window,
       @Nullable String resolution,
-      @Nullable Integer n) {}
+      @Nullable Integer n,
+      @Nullable Double quantile,
+      @Nullable String halfLife) {}
 }

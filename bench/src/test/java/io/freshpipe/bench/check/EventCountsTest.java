@@ -64,7 +64,8 @@ class EventCountsTest {
             0,
             10,
             START_MILLIS + 570_000,
-            () -> Map.of("count", actualCount)),
+            () -> Map.of("count", actualCount),
+            null),
         violation -> kinds.add(violation.kind().name()));
 
     assertThat(String.join(",", kinds)).isEqualTo(expectedKind);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class HistoryCheckerTest {
@@ -115,7 +116,8 @@ class HistoryCheckerTest {
         bound,
         offset,
         NOW + sentMillis,
-        () -> features);
+        () -> features,
+        null);
   }
 
   private void readKey(int key, long sentMillis, long bound, long offset, long count, Long last) {
@@ -242,6 +244,34 @@ class HistoryCheckerTest {
     assertThat(finishChecks()).as("concurrent writes may take either order").isEmpty();
     writeEvent(UNSAMPLED_KEY, 7, 8, 20);
     assertThat(finishChecks()).containsExactly(Kind.WRITE_ORDER);
+  }
+
+  @Test
+  void catchesADecisionThatIsNotJustBeforeItsEvent() {
+    TrackedWrite write = sendEvent(UNSAMPLED_KEY, 1, NOW, false, 0);
+    completeWrite(write, Status.ACCEPTED, 5, 10);
+    LongFunction<Answer> createDecision =
+        offset ->
+            new Answer(
+                0,
+                WORKLOAD.getViews().getFirst(),
+                1,
+                UNSAMPLED_KEY,
+                0,
+                10 * MILLI,
+                true,
+                true,
+                10,
+                offset,
+                NOW,
+                Map::of,
+                write);
+
+    checker.checkBeforeWrite(createDecision.apply(4));
+    assertThat(finishChecks()).isEmpty();
+    checker.checkBeforeWrite(createDecision.apply(3));
+    checker.checkBeforeWrite(createDecision.apply(5));
+    assertThat(finishChecks()).containsExactly(Kind.WRONG_POSITION, Kind.WRONG_POSITION);
   }
 
   @Test

@@ -15,7 +15,8 @@ class ReportTest {
   private static final long MILLI = 1_000_000;
   private static final Schedule SCHEDULE = new Schedule(0, 1000 * MILLI, 61_000 * MILLI);
 
-  private final Measurements measurements = new Measurements(SCHEDULE, 4);
+  private final Measurements measurements =
+      new Measurements(SCHEDULE, 4, Measurements.DECISION_DEADLINE_NANOS);
 
   private void recordDecision(
       long dueMillis, long latencyMillis, int partition, long bound, String failure) {
@@ -111,7 +112,7 @@ class ReportTest {
   @Test
   void mergesResultFilesAndRefusesAnIncompleteSet(@TempDir Path directory) throws IOException {
     recordDecision(2000, 1, 0, 10, null);
-    Measurements other = new Measurements(SCHEDULE, 4);
+    Measurements other = new Measurements(SCHEDULE, 4, Measurements.DECISION_DEADLINE_NANOS);
     other.recordDecision(
         "1/0", 2000 * MILLI, 2001 * MILLI, List.of(new Measurements.KeyResult(3, 4, 90, null)));
     exportResult(measurements, 0, 2).writeFile(directory.resolve("0"));

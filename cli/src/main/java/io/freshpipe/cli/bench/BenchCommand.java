@@ -148,6 +148,12 @@ public final class BenchCommand implements Callable<Integer> {
   LoadInterface loadInterface = LoadInterface.JAVA;
 
   @Option(
+      names = "--decide",
+      description =
+          "Sends each decision with its payment as write. The read figures then time the whole call.")
+  boolean decides;
+
+  @Option(
       names = "--topics",
       paramLabel = "CLUSTER=SERVERS",
       description =
@@ -379,6 +385,7 @@ public final class BenchCommand implements Callable<Integer> {
               clusterUrl,
               credentials,
               topics == null ? loadInterface : LoadInterface.KAFKA,
+              decides,
               topics == null ? null : TopicOptions.parse(topics),
               id,
               generator,

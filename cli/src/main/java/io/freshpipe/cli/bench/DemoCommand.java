@@ -67,6 +67,7 @@ public final class DemoCommand implements Callable<Integer> {
               url,
               Credentials.NONE,
               LoadInterface.JAVA,
+              /* decides= */ true,
               null,
               "",
               Generator.SINGLE,
@@ -104,7 +105,7 @@ public final class DemoCommand implements Callable<Integer> {
         ConsoleProgress.formatMillis(report.getFigure("context_age_p50_ms")),
         ConsoleProgress.formatMillis(report.getFigure("context_age_p999_ms")));
     output.printf(
-        "Decisions: %s, of which %s were stale, refused or answered after 50 ms.%n",
+        "Decisions, each with its payment: %s, of which %s were stale, refused or answered after 100 ms.%n",
         report.getFigure("decision_count"), report.getFigure("not_fresh_count"));
     output.printf(
         "Replays: %s versions rebuilt and promoted; the slowest view ran at %.1fx its live rate.%n",

@@ -53,6 +53,22 @@ class BenchCommandTest {
     assertThat(Files.readAllLines(timeline)).hasSize(51);
   }
 
+  @ParameterizedTest
+  @CsvSource({"java", "http"})
+  void checksThePositionOfEachDecisionBesideAKilledNode(String loadInterface) {
+    int exitCode =
+        runCommand(
+            "bench --workload ../bench/workloads/scoring.yaml --decide --partitions 6 --history-events 5000 --load-factor 0.05 --warm-up 1s --duration 4s --replay-rate max --fault kill@1s+1s --json --interface "
+                + loadInterface);
+
+    assertThat(exitCode).as(errors.toString()).isZero();
+    JsonNode report = JsonMapper.shared().readTree(output.toString());
+    assertThat(report.get("due_event_count").asLong())
+        .isBetween(1600L, 2000L)
+        .isEqualTo(report.get("acknowledged_event_count").asLong());
+    assertThat(report.get("checked_position_count").asLong()).isPositive();
+  }
+
   @Test
   void readsBackKafkaWritesAfterAKilledNode() {
     int exitCode =

@@ -72,7 +72,9 @@ final class TemplateReplayBenchmark {
               var features = new LinkedHashMap<>(view.features());
               features.keySet().removeIf(feature -> !(name + "." + feature).matches(pattern));
               if (!features.isEmpty()) {
-                views.put(name, new WorkloadFile.ViewSpec(1, view.entity(), features, Map.of()));
+                views.put(
+                    name,
+                    new WorkloadFile.ViewSpec(1, view.entity(), features, Map.of(), null, null));
               }
             });
     String yaml = new WorkloadFile.Pipeline(pipeline.streams(), views).toYaml();
