@@ -52,6 +52,13 @@ class ForeignDataSimulationTest {
   }
 
   @Test
+  void clientWithAnotherHistoryIdGetsATableOfALowerVersion() {
+    Request request = new Request.GetRouting(1, 1000, new HistoryId(2, 7));
+
+    assertThat(((Response.Routing) test.sendRequest(1, request)).table()).isNotNull();
+  }
+
+  @Test
   void restoreEpochSurvivesDamageToEveryCache() throws IOException {
     markRestored(machines);
     machines.forEach(machine -> machine.getDisk().getFiles().corruptByte("control/metadata", 40));
