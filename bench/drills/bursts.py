@@ -1,29 +1,33 @@
 """The drill of decisions with `write`: concurrent payments of one card, while nodes fail."""
 
-import http.client
+import asyncio
 import itertools
-import json
 import signal
-import threading
+import sys
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import AsyncExitStack
 from dataclasses import dataclass
-from urllib.parse import urlsplit
 
 from cluster import LocalCluster, run_cluster
-from harness import Drill, Json, get_time_ms
+from harness import REPOSITORY_ROOT, Drill, get_time_ms
+
+sys.path.append(str(REPOSITORY_ROOT / "clients" / "python"))
+from freshpipe import AsyncClient, EventWrite, KeyRead, ReadResult, ReadStatus, WriteResult, WriteStatus
 
 BURST_COUNT = 10_000
 BURST_SIZE = 20
-BURSTS_PER_SECOND = 40
-CLIENT_COUNT = 4
-THREADS_PER_CLIENT = 200
-DECISION_TIMEOUT_MS = 500
-SOCKET_TIMEOUT_SECONDS = 0.7
-MAX_ATTEMPT_COUNT = 40
+BURSTS_PER_SECOND = 30
+WARM_UP_SECONDS = 20
+PROCESS_COUNT = 2
+# With many more calls in flight, a Python process is too busy to end any of them within its timeout.
+MAX_PENDING_BURSTS = 5
+MAX_CALL_COUNT = 20
 FAULT_SECONDS = 3
 KEYS_PER_READ = 250
+# A retry's bound is about twice its position's age, and must be within the budget of 2 s.
+MIN_RETRY_WINDOW_SECONDS = 0.8
 
 # Payment i of a burst has the bit 2^i, so payment_bits shows exactly which payments an answer has.
 PIPELINE = """
@@ -41,97 +45,93 @@ views:
 
 @dataclass
 class Decision:
-    """One payment, with every answer that its attempts got."""
+    """One payment, with the results of each call for it."""
 
     bit: int
-    answers: list[Json]
-    attempt_count: int
+    calls: list[tuple[WriteResult, ReadResult]]
+    elapsed_seconds: float
 
 
-class Client(threading.local):
-    """Retries a decision at the next node until it is acknowledged and fresh."""
-
-    def __init__(self, urls: list[str]) -> None:
-        self.connections = [
-            http.client.HTTPConnection(urlsplit(url).netloc, timeout=SOCKET_TIMEOUT_SECONDS) for url in urls]
-
-    def decide_payment(self, card_id: str, index: int) -> Decision:
-        event = {"event_id": f"{card_id}/{index}", "event_time": get_time_ms(), "card_id": card_id, "bit": 1 << index}
-        answers: list[Json] = []
-        for attempt in range(MAX_ATTEMPT_COUNT):
-            connection = self.connections[(index + attempt) % len(self.connections)]
-            body = {
-                "write": {"stream": "payments", "event": event, "retry": attempt > 0},
-                "reads": [{"view": "card_activity"}],
-                "timeout_ms": DECISION_TIMEOUT_MS,
-            }
-            try:
-                connection.request("POST", "/v1/context", json.dumps(body).encode())
-                answer = json.load(connection.getresponse())
-            except (OSError, http.client.HTTPException):
-                connection.close()
-                continue
-            if "write" in answer:
-                answers.append(answer)
-                if answer["status"] == "FRESH" and answer["write"]["status"] in ("ACCEPTED", "DUPLICATE"):
-                    return Decision(1 << index, answers, attempt + 1)
-        raise TimeoutError(f"{event} has no fresh answer after {MAX_ATTEMPT_COUNT} attempts: {answers[-1:]}")
+async def decide_payment(client: AsyncClient, card_id: str, index: int) -> Decision:
+    """Retries until the payment is acknowledged and its context is fresh."""
+    event = {"event_id": f"{card_id}/{index}", "event_time": get_time_ms(), "card_id": card_id, "bit": 1 << index}
+    start = time.monotonic()
+    calls: list[tuple[WriteResult, ReadResult]] = []
+    while len(calls) < MAX_CALL_COUNT:
+        context = await client.read_context(
+            [KeyRead("card_activity")], write=EventWrite("payments", event, retry=bool(calls)))
+        assert context.write is not None
+        calls.append((context.write, context.results[0]))
+        if context.status is ReadStatus.FRESH and context.write.is_acknowledged:
+            return Decision(1 << index, calls, time.monotonic() - start)
+    raise TimeoutError(f"{event} has no fresh answer after {MAX_CALL_COUNT} calls: {calls[-1]}")
 
 
 def find_violation(decisions: list[Decision]) -> str | None:
-    """Checks every answer of a burst, including those that were retried, against one order of its payments."""
-    results_by_bit: dict[int, Json] = {}
+    """Checks every result of a burst, including those that were retried, against one order of its payments."""
+    results_by_bit: dict[int, ReadResult] = {}
     offsets_by_bit: dict[int, int] = {}
     for decision in decisions:
-        for answer in decision.answers:
-            (result,), write = answer["results"], answer["write"]
-            if write["status"] == "ACCEPTED":
-                offsets_by_bit[decision.bit] = write["offsets"]["card"]
-            if not result["before_write"]:
+        for write, result in decision.calls:
+            if write.status is WriteStatus.ACCEPTED:
+                offsets_by_bit[decision.bit] = write.offsets["card"]
+            if not result.before_write or result.offset is None:
                 continue
             first = results_by_bit.setdefault(decision.bit, result)
-            if any(first[name] != result[name] for name in ("offset", "evaluated_at", "features")):
+            if (first.offset, first.evaluated_at, first.features) != (result.offset, result.evaluated_at, result.features):
                 return f"a retry got {result} after {first}"
-            if offsets_by_bit.setdefault(decision.bit, result["offset"] + 1) != result["offset"] + 1:
+            if offsets_by_bit.setdefault(decision.bit, result.offset + 1) != result.offset + 1:
                 return f"{result} is not just before offset {offsets_by_bit[decision.bit]}"
-            if write["status"] == "ACCEPTED" and write["source_time"] != result["evaluated_at"]:
+            if write.status is WriteStatus.ACCEPTED and write.source_time != result.evaluated_at:
                 return f"{result} is not evaluated at the acceptance of {write}"
     earlier_bits = 0
-    for bit, result in sorted(results_by_bit.items(), key=lambda item: int(item[1]["offset"])):
-        bits = result["features"]["payment_bits"]
-        if (result["features"]["payment_count"] != bits.bit_count() or earlier_bits & ~bits
-                or any((offset <= result["offset"]) != bool(bits & other) for other, offset in offsets_by_bit.items())):
-            return f"{result} does not have exactly the payments before bit {bit}; the offsets are {offsets_by_bit}"
+    for bit in sorted(results_by_bit, key=offsets_by_bit.__getitem__):
+        features = results_by_bit[bit].features
+        bits = features["payment_bits"]
+        if (features["payment_count"] != bits.bit_count() or earlier_bits & ~bits
+                or any((offset < offsets_by_bit[bit]) != bool(bits & other) for other, offset in offsets_by_bit.items())):
+            return f"{results_by_bit[bit]} does not have exactly the payments before bit {bit} of {offsets_by_bit}"
         earlier_bits = bits | bit
-    counts = sorted(result["features"]["payment_count"] for result in results_by_bit.values())
+    counts = sorted(result.features["payment_count"] for result in results_by_bit.values())
     return f"the counts are {counts}" if len(counts) == BURST_SIZE and counts != list(range(BURST_SIZE)) else None
 
 
-def run_client(urls: list[str], card_ids: list[str]) -> tuple[Counter[str], list[str]]:
-    """Sends a burst for each card, and returns the counts of the outcomes, and the violations."""
-    client = Client(urls)
-    start = time.monotonic()
-    bursts = []
-    with ThreadPoolExecutor(THREADS_PER_CLIENT) as executor:
-        for burst_index, card_id in enumerate(card_ids):
-            time.sleep(max(0.0, start + burst_index * CLIENT_COUNT / BURSTS_PER_SECOND - time.monotonic()))
-            bursts.append([executor.submit(client.decide_payment, card_id, index) for index in range(BURST_SIZE)])
+async def send_bursts(urls: list[str], card_ids: list[str]) -> tuple[Counter[str], list[str]]:
+    """Sends each card's burst through several clients. Returns the counts of the outcomes, and the violations."""
     counts: Counter[str] = Counter()
     violations = []
-    for burst in bursts:
-        decisions = [future.result() for future in burst]
-        marked_count = sum(not decision.answers[-1]["results"][0]["before_write"] for decision in decisions)
+    permits = asyncio.Semaphore(MAX_PENDING_BURSTS)
+
+    async def send_burst(card_id: str) -> None:
+        decisions = await asyncio.gather(
+            *(decide_payment(clients[index % len(clients)], card_id, index) for index in range(BURST_SIZE)))
+        permits.release()
+        exceptions = [decision for decision in decisions if not decision.calls[-1][1].before_write]
         counts.update(
             burst_count=1,
-            exact_burst_count=int(marked_count == 0),
-            not_before_write_count=marked_count,
-            retried_count=sum(decision.attempt_count > 1 for decision in decisions),
+            exact_burst_count=int(not exceptions),
+            exception_count=len(exceptions),
+            early_exception_count=sum(each.elapsed_seconds < MIN_RETRY_WINDOW_SECONDS for each in exceptions),
             duplicate_before_write_count=sum(
-                last["write"]["status"] == "DUPLICATE" and last["results"][0]["before_write"]
-                for last in (decision.answers[-1] for decision in decisions)))
+                write.status is WriteStatus.DUPLICATE and result.before_write
+                for write, result in (decision.calls[-1] for decision in decisions)))
         if violation := find_violation(decisions):
             violations.append(violation)
+
+    async with AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+        clients = [await stack.enter_async_context(AsyncClient(urls[index:] + urls[:index])) for index in range(len(urls))]
+        start = due = time.monotonic()
+        for card_id in card_ids:
+            interval = PROCESS_COUNT / BURSTS_PER_SECOND / min(1, 0.1 + (due - start) / WARM_UP_SECONDS)
+            due = max(due + interval, time.monotonic())
+            await asyncio.sleep(due - time.monotonic())
+            await permits.acquire()
+            tasks.create_task(send_burst(card_id))
     return counts, violations
+
+
+def run_clients(urls: list[str], card_ids: list[str]) -> tuple[Counter[str], list[str]]:
+    return asyncio.run(send_bursts(urls, card_ids))
 
 
 def kill_node(cluster: LocalCluster, node_id: int) -> None:
@@ -164,13 +164,14 @@ def count_incomplete_cards(cluster: LocalCluster, card_ids: list[str]) -> int:
 
 def run_bursts(drill: Drill) -> None:
     """Kills, pauses and cuts off each node in turn. 20 concurrent payments of a card must see the counts 0 to 19."""
-    with run_cluster(drill) as cluster, ProcessPoolExecutor(CLIENT_COUNT) as executor:
+    with run_cluster(drill) as cluster, ProcessPoolExecutor(PROCESS_COUNT) as executor:
         pipeline_file = drill.directory / "pipeline.yaml"
         pipeline_file.write_text(PIPELINE)
         cluster.run_command("apply", pipeline_file, "--wait", "--url", cluster.get_url(1))
         urls = [cluster.get_url(node_id) for node_id in cluster.get_node_ids()]
         card_ids = [f"c-{index}" for index in range(BURST_COUNT)]
-        clients = [executor.submit(run_client, urls, card_ids[index::CLIENT_COUNT]) for index in range(CLIENT_COUNT)]
+        clients = [executor.submit(run_clients, urls, card_ids[index::PROCESS_COUNT]) for index in range(PROCESS_COUNT)]
+        time.sleep(WARM_UP_SECONDS)
         counts: Counter[str] = Counter()
         faults = itertools.cycle(itertools.product(cluster.get_node_ids(), [pause_node, cut_off_node, kill_node]))
         while not all(client.done() for client in clients):

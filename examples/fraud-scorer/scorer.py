@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Scores each payment of payments.jsonl with its card's context, and then records it."""
+"""Writes each payment of payments.jsonl, and scores it with its card's context just before it."""
 
 import argparse
 import json
@@ -9,28 +9,26 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from freshpipe import Client, KeyRead, ReadResult, ReadStatus
+from freshpipe import Client, EventWrite, KeyRead, ReadResult, ReadStatus
 
 MAX_PAYMENTS_IN_5_MINUTES = 4
 UNUSUAL_AMOUNT_FACTOR = 10
 MAX_AMOUNT_WITHOUT_FRESH_CONTEXT = 5000
 
 
-def find_risk(payment: Mapping[str, Any], features: Mapping[str, Any]) -> str | None:
+def find_risk(features: Mapping[str, Any]) -> str | None:
     if features["payment_count_5m"] >= MAX_PAYMENTS_IN_5_MINUTES:
         return f"{features['payment_count_5m']} payments in 5 minutes"
-    mean_amount = features["mean_amount_24h"]
-    is_unusual = mean_amount and payment["amount_minor"] > UNUSUAL_AMOUNT_FACTOR * mean_amount
-    if is_unusual and payment["country"] != features["last_country"]:
+    if features["is_new_country"] and (features["amount_ratio"] or 0) > UNUSUAL_AMOUNT_FACTOR:
         return "unusual amount in a new country"
     return None
 
 
 def decide_payment(payment: Mapping[str, Any], card: ReadResult) -> str:
-    """Stale context can show a risk, but cannot show that there is none."""
-    if card.status is not ReadStatus.REFUSED and (risk := find_risk(payment, card.features)):
+    """Stale context, or one that may have the payment itself, cannot show that there is no risk."""
+    if card.features and (risk := find_risk(card.features)):
         return f"DECLINE ({risk})"
-    if card.status is ReadStatus.FRESH:
+    if card.status is ReadStatus.FRESH and card.before_write:
         return "APPROVE"
     if payment["amount_minor"] <= MAX_AMOUNT_WITHOUT_FRESH_CONTEXT:
         return "APPROVE (small amount, no fresh context)"
@@ -45,20 +43,21 @@ def main() -> None:
     with Client(arguments.urls) as client:
         for line in Path(__file__).with_name("payments.jsonl").read_text().splitlines():
             payment = json.loads(line)
-            (card,) = client.read_context(
-                [KeyRead("card_risk", payment["card_id"])],
+            payment.update(event_id=str(uuid.uuid4()), event_time=int(time.time() * 1000))
+            context = client.read_context(
+                [KeyRead("card_risk")],
+                write=EventWrite("payments", payment),
                 max_staleness_ms=arguments.max_staleness_ms,
                 on_stale="mark",
-            ).results
+            )
+            if context.write and not context.write.is_acknowledged:
+                raise SystemExit(f"the payment is {context.write.status.name}: {context.write.error}")
+            (card,) = context.results
             freshness = card.error or f"bound {card.staleness_bound_ms} ms"
             print(
                 f"{payment['card_id']} {payment['amount_minor']:>7}"
                 f"  {decide_payment(payment, card)}  [{card.status.name}: {freshness}]"
             )
-            event = {"event_id": str(uuid.uuid4()), "event_time": int(time.time() * 1000)}
-            (result,) = client.write_events("payments", [event | payment])
-            if not result.is_acknowledged:
-                raise SystemExit(f"the payment is {result.status.name}: {result.error}")
 
 
 if __name__ == "__main__":
