@@ -195,7 +195,7 @@ public final class NodeServer {
             client);
     ValueDecoder decoder = new ValueDecoder(config.kafkaClusters());
     KafkaMetrics metrics = new KafkaMetrics(httpServer.getMetrics().getRegistry());
-    startKafkaServer(gateway, client, httpServer, decoder, metrics);
+    ClientBackend backend = startKafkaServer(gateway, client, httpServer, decoder, metrics);
     topicReaders =
         new TopicReaders(
             new TopicReaders.Services(
@@ -203,9 +203,7 @@ public final class NodeServer {
                 loop,
                 gateway,
                 client,
-                () -> publishedMetadata,
-                decoder,
-                metrics,
+                backend,
                 node.getHeapBudget().getBytes(HeapShare.TOPIC_READERS)),
             config.kafkaClusters());
     LOGGER.info(
@@ -232,28 +230,31 @@ public final class NodeServer {
     return nextCycle;
   }
 
-  private void startKafkaServer(
+  private ClientBackend startKafkaServer(
       NodeGateway gateway,
       FreshpipeClient client,
       HttpServer httpServer,
       ValueDecoder decoder,
       KafkaMetrics metrics)
       throws IOException {
+    ClientBackend backend =
+        new ClientBackend(
+            config.getNodeId(),
+            () -> publishedMetadata,
+            client,
+            gateway,
+            metrics,
+            httpServer.getRequestMemory(),
+            decoder);
     var _ =
         new KafkaServer(
             getListenAddress(config.endpoint().getKafkaPort()),
-            new ClientBackend(
-                config.getNodeId(),
-                () -> publishedMetadata,
-                client,
-                gateway,
-                metrics,
-                httpServer.getRequestMemory(),
-                decoder),
+            backend,
             token -> security.authenticator().findRefusal(token, Role.WRITE),
             security.transport()::acceptPublicConnection,
             KafkaLimits.DEFAULT.withMaxBufferedBytes(
                 (int) node.getHeapBudget().getBytes(HeapShare.KAFKA_REQUESTS)));
+    return backend;
   }
 
   /**

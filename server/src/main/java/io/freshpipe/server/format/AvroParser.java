@@ -107,7 +107,14 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
       Map<String, @Nullable Object> members = HashMap.newHashMap(type.getFields().size());
       for (Schema.Field field : type.getFields()) {
         String name = selectName(type, field, path);
-        members.put(name, readValue(field.schema(), joinPath(path, name), depth));
+        Object value = readValue(field.schema(), joinPath(path, name), depth);
+        members.put(name, value);
+        if (!field.aliases().isEmpty() && !isKnownName.test(joinPath(path, name))) {
+          // A newer catalog encodes the event again, and may have any of the names.
+          field.aliases().stream()
+              .filter(alias -> type.getField(alias) == null)
+              .forEach(alias -> members.put(alias, value));
+        }
       }
       return members;
     }

@@ -15,6 +15,7 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.rejected.RejectedRecord;
+import io.freshpipe.server.format.SchemaPendingException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,12 +86,13 @@ final class NodeReaderHost implements ReaderHost {
   @Override
   public EncodedEvent decodeValue(byte[] value) {
     StreamSchema current =
-        Objects.requireNonNull(services.metadata().get()).catalog().findStream(stream.id());
+        Objects.requireNonNull(services.backend().getMetadata()).catalog().findStream(stream.id());
     parserBytes = 0;
     unpaidNanos += value.length * DECODING_NANOS_PER_BYTE;
     try {
       return services
-          .decoder()
+          .backend()
+          .getDecoder()
           .decodeValue(
               current != null && current.sources().contains(stream.getTopic().getSourceName())
                   ? current
@@ -150,6 +152,15 @@ final class NodeReaderHost implements ReaderHost {
   }
 
   @Override
+  public void confirmCatalog() {
+    if (services.backend().confirmCatalog().join().isEmpty()) {
+      throw new SchemaPendingException(
+          "an invalid record waits, since the node cannot confirm that its catalog is current",
+          CompletableFuture.completedFuture(null));
+    }
+  }
+
+  @Override
   public boolean tryTakePermit() {
     long costNanos = unpaidNanos;
     long byteCount = Placement.REPLICA_COUNT * unpaidBytes;
@@ -168,7 +179,10 @@ final class NodeReaderHost implements ReaderHost {
   private EncodedEvent encodeEvent(Map<String, @Nullable Object> properties) {
     EncodedEvent event = client.encode(stream.name(), properties);
     if (event.getUnknownFieldCount() > 0) {
-      services.metrics().countUnknownFields(stream.name(), event.getUnknownFieldCount());
+      services
+          .backend()
+          .getMetrics()
+          .countUnknownFields(stream.name(), event.getUnknownFieldCount());
     }
     return event;
   }

@@ -22,6 +22,12 @@ interface ReaderHost {
   EncodedEvent decodeValue(byte[] value);
 
   /**
+   * Blocks until {@link #decodeValue} follows every command that has succeeded, or throws {@link
+   * SchemaPendingException}.
+   */
+  void confirmCatalog();
+
+  /**
    * Writes each list in one call of the client, in which no event overtakes a failed one of its
    * key.
    */

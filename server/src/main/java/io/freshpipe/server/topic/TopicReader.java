@@ -188,11 +188,18 @@ final class TopicReader {
       List<TopicCursor.Entry> entries =
           cursor.pollEntries(
               cursorPositions, barriers.hasUnreadInput() ? FETCH_TIMEOUT : Duration.ZERO);
+      boolean isCatalogConfirmed = false;
       for (TopicCursor.Entry entry : entries) {
         TopicPosition position = Objects.requireNonNull(cursorPositions.get(entry.partition()));
         long expiredCount = position.expiredCount();
         if (entry.value() != null) {
           EncodedEvent event = host.decodeValue(entry.value());
+          if (event.getError() != null && !event.isExpired() && !isCatalogConfirmed) {
+            // The record may follow an apply that this node has yet to learn of.
+            host.confirmCatalog();
+            isCatalogConfirmed = true;
+            event = host.decodeValue(entry.value());
+          }
           pendingSchema = null;
           if (event.isExpired()) {
             expiredCount++;

@@ -8,17 +8,14 @@ import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.server.config.KafkaClusterConfig;
-import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.http.NodeGateway;
-import io.freshpipe.server.kafka.KafkaMetrics;
+import io.freshpipe.server.kafka.KafkaBackend;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts and stops a node's readers as its {@link ReaderAssignment}s change. The node's event loop
@@ -40,7 +37,7 @@ public final class TopicReaders {
   /**
    * What the readers share.
    *
-   * @param metadata the node's newest, for any thread
+   * @param backend the catalog, decoder and metrics of the Kafka port
    * @param heapBytes the heap for the buffers of all readers
    */
   public record Services(
@@ -48,9 +45,7 @@ public final class TopicReaders {
       Executor nodeLoop,
       NodeGateway gateway,
       FreshpipeClient client,
-      Supplier<@Nullable ClusterMetadata> metadata,
-      ValueDecoder decoder,
-      KafkaMetrics metrics,
+      KafkaBackend backend,
       long heapBytes) {}
 
   private record ReaderId(TopicKey key, SourcePart part) {}

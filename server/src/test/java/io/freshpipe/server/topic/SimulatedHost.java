@@ -68,6 +68,7 @@ final class SimulatedHost implements ReaderHost {
 
   final TopicStore store = new TopicStore(List.of());
   boolean hasSlack = true;
+  private int confirmedRecordCount;
   private final VirtualTime time;
   private final SplittableRandom random;
   private final SimulatedKafka kafka;
@@ -162,7 +163,14 @@ final class SimulatedHost implements ReaderHost {
     if (id % 7 == 0 && isStalled(PARTITION_COUNT + 1)) {
       throw new SchemaPendingException("no schema", time.supplyAfter(50, () -> true));
     }
-    return getEvent(id);
+    return id % 29 == 0 && id >= confirmedRecordCount
+        ? EncodedEvent.createInvalid("the record has a field of a newer catalog")
+        : getEvent(id);
+  }
+
+  @Override
+  public void confirmCatalog() {
+    confirmedRecordCount = kafka.records.size();
   }
 
   @Override
