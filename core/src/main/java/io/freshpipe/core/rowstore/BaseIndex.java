@@ -140,11 +140,11 @@ final class BaseIndex implements AutoCloseable {
   }
 
   /**
-   * Appends the index and the trailer to a file that has all the blocks of {@code leaves}, and
+   * Appends the index and the trailer to a file that has the blocks of {@code spill} and {@code leaves}, and
    * builds the root.
    */
-  void writeIndex(BlockTable leaves, FileStore.Writer file) throws IOException {
-    int blockCount = leaves.getBlockCount();
+  void writeIndex(LeafSpill spill, BlockTable leaves, FileStore.Writer file) throws IOException {
+    int blockCount = spill.getBlockCount() + leaves.getBlockCount();
     ByteWriter output = new ByteWriter();
     output.writeVarLong(summary.needsMigration() ? UNMIGRATED_VERSION : FORMAT_VERSION);
     output.writeVarLong(RowState.FORMAT_VERSION);
@@ -165,14 +165,21 @@ final class BaseIndex implements AutoCloseable {
         file.write(output.getArray(), 0, output.getSize());
         output.truncate(0);
       }
-      int start = output.getSize();
-      leaves.writeEntry(block, output, key);
-      entry.reset(output.getArray(), start, output.getSize() - start);
-      builder.readEntry(entry, block == blockCount - 1);
+      if (block < spill.getBlockCount()) {
+        ByteReader input = spill.loadNextEntry();
+        int start = input.getPosition();
+        builder.readEntry(input, block == blockCount - 1);
+        output.writeRaw(input.getArray(), start, input.getPosition() - start);
+      } else {
+        int start = output.getSize();
+        leaves.writeEntry(block - spill.getBlockCount(), output, key);
+        entry.reset(output.getArray(), start, output.getSize() - start);
+        builder.readEntry(entry, block == blockCount - 1);
+      }
     }
     int trailerStart = output.getSize();
     checksum.update(output.getArray(), 0, trailerStart);
-    output.writeLong(leaves.getPosition(blockCount));
+    output.writeLong(leaves.getPosition(leaves.getBlockCount()));
     long positionChecksum = computeChecksum(output.getArray(), trailerStart, Long.BYTES);
     output.writeLong(positionChecksum << Integer.SIZE | checksum.getValue());
     file.write(output.getArray(), 0, output.getSize());

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a base from rows in ascending key order. It needs constant memory: an image that does not
- * fit in {@code memory_limit} is discarded, and the file is written instead.
+ * fit in {@code memory_limit} is discarded, and the file is written instead. Index entries that do not fit go to a {@link LeafSpill}.
  */
 final class BaseWriter implements Closeable {
   /** A larger row has a block to itself, so that it slows no other key's reads. */
@@ -22,16 +22,20 @@ final class BaseWriter implements Closeable {
   /** Writes of this size bypass the page cache. */
   private static final int CHUNK_BYTES = 256 << 10;
 
+  private static final int MIN_SPILL_BYTES = 32 << 10;
+
   private final BaseDirectory directory;
   private final String fileName;
   private final RowMemory memory;
   private final boolean isConversion;
-  private final BlockTable leaves;
+  private final LeafSpill spill;
   private final ByteWriter blockKey = new ByteWriter();
   private final ByteWriter chunk = new ByteWriter();
   private final ByteWriter header = new ByteWriter();
   private final ByteWriter previousKey = new ByteWriter();
   private final CRC32C blockChecksum = new CRC32C();
+  // The blocks after those of `spill`.
+  private BlockTable leaves;
   private FileStore.@Nullable Writer file;
   private @Nullable PagedBuffer image;
   private boolean needsFile;
@@ -52,6 +56,7 @@ final class BaseWriter implements Closeable {
     this.directory = directory;
     this.memory = memory;
     leaves = new BlockTable(memory, 0);
+    spill = new LeafSpill(directory, programId);
     fileName = directory.getFileName(programId, offset);
     needsFile = target != Target.IMAGE;
     isConversion = target == Target.CONVERTED_FILE;
@@ -116,10 +121,10 @@ final class BaseWriter implements Closeable {
     flushChunk();
     try (BaseIndex index = new BaseIndex(directory.partition(), summary, rowCount, memory)) {
       if (file != null) {
-        index.writeIndex(leaves, file);
+        index.writeIndex(spill, leaves, file);
         file.publish();
       }
-      boolean keepsLeaves = image != null || memory.hasSpaceForLeaves(0);
+      boolean keepsLeaves = spill.getBlockCount() == 0 && canKeepLeaves();
       RowBase base =
           new RowBase(
               directory,
@@ -136,7 +141,8 @@ final class BaseWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (Closeable _ = file) {
+    try (spill;
+ Closeable _ = file) {
       releaseLeaves();
       dropImage();
     }
@@ -155,12 +161,22 @@ final class BaseWriter implements Closeable {
     }
   }
 
-  private void endBlock() {
+  private boolean canKeepLeaves() {
+    return image != null || memory.hasSpaceForLeaves(0);
+  }
+
+  private void endBlock() throws IOException {
     if (blockBytes > 0) {
       leaves.addBlock(
           blockKey.getArray(), 0, blockKey.getSize(), blockBytes, (int) blockChecksum.getValue());
       blockChecksum.reset();
       blockBytes = 0;
+    }
+    if (leaves.getMemoryBytes() >= MIN_SPILL_BYTES && !canKeepLeaves()) {
+      try (BlockTable spilled = leaves) {
+        leaves = new BlockTable(memory, spilled.getPosition(spilled.getBlockCount()));
+        spill.addEntries(spilled);
+      }
     }
   }
 

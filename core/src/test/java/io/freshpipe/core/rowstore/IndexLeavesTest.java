@@ -39,6 +39,8 @@ class IndexLeavesTest {
   @Test
   void writtenBaseKeepsOnlyItsRoot() throws IOException {
     try (RowBase written = writeBase(smallMemory)) {
+      assertThat(smallMemory.getReservedBytes()).as("the writer's peak").isLessThan(LIMIT_BYTES);
+ assertThat(directory.listFiles()).hasSize(1);
       assertRows(written);
       assertThat(smallMemory.getUsedBytes()).isLessThan(LIMIT_BYTES / 4);
     }
