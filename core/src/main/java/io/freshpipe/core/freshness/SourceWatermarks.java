@@ -121,6 +121,15 @@ public final class SourceWatermarks {
     partsBySource.keySet().removeIf(id -> !isDeclared(id, catalog));
   }
 
+  /** Moves the instants of all claims on the monotonic clock. */
+  public void addOffset(long offsetNanos) {
+    for (Map<SourcePart, List<Receipt>> parts : partsBySource.values()) {
+      for (List<Receipt> receipts : parts.values()) {
+        receipts.replaceAll(receipt -> new Receipt(receipt.claim().mapInstants(instant -> instant.addOffset(offsetNanos)), receipt.receivedNanos()));
+      }
+    }
+  }
+
   public void clearClaims() {
     partsBySource.clear();
   }

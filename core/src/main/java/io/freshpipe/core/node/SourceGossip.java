@@ -35,6 +35,7 @@ final class SourceGossip {
   private final ShardContext context;
   private final SourceWatermarks watermarks;
   private final SourceReports reports;
+  private final ContactGaps gaps;
   private final Set<Map.Entry<SourceWatermarks.SourceId, SourcePart>> unsentParts = new HashSet<>();
   private final Map<Integer, FrameStamp> lastStamps = new HashMap<>();
   private List<Integer> peerIds = List.of();
@@ -46,6 +47,7 @@ final class SourceGossip {
     this.context = context;
     watermarks = context.getSourceWatermarks();
     clockStartNanos = context.getNowNanos();
+    gaps = new ContactGaps(context);
     reports = new SourceReports(context, this);
   }
 
@@ -78,6 +80,7 @@ final class SourceGossip {
       selectedIds.add(ringIds.get((ownIndex + distance) % ringIds.size()));
     }
     peerIds = List.copyOf(selectedIds);
+    gaps.selectPeers(metadata);
   }
 
   /** Returns whether {@code readingNanos} is a past reading, with no known loss of time since. */
@@ -85,13 +88,27 @@ final class SourceGossip {
     return readingNanos >= clockStartNanos && readingNanos <= context.getNowNanos();
   }
 
+  /** Dates {@code instant} back by the time that may be lost since {@code readingNanos}. */
+  SourceInstant subtractLosses(SourceInstant instant, long readingNanos) {
+    return instant.addOffset(-gaps.sumLossesSince(readingNanos));
+  }
+
   /** Takes each frame before its messages. After a loss of time, the peers repeat the claims. */
   void onFrame(FrameStamp stamp) {
-    lastStamps.put(stamp.senderId(), stamp);
+    FrameStamp previous = lastStamps.put(stamp.senderId(), stamp);
+    long maxLossNanos = gaps.recordFrame(stamp, previous);
+    if (maxLossNanos > 0) {
+      watermarks.addOffset(-maxLossNanos);
+    }
     long lossDetectedNanos = context.getClusterClock().getLossDetectedNanos();
     if (lossDetectedNanos >= clockStartNanos) {
       clockStartNanos = lossDetectedNanos + 1;
       watermarks.clearClaims();
+    }
+    if (previous == null && peerIds.contains(stamp.senderId())) {
+      for (SourceClaim claim : watermarks.listNewestClaims()) {
+        sendClaim(claim, stamp.senderId(), stamp.receivedNanos());
+      }
     }
   }
 
@@ -107,7 +124,7 @@ final class SourceGossip {
       if (hasClockRunSince(baseNanos)) {
         SourceInstant now = readClocks(context);
         // The sender may have lost time without knowing it.
-        addClaim(claim.mapInstants(instant -> instant.limitTo(instant.clusterMillis(), now)));
+        addClaim(claim.mapInstants(instant -> subtractLosses(instant, baseNanos).limitTo(instant.clusterMillis(), now)));
       } else {
         context.getNetwork().requestFrame(stamp.senderId());
       }

@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.OnStale;
@@ -90,7 +91,7 @@ class SourceReportsTest {
     long eventTime = nodes.timeline.getWallMillis();
 
     sendReport(1, eventTime);
-    nodes.timeline.runFor(500 * MILLISECOND);
+    nodes.timeline.runFor(200 * MILLISECOND);
 
     assertThat(nodes.cluster.getMachines())
         .map(machine -> machine.getProcess().getNode().listSources().getFirst().eventTime())
@@ -308,6 +309,40 @@ class SourceReportsTest {
     assertThat(readBoundMillis()).isBetween(ageMillis, ageMillis + 500);
   }
 
+  /** Every clock loses the same time, so no comparison of clocks shows a loss. */
+  @ParameterizedTest
+  @CsvSource({"200, false", "200, true", "700, false", "700, true", "5000, false", "5000, true"})
+  void suspensionsOfIsolatedNodesInTurnLowerNoAge(long suspensionMillis, boolean isReportLate) {
+    startCluster(3);
+    Barrier barrier = fetchBarrier(2);
+    long issueMillis = nodes.timeline.getWallMillis();
+    if (!isReportLate) {
+      sendPart(2, SourcePart.WHOLE, barrier);
+    }
+
+    suspendIsolatedNodesInTurn(suspensionMillis);
+    sendPart(2, SourcePart.WHOLE, barrier);
+
+    assertBoundsCover(issueMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "equal losses within gaps of under 300 ms look like clocks that all run slowly",
+      withExceptions = InvariantViolation.class)
+  void shortSuspensionsOfIsolatedNodesInTurnLowerNoAge() {
+    startCluster(3);
+    Barrier barrier = fetchBarrier(2);
+    long issueMillis = nodes.timeline.getWallMillis();
+    sendPart(2, SourcePart.WHOLE, barrier);
+
+    for (int round = 0; round < 5; round++) {
+      suspendIsolatedNodesInTurn(50);
+    }
+
+    assertBoundsCover(issueMillis);
+  }
+
   /** Two nodes share each machine. The source always echoes a barrier that is at least 3 s old. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -392,6 +427,27 @@ class SourceReportsTest {
 
   private void stepClock(int nodeId, long stepMillis) {
     getMachine(nodeId).setWallErrorMillis(getMachine(nodeId).getWallErrorMillis() + stepMillis);
+  }
+
+  private void suspendIsolatedNodesInTurn(long durationMillis) {
+    List<Integer> nodeIds = nodes.listNodesExcept(List.of());
+    nodes.cutLinks(nodeIds, nodeIds);
+    nodes.timeline.runFor(10 * MILLISECOND);
+    nodeIds.forEach(nodeId -> suspendNodes(List.of(nodeId), durationMillis));
+    nodes.restoreLinks();
+    nodes.timeline.runFor(100 * MILLISECOND);
+  }
+
+  private void assertBoundsCover(long issueMillis) {
+    SimulatedClient client = nodes.connectClient();
+    for (int index = 0; index < 20; index++) {
+      long ageMillis = nodes.timeline.getWallMillis() - issueMillis;
+      ReadResult result = nodes.readKey(client, new KeyRead("cards", "c"));
+      if (result.stalenessBoundMillis().orElseThrow() < ageMillis) {
+        throw new InvariantViolation("true bound", "the age is " + ageMillis + " ms in " + result);
+      }
+      nodes.timeline.runFor(50 * MILLISECOND);
+    }
   }
 
   /** Stops the nodes, and both of their clocks. */

@@ -4,6 +4,8 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Request;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.OnStale;
@@ -114,6 +116,17 @@ class SuspendedNodeTest {
 
   @Test
   void nodeThatHasBeenCutOffForTheBudgetAnswersAtOnce() {
+    nodes.cutLinks(List.of(nodeId), listOtherNodes());
+    nodes.timeline.runFor(3 * SECOND);
+    long startNanos = nodes.timeline.getNowNanos();
+
+    Request read = new Request.Read(1, 0, "card", 1, new byte[] {'c'}, 0, false, 0);
+    assertThat(((Response.Context) nodes.sendRequest(nodeId, read)).boundNanos()).isGreaterThan(3 * SECOND);
+    assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(100 * MILLISECOND);
+  }
+
+  @Test
+  void clientOfANodeThatHasBeenCutOffWaitsOnlyForItsGracePeriod() {
     SimulatedClient client = connectLocalClient(true);
     nodes.cutLinks(List.of(nodeId), listOtherNodes());
     nodes.timeline.runFor(3 * SECOND);
