@@ -43,6 +43,7 @@ class Event:
     offset_limit: float = math.inf
     earlier_mask: int = 0
     session: str = ""
+    capped_order_range: tuple[int, int] | None = None
 
 
 @dataclass
@@ -290,12 +291,32 @@ class Checker:
                 is_valid = is_valid and event is not None and not any(is_before(event, other) for other in events.values())
             self.require(is_valid, "WRONG_ORDERED_VALUE", stream, answer)
 
+    def assign_capped_order_ranges(self, key: Key) -> None:
+        """Orders each future-dated event at its source time, or just after the key's earlier events that are not future-dated.
+
+        The range is a single time unless the record lacks the offset or the source time of such an event.
+        """
+        accepted = sorted(((event.offset, event.source_time, event) for event in key.events
+                           if event.offset is not None and event.source_time is not None), key=lambda entry: entry[0])
+        for offset, source_time, event in accepted:
+            if event.event_time < source_time + MAX_ORDER_LEAD_MS:
+                continue
+            min_time = max_time = source_time
+            for other in key.events:
+                is_later = other.earlier_mask & event.bit or (other.offset is not None and other.offset > offset)
+                if is_later or not other.valid or other.origin == "backfill" or other.event_time >= source_time + MAX_ORDER_LEAD_MS:
+                    continue
+                max_time = max(max_time, other.event_time + 1)
+                is_earlier = event.earlier_mask & other.bit or other.offset_limit < offset
+                if is_earlier and self.get_order_range(other)[0] == other.event_time:
+                    min_time = max(min_time, other.event_time + 1)
+            event.capped_order_range = min_time, max_time
+            self.counts[f"future-dated events with {'an exact' if min_time == max_time else 'a bounded'} order time"] += 1
+
     def get_order_range(self, event: Event) -> tuple[float, float]:
         """Returns the limits of the time that orders an event."""
         if event.source_time is not None:
-            max_order_time = event.source_time + MAX_ORDER_LEAD_MS
-            is_future_dated = event.event_time >= max_order_time
-            return (event.source_time, max_order_time) if is_future_dated else (event.event_time, event.event_time)
+            return event.capped_order_range or (event.event_time, event.event_time)
         min_acceptance = event.sent + self.epoch_offset_ms - self.clock_error_ms
         if event.origin == "backfill" or event.event_time < min_acceptance + MAX_ORDER_LEAD_MS:
             return event.event_time, event.event_time
@@ -323,6 +344,7 @@ class Checker:
     def check_key(self, name: str, key: Key) -> None:
         for event in key.events:
             event.earlier_mask |= sum(other.bit for other in key.events if other.acknowledged < event.sent)
+        self.assign_capped_order_ranges(key)
         for answer in key.answers:
             self.check_contents(key, answer)
         first_offsets = self.check_prefix(key)
