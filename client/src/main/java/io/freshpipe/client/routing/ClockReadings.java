@@ -39,6 +39,15 @@ final class ClockReadings {
     }
   }
 
+  boolean hasAskedPeerOf(int partition, int nodeId) {
+    for (int peerId : context.routing().getTable().replicas().get(partition)) {
+      if (peerId != nodeId && (pendingNodeIds.contains(peerId) || readingsByNode.containsKey(peerId))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the time to add to an answer's bound, or {@link #UNKNOWN_NANOS}. */
   long computeElapsedNanos(ClockBaselines baselines) {
     if (baselines.requiredCount() == 0) {

@@ -301,6 +301,9 @@ final class PendingRead {
       readings.requestPeerClocks(partition, nodeId);
     }
     attempt.sendRequest();
+    if (!isLatest && !readings.hasAskedPeerOf(partition, nodeId)) {
+      attempt.sendFallback();
+    }
   }
 
   /** Sends an attempt of the {@link PositionRead}. */

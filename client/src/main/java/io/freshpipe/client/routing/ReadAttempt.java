@@ -57,6 +57,12 @@ final class ReadAttempt {
     endpoint.send(id -> requestFactory.createRequest(id, false), this::onResponse);
   }
 
+  /** Saves a round trip if no reading can come. It must follow {@link #sendRequest}. */
+  void sendFallback() {
+    isFallbackPending = true;
+    endpoint.send(id -> requestFactory.createRequest(id, true), this::onFallbackResponse);
+  }
+
   long getSentAt() {
     return sentAt;
   }
@@ -121,7 +127,7 @@ final class ReadAttempt {
       readings.awaitResponse(this::checkAnswer);
     } else if (needsEvidence && !isResent && canFallBack(unverifiedAnswer)) {
       startFallback();
-    } else if (!needsEvidence || !isFallbackPending) {
+    } else if (!needsEvidence || !isResent || !isFallbackPending) {
       completeCheck();
     }
   }
@@ -150,9 +156,8 @@ final class ReadAttempt {
   private void startFallback() {
     isResent = true;
     timer.scheduleAfter((deadline - scheduler.getNow()) / 4 * 3);
-    if (canFallBack(Objects.requireNonNull(unverifiedAnswer))) {
-      isFallbackPending = true;
-      endpoint.send(id -> requestFactory.createRequest(id, true), this::onFallbackResponse);
+    if (!isFallbackPending && canFallBack(Objects.requireNonNull(unverifiedAnswer))) {
+      sendFallback();
     }
   }
 
