@@ -15,5 +15,6 @@ can be loaded with the image. Any other read already waits for a worker.
 | Always evict the leaves with the image | Not built: every load of a row would take two reads, even with small indexes. |
 | Evict them only while all indexes exceed a quarter of the limit | Chosen. |
 
-A writer still holds its base's leaves until it ends, since they follow the blocks. Writing them among the blocks would need a new format.
+The leaves follow the blocks, so a writer at first held all of them: a review measured 672 KiB against a limit of 128 KiB. Writing them among the
+blocks would need a new format, so a writer that has no memory for them spills them to a temporary file.
 The roots grow with the bases: by calculation 0.1% of their size with the longest keys, and 0.005% with short ones.

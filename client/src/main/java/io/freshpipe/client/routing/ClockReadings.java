@@ -41,7 +41,8 @@ final class ClockReadings {
 
   boolean hasAskedPeerOf(int partition, int nodeId) {
     for (int peerId : context.routing().getTable().replicas().get(partition)) {
-      if (peerId != nodeId && (pendingNodeIds.contains(peerId) || readingsByNode.containsKey(peerId))) {
+      if (peerId != nodeId
+          && (pendingNodeIds.contains(peerId) || readingsByNode.containsKey(peerId))) {
         return true;
       }
     }

@@ -125,7 +125,11 @@ public final class SourceWatermarks {
   public void addOffset(long offsetNanos) {
     for (Map<SourcePart, List<Receipt>> parts : partsBySource.values()) {
       for (List<Receipt> receipts : parts.values()) {
-        receipts.replaceAll(receipt -> new Receipt(receipt.claim().mapInstants(instant -> instant.addOffset(offsetNanos)), receipt.receivedNanos()));
+        receipts.replaceAll(
+            receipt ->
+                new Receipt(
+                    receipt.claim().mapInstants(instant -> instant.addOffset(offsetNanos)),
+                    receipt.receivedNanos()));
       }
     }
   }

@@ -124,7 +124,10 @@ final class SourceGossip {
       if (hasClockRunSince(baseNanos)) {
         SourceInstant now = readClocks(context);
         // The sender may have lost time without knowing it.
-        addClaim(claim.mapInstants(instant -> subtractLosses(instant, baseNanos).limitTo(instant.clusterMillis(), now)));
+        addClaim(
+            claim.mapInstants(
+                instant ->
+                    subtractLosses(instant, baseNanos).limitTo(instant.clusterMillis(), now)));
       } else {
         context.getNetwork().requestFrame(stamp.senderId());
       }

@@ -148,7 +148,10 @@ final class SourceReports {
   private SourceInstant computeInstant(Barrier barrier, long eventTime) {
     boolean hasEventTime = eventTime != SourceProgress.NO_EVENT_TIMES.commonValue();
     return isOwnBarrier(barrier)
-        ? gossip.subtractLosses(new SourceInstant(barrier.clockNanos(), barrier.clusterMillis()), barrier.clockNanos())
+        ? gossip
+            .subtractLosses(
+                new SourceInstant(barrier.clockNanos(), barrier.clusterMillis()),
+                barrier.clockNanos())
             .limitTo(hasEventTime ? eventTime : Long.MAX_VALUE, SourceGossip.readClocks(context))
         : SourceInstant.NONE;
   }

@@ -140,8 +140,8 @@ final class BaseIndex implements AutoCloseable {
   }
 
   /**
-   * Appends the index and the trailer to a file that has the blocks of {@code spill} and {@code leaves}, and
-   * builds the root.
+   * Appends the index and the trailer to a file that has the blocks of {@code spill} and {@code
+   * leaves}, and builds the root.
    */
   void writeIndex(LeafSpill spill, BlockTable leaves, FileStore.Writer file) throws IOException {
     int blockCount = spill.getBlockCount() + leaves.getBlockCount();

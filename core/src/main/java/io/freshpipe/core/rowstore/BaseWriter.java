@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a base from rows in ascending key order. It needs constant memory: an image that does not
- * fit in {@code memory_limit} is discarded, and the file is written instead. Index entries that do not fit go to a {@link LeafSpill}.
+ * fit in {@code memory_limit} is discarded, and the file is written instead. Index entries that do
+ * not fit go to a {@link LeafSpill}.
  */
 final class BaseWriter implements Closeable {
   /** A larger row has a block to itself, so that it slows no other key's reads. */
@@ -142,7 +143,7 @@ final class BaseWriter implements Closeable {
   @Override
   public void close() throws IOException {
     try (spill;
- Closeable _ = file) {
+        Closeable _ = file) {
       releaseLeaves();
       dropImage();
     }

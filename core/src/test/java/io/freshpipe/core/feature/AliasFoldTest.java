@@ -104,6 +104,21 @@ final class AliasFoldTest {
   }
 
   @Test
+  void longRunOfOneBucketCountsNoAlias() throws IOException {
+    List<TestEvent> log = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      log.add(createRow(NOW, NOW + 1000, "row"));
+    }
+    log.add(100, createCopy(log.getFirst(), 900, NOW + 1000, RecordKind.ALIAS));
+
+    assertAnswer(
+        List.of(new Feature("count", 1, COUNT, null, null, MINUTE, 1000, 0)),
+        log,
+        NOW + 1000,
+        200L);
+  }
+
+  @Test
   void combinedReplayFoldsNoCopy() throws IOException {
     SegmentReplay replay = new SegmentReplay();
     // A replay combines records only if they are in many segments.

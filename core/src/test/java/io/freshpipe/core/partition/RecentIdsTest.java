@@ -197,6 +197,12 @@ class RecentIdsTest {
     assertThat(containsCopy(NOW, false, NOW)).isTrue();
     assertThat(containsCopy(NOW + 1000, false, NOW)).isFalse();
 
+    for (int fractionMillis = 1; fractionMillis < 1000; fractionMillis++) {
+      selectIdentity("c-1", "row-" + fractionMillis);
+      ids.addRecord(NOW + fractionMillis, false, NOW);
+      assertThat(containsCopy(NOW, true, NOW)).as("a row at %d ms", fractionMillis).isTrue();
+    }
+
     selectIdentity("c-1", "truncated");
     ids.addRecord(NOW, false, NOW);
     assertThat(containsCopy(NOW + 999, false, NOW)).isTrue();

@@ -40,7 +40,7 @@ class IndexLeavesTest {
   void writtenBaseKeepsOnlyItsRoot() throws IOException {
     try (RowBase written = writeBase(smallMemory)) {
       assertThat(smallMemory.getReservedBytes()).as("the writer's peak").isLessThan(LIMIT_BYTES);
- assertThat(directory.listFiles()).hasSize(1);
+      assertThat(directory.listFiles()).hasSize(1);
       assertRows(written);
       assertThat(smallMemory.getUsedBytes()).isLessThan(LIMIT_BYTES / 4);
     }

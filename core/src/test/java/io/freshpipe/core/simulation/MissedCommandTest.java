@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that has missed a successful command neither answers nor acknowledges by its catalog. */
@@ -52,8 +53,8 @@ class MissedCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void latestReadOfAnOutdatedNodeHasThePromotedVersion(int indexNodeCount) {
+  @CsvSource({"0, 15", "0, 40", "2, 100"})
+  void latestReadOfAnOutdatedNodeHasThePromotedVersion(int indexNodeCount, long inboundMillis) {
     startCluster(indexNodeCount);
     applyVersion(2);
     int nodeId = getMetadata().getPlacement(partition).getReadHosts().getLast();
@@ -68,7 +69,7 @@ class MissedCommandTest {
       }
     }
     test.timeline.runFor(100 * MILLISECOND);
-    delayLinks(nodeId, indexNodeCount == 0 ? 15 : 100);
+    delayLinks(nodeId, inboundMillis);
     requireSuccess(new AdminCommand.Promote("cards", 2));
     assertThat(getCatalog(nodeId).findView("cards", 2).active()).isFalse();
 

@@ -4,8 +4,6 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.message.Request;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.OnStale;
@@ -13,6 +11,8 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,7 +121,8 @@ class SuspendedNodeTest {
     long startNanos = nodes.timeline.getNowNanos();
 
     Request read = new Request.Read(1, 0, "card", 1, new byte[] {'c'}, 0, false, 0);
-    assertThat(((Response.Context) nodes.sendRequest(nodeId, read)).boundNanos()).isGreaterThan(3 * SECOND);
+    assertThat(((Response.Context) nodes.sendRequest(nodeId, read)).boundNanos())
+        .isGreaterThan(3 * SECOND);
     assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(100 * MILLISECOND);
   }
 
