@@ -66,13 +66,11 @@ final class DecisionIntegrationTest extends SharedClusterTest {
   @Test
   void eventKeepsEveryDigitOfItsNumbers() throws Exception {
     String payment =
-        "{\"event_id\":1,\"event_time\":%d,\"card_id\":\"digits\",\"amount\":9007199254740993.0}"
+        "{\"event_id\":1,\"event_time\":%d,\"card_id\":\"digits\",\"amount\":1.00000000000000000001}"
             .formatted(now);
 
-    decide(1, payment, "", "cards");
-
-    assertThat(fixture.readFeatures("digits").path("max_amount").asLong())
-        .isEqualTo(9007199254740993L);
+    assertThat(decide(1, payment, "", "cards").json().at("/write/status").asString())
+        .isEqualTo("REJECTED");
   }
 
   @Test

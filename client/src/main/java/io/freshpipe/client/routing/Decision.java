@@ -146,11 +146,23 @@ final class Decision {
   private boolean isCatalogSufficient() {
     for (KeyRead read : reads) {
       ViewEntry view = findView(read);
-      if (view == null || (write != null && write.findReadError(read, view.definition()) != null)) {
+      if (view == null
+          || (write != null
+              && (write.findReadError(read, view.definition()) != null
+                  || !acceptsArguments(view.definition(), read)))) {
         return false;
       }
     }
     return write == null || (context.routing().findTable() != null && !write.hasUnknownStream());
+  }
+
+  private boolean acceptsArguments(ViewDefinition view, KeyRead read) {
+    try {
+      return read.group().contains(null)
+          || new BoundArguments(view, read, options).matchesView(view);
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
   }
 
   private @Nullable ViewEntry findView(KeyRead read) {

@@ -40,12 +40,38 @@ final class DecisionWrite implements RecordListener {
   private final Scheduler.Timer overdueTimer;
   private EncodedEvent event;
   private long sentAt;
+  private long encodedVersion;
+  private long recordsChangedAt = Scheduler.DISTANT_PAST;
   private boolean isOverdue;
   private long deadline = Long.MAX_VALUE;
   private List<KeyRecord> records = List.of();
   private Runnable changeListener = () -> {};
   private @Nullable WriteOperation operation;
   private @Nullable WriteResult result;
+
+  /** The event's record for one key, with the fields that its stream gains during the call. */
+  final class EventRecord {
+    private final KeyRecord initialRecord;
+
+    private EventRecord(KeyRecord initialRecord) {
+      this.initialRecord = initialRecord;
+    }
+
+    byte[] getBytes() {
+      updateRecords();
+      return Objects.requireNonNullElse(findRecord(initialRecord.entity()), initialRecord).bytes();
+    }
+
+    /**
+     * Returns whether a node may know a field that the record sent at {@code attemptAt} dropped.
+     */
+    boolean mayLackFields(ViewDefinition view, long nodeVersion, long attemptAt) {
+      updateRecords();
+      return event.isProvisional()
+          && !(view.request().isEmpty() && view.groupBy().isEmpty())
+          && (nodeVersion > encodedVersion || attemptAt < recordsChangedAt);
+    }
+  }
 
   DecisionWrite(
       CoreContext context,
@@ -113,6 +139,18 @@ final class DecisionWrite implements RecordListener {
     if (!isStarted()) {
       event = encoder.encodeAgain(event);
       records = encoder.encodeValidFields(event);
+      encodedVersion = context.routing().getTable().metadataVersion();
+    }
+  }
+
+  private void updateRecords() {
+    long version = context.routing().getTable().metadataVersion();
+    EncodedEvent current = version == encodedVersion ? event : encoder.encodeAgain(event);
+    encodedVersion = version;
+    if (!current.equals(event)) {
+      event = current;
+      records = encoder.encodeValidFields(current);
+      recordsChangedAt = context.scheduler().getNow();
     }
   }
 
@@ -120,12 +158,13 @@ final class DecisionWrite implements RecordListener {
   KeyRead resolveKey(KeyRead read, ViewDefinition view) {
     return read.usesEventKey()
         ? new KeyRead(
-            read.view(),
-            read.version(),
-            findKey(view.entity()),
-            read.group(),
-            read.features(),
-            true)
+                read.view(),
+                read.version(),
+                findKey(view.entity()),
+                List.of(),
+                read.features(),
+                true)
+            .withGroup(read.group().toArray())
         : read;
   }
 
@@ -144,13 +183,13 @@ final class DecisionWrite implements RecordListener {
   void addRead(PendingRead read, String entity, String storedKey, long readDeadline) {
     KeyRecord record = findRecord(entity);
     if (record != null && storedKey.equals(findKey(entity))) {
-      read.setEventRecord(record.bytes());
+      read.setEventRecord(new EventRecord(record));
       read.requireLatest();
       if (event.getError() == null && !isStarted()) {
         positionReads.add(new EntityRead(entity, read.createPositionRead(readDeadline)));
       }
     } else if (!records.isEmpty()) {
-      read.setEventRecord(records.get(0).bytes());
+      read.setEventRecord(new EventRecord(records.get(0)));
     }
   }
 

@@ -83,7 +83,7 @@ final class PendingRead {
   private BoundArguments arguments;
   private @Nullable Answer bestAnswer;
   private boolean isLatest;
-  private byte @Nullable [] eventRecord;
+  private DecisionWrite.@Nullable EventRecord eventRecord;
   private @Nullable PositionRead positionRead;
   private boolean hasNullGroup;
   private boolean isRowTooLarge;
@@ -131,7 +131,7 @@ final class PendingRead {
   }
 
   /** Lets the nodes take the group and request fields from a record of the decision's event. */
-  void setEventRecord(byte[] record) {
+  void setEventRecord(DecisionWrite.EventRecord record) {
     eventRecord = record;
   }
 
@@ -358,7 +358,7 @@ final class PendingRead {
         readsLatest || isFallback,
         waitMillis,
         values,
-        eventRecord == null ? null : new ReadEvent(eventRecord, position));
+        eventRecord == null ? null : new ReadEvent(eventRecord.getBytes(), position));
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
@@ -500,6 +500,11 @@ final class PendingRead {
     }
     if (!sentArguments.matchesView(view.definition())) {
       bindArgumentsAgain(nodeId, view.definition());
+      return null;
+    }
+    if (eventRecord != null
+        && eventRecord.mayLackFields(view.definition(), response.metadataVersion(), sentAt)) {
+      errorsByNode.put(nodeId, "its catalog is newer than the one that encoded the event");
       return null;
     }
     return new Answer(nodeId, view.definition(), response, summedBound, sentAt, now);

@@ -261,6 +261,33 @@ class DecisionWriteTest {
   }
 
   @Test
+  void aClientWithAnOutdatedCatalogPassesANewFieldOfTheEvent() {
+    startCluster();
+    nodes.applyPipeline(
+        1,
+        PIPELINE
+            .formatted(1, 60)
+            .replace(
+                "{merchant: string, card: string}",
+                "{merchant: string, card: string, amount: long}"));
+    EncodedEvent refund = client.getCore().getEncoder().encode("refunds", createPayment());
+    assertThat(refund.isProvisional()).isTrue();
+
+    DecisionContext decision =
+        awaitDecision(
+            startDecision(
+                client,
+                refund,
+                false,
+                KeyRead.ofEvent("pair"),
+                new KeyRead("pair", "c-2").withGroup("m-1")));
+
+    assertThat(decision.results())
+        .map(result -> result.features().getValues().get("doubled_amount"))
+        .containsExactly(14L, 14L);
+  }
+
+  @Test
   void aNullKeyOrGroupOfTheEventIsSkipped() {
     startCluster();
     Map<String, Object> payment = createPayment();
