@@ -8,6 +8,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
+import com.google.protobuf.WireFormat;
 import io.freshpipe.client.InvalidInputException;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -28,16 +29,42 @@ record ProtobufParser(FileDescriptor file) implements PayloadParser {
   /** A {@link DynamicMessage} has objects for a field of two bytes. */
   private static final long HEAP_BYTES_PER_BYTE = 32;
 
+  private static final long HEAP_BYTES_PER_TEXT_BYTE = 4;
+
   @Override
   public Map<String, @Nullable Object> parsePayload(ByteBuffer payload, LongConsumer heapCounter) {
-    heapCounter.accept(HEAP_BYTES_PER_BYTE * payload.remaining());
+
     CodedInputStream input = CodedInputStream.newInstance(payload);
     input.setRecursionLimit(MAX_DEPTH);
     try {
+      heapCounter.accept(estimateHeapBytes(payload));
       return convertMessage(DynamicMessage.parseFrom(readMessageType(input), input), heapCounter);
     } catch (IOException e) {
       throw new InvalidInputException("invalid Protobuf: " + e.getMessage());
     }
+  }
+
+  /** Top-level text takes little more than its own size. */
+  private long estimateHeapBytes(ByteBuffer payload) throws IOException {
+    CodedInputStream input = CodedInputStream.newInstance(payload);
+    Descriptor type = readMessageType(input);
+    long byteCount = 0;
+    while (!input.isAtEnd()) {
+      int start = input.getTotalBytesRead();
+      int tag = input.readTag();
+      input.skipField(tag);
+      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      boolean isText =
+          field != null
+              && !field.isRepeated()
+              && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED
+              && (field.getType() == FieldDescriptor.Type.STRING
+                  || field.getType() == FieldDescriptor.Type.BYTES);
+      byteCount +=
+          (isText ? HEAP_BYTES_PER_TEXT_BYTE : HEAP_BYTES_PER_BYTE)
+              * (input.getTotalBytesRead() - start);
+    }
+    return byteCount;
   }
 
   private Descriptor readMessageType(CodedInputStream input) throws IOException {

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ProtobufParserTest {
@@ -109,6 +110,18 @@ class ProtobufParserTest {
   @Test
   void throwsOnlyInputErrorsForDamagedRecords() throws IOException {
     PayloadFuzzer.assertOnlyInputErrors(createParser(SCHEMA), encodePayment());
+  }
+
+  @Test
+  void acceptsAColorAndChargesLittleHeapForLongText() {
+    ByteArrayOutputStream payload = new ByteArrayOutputStream();
+    payload.write(0);
+    payload.writeBytes(StringValue.of("x".repeat(600_000)).toByteArray());
+    AtomicLong heapBytes = new AtomicLong();
+    createParser(
+            "import \"google/type/color.proto\"; message M { optional string text = 1; optional google.type.Color color = 2; }")
+        .parsePayload(ByteBuffer.wrap(payload.toByteArray()), heapBytes::addAndGet);
+    assertThat(heapBytes.get()).isBetween(600_000L, 3_000_000L);
   }
 
   private static ProtobufParser createParser(String text) {

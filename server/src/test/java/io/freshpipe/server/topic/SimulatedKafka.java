@@ -31,6 +31,7 @@ final class SimulatedKafka implements Brokers {
     final int partition;
     long commitMillis = Long.MAX_VALUE;
     boolean isDeleted;
+    boolean isCompacted;
 
     LoggedRecord(int id, int partition) {
       this.id = id;
@@ -181,7 +182,7 @@ final class SimulatedKafka implements Brokers {
           for (int offset = start; offset < end; offset++) {
             LoggedRecord record = partition.log.get(offset);
             byte[] value =
-                record.commitMillis == Long.MAX_VALUE
+                record.commitMillis == Long.MAX_VALUE || record.isCompacted
                     ? null
                     : ByteBuffer.allocate(4).putInt(record.id).array();
             entries.add(new Entry(index, offset + 1L, 0, value));

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the production readers in virtual time. {@code -Dtopic.seeds=N} runs more seeds. */
 class TopicSimulationTest {
@@ -152,6 +153,19 @@ class TopicSimulationTest {
     time.runFor(2000);
     assertThat(tracker.getReadBarrier()).isEqualTo(ReceivedBarrier.NONE);
     assertThat(tracker.findProbeProblem(time.getNanos())).contains("ends below");
+  }
+
+  @Test
+  @ExpectedToFail("A compacted record leaves the same gap in the offsets as a transaction marker.")
+  void reportsNoBarrierPastARecordThatWasCompactedUnread() {
+    startSimulation(1, true);
+    time.runFor(1000);
+    for (int i = 0; i < 5; i++) {
+      kafka.produceRecord();
+      kafka.records.getLast().isCompacted = true;
+    }
+    time.runFor(1000);
+    assertThat(host.violations).isEmpty();
   }
 
   private void startSimulation(int seed, boolean hasSlack) {
