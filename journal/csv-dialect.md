@@ -25,6 +25,9 @@ Backslash escapes were stored as text, and Parquet's `INT96` was always read as 
 
 A header with text before its first name now ends the file, like any later header that renames a column.
 
+An independent tester (a model) found three silent errors in the first version. `\N` became an empty cell, so empty strings became null too. A quote
+within an unquoted cell inverted the escapes of all later rows. Rows with another delimiter counted as one-cell titles.
+
 ## What remains a convention
 
 An import whose only fractional amounts look like `1.250`, with no semicolons and no decimal comma anywhere, is read with a point. A

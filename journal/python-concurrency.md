@@ -16,6 +16,9 @@ request, and ran calls one at a time, since two session tokens cannot be merged.
 | | asyncio streams | Chosen. Reading a response takes 20 lines. |
 | The blocking client | A second implementation | Declined. It runs the asynchronous one on a background thread, so hedging and resends exist once. |
 
+The first version detected an overlap by comparing tokens. An independent tester (a model) made a read miss its client's own write: a write to
+an omitted partition returns an unchanged token. The client now counts the tokens that it receives.
+
 ## Figures
 
 Reads a second, of 4,000 one-key reads. Three nodes had four cores and the client two, on a host that was busy with other work. Old and new

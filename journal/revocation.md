@@ -50,3 +50,5 @@ missing authority, so `revoke-node` now replaces it, and nodes reload their cert
 | The new authority keeps the name, and the old key signs a self-issued link | Built. Such a certificate does not count against the path length. Nodes keep trusting the old authorities, since they refuse by node id. |
 
 Each revocation adds a link to the chain. The JDK accepts 8 certificates from a client, so the newest 7 links are kept.
+
+Deleting the parsers made clients trust nodes that 0.2.0 had revoked, as an independent tester (a model) showed. They now refuse a file with such a line.

@@ -7,6 +7,8 @@ import ssl
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from http import HTTPStatus
+from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
@@ -49,9 +51,15 @@ class AsyncClient:
         if ca_file is not None:
             if ssl_context is not None:
                 raise ValueError("ca_file and ssl_context are both set, expected at most one")
+            if b"# revoked: " in Path(ca_file).read_bytes():
+                raise ValueError(
+                    f"the authority in {ca_file} has revoked nodes;"
+                    " run 'freshpipe init revoke-node' again, and use the new ca.pem"
+                )
             ssl_context = ssl.create_default_context(cafile=os.fspath(ca_file))
         self._nodes = [NodeConnections(url, auth_token, ssl_context) for url in url_list]
         self._session_token = session_token
+        self._token_count = 0
 
     async def __aenter__(self) -> "AsyncClient":  # noqa: PYI034 (typing.Self needs Python 3.11)
         return self
@@ -91,7 +99,7 @@ class AsyncClient:
             try:
                 results |= await self._write_batch(stream, batch, timeout_ms / 1000)
             except RequestError as error:
-                if batch_index == 0:
+                if batch_index == 0 and error.status_code != HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
                     raise
                 results |= dict.fromkeys(batch, WriteResult(WriteStatus.REJECTED, error=str(error)))
             if any(results[index].status is WriteStatus.UNKNOWN for index in batch):
@@ -127,20 +135,24 @@ class AsyncClient:
             "session_token": self._session_token,
         }
         nodes = self._nodes[:_MAX_READ_ATTEMPTS]
+        sent_token_count = self._token_count
         answer, context = await _hedge_request(nodes, _omit_none(body), timeout_ms / 1000)
-        self._update_token(answer.request.get("session_token"), answer.reply)
+        self._update_token(sent_token_count, answer.reply)
         self._nodes.sort(key=lambda node: node is not answer.node)
         if context.status is not ReadStatus.FRESH:
             self._nodes.sort(key=lambda node: node in nodes)
         return context
 
-    def _update_token(self, sent_token: str | None, reply: Reply) -> None:
+    def _update_token(self, sent_token_count: int, reply: Reply) -> None:
+        """`sent_token_count` is the number of tokens that had arrived when the call was sent."""
         token = reply.get("session_token")
-        if token and token != sent_token:
+        if token:
             # Tokens cannot be merged. After overlapping calls, the suffix makes each partition's
-            # next read a latest one, which covers both.
-            is_complete = self._session_token in (sent_token, token)
-            self._session_token = token if is_complete else token + "~"
+            # next read a latest one, which covers both. Equal tokens do not exclude an overlap,
+            # since a write to an omitted partition leaves its token unchanged.
+            has_overlap = self._token_count != sent_token_count
+            self._session_token = token.rstrip("~") + "~" if has_overlap else token
+            self._token_count += 1
 
     async def _write_batch(
         self, stream: str, events: dict[int, str], timeout_s: float
@@ -182,12 +194,13 @@ class AsyncClient:
         self, node: NodeConnections, stream: str, events: list[str], remaining_s: float
     ) -> list[WriteResult]:
         path = f"/v1/streams/{quote(stream, safe='')}/events"
-        sent_token = self._session_token
+        sent_token, sent_token_count = self._session_token, self._token_count
         if sent_token:
             path += "?" + urlencode({"session_token": sent_token})
         timeout_s = min(remaining_s, _WRITE_ATTEMPT_TIMEOUT_S)
         deadline = time.monotonic() + timeout_s
-        body = f"[{','.join(events)}]".encode()
+        # In JSON Lines, an event that a node cannot parse is rejected alone.
+        body = "\n".join(events).encode()
         task = asyncio.create_task(node.post_json(path, body, len(events), is_write=True))
         try:
             while True:
@@ -203,7 +216,7 @@ class AsyncClient:
             reply = task.result()
         finally:
             task.cancel()
-        self._update_token(sent_token, reply)
+        self._update_token(sent_token_count, reply)
         return [parse_write_result(result) for result in reply["results"]]
 
 

@@ -22,6 +22,12 @@ def list_events(events: Any) -> Iterable[Mapping[str, object]]:
         repeated_names = list(frame.columns[frame.columns.duplicated()])
         raise ValueError(f"events repeats the columns {repeated_names}, expected distinct names")
     rows = frame.astype(object).where(frame.notna(), None).to_numpy().tolist()
+    for column_index, dtype in enumerate(frame.dtypes):
+        if dtype.kind == "f" and dtype.itemsize < 8:
+            # The conversion to objects has hidden the precision, which _convert_value checks.
+            for row in rows:
+                value = row[column_index]
+                row[column_index] = None if value is None else dtype.type(value)
     names = list(frame.columns)
     return [dict(zip(names, row, strict=True)) for row in rows]
 
@@ -30,8 +36,12 @@ def _convert_value(value: object) -> object:
     pandas, numpy = sys.modules.get("pandas"), sys.modules.get("numpy")
     if pandas is not None and (value is pandas.NA or value is pandas.NaT):
         return None
-    if numpy is not None and isinstance(value, numpy.generic) and value.dtype.kind in "biuf":
+    if numpy is not None and isinstance(value, numpy.generic) and value.dtype.kind in "biu":
         return value.item()
+    if numpy is not None and isinstance(value, numpy.floating):
+        if value.itemsize < 8 and abs(numpy.spacing(value)) > 1:
+            raise ValueError(f"the {value.dtype} {value} may be a rounded integer; use 64 bits")
+        return float(value)
     if isinstance(value, datetime) and value.utcoffset() is not None:
         return value.isoformat(timespec="milliseconds")
     if isinstance(value, Decimal) and value.is_finite():
@@ -56,10 +66,10 @@ def encode_event(event: Mapping[str, object]) -> str:
     """Raises ValueError, with the property's name, for a value that JSON cannot hold."""
     try:
         return encode_json(event)
-    except (TypeError, ValueError):
+    except (TypeError, ValueError, RecursionError):
         for name, value in event.items():
             try:
                 encode_json({name: value})
-            except (TypeError, ValueError) as error:
+            except (TypeError, ValueError, RecursionError) as error:
                 raise ValueError(f"property {name!r}: {error}") from None
         raise

@@ -56,6 +56,7 @@ class NodeConnections:
                 raise ValueError(f"refusing to send auth_token to {url!r} without TLS; use https://")
             self._headers += f"Authorization: Bearer {auth_token}\r\n"
         self._idle_connections: list[_Connection] = []
+        self._loop: asyncio.AbstractEventLoop | None = None
 
     async def post_json(
         self, path: str, body: bytes, result_count: int, *, is_write: bool
@@ -85,6 +86,8 @@ class NodeConnections:
 
     async def _acquire_connection(self) -> tuple[_Connection, bool]:
         """Returns a connection, and whether it was used before."""
+        if self._loop is not asyncio.get_running_loop():
+            self._loop, self._idle_connections = asyncio.get_running_loop(), []
         while self._idle_connections:
             reader, writer = self._idle_connections.pop()
             if not reader.at_eof() and not writer.is_closing():

@@ -31,7 +31,8 @@ class StubNode:
 
             def do_POST(self) -> None:
                 body = self.rfile.read(int(self.headers["Content-Length"]))
-                requests.append((self.path, json.loads(body)))
+                lines = [json.loads(line) for line in body.splitlines()]
+                requests.append((self.path, lines if "/events" in self.path else lines[0]))
                 client_ports.add(self.client_address[1])
                 # The last reply repeats.
                 reply = pending.pop(0) if len(pending) > 1 else pending[0]

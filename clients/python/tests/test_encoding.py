@@ -39,3 +39,11 @@ class DataFrameTest(unittest.TestCase):
         self.assertEqual(encode_event(event), '{"a":5,"b":true,"c":0.5}')
         with self.assertRaisesRegex(ValueError, "event_time.*time zone"):
             encode_event({"event_time": numpy.datetime64("2027-01-07T12:00:00", "ns")})
+
+    def test_float32_that_may_be_a_rounded_integer_is_refused(self) -> None:
+        import pandas
+
+        small, large = list_events(pandas.DataFrame({"amount": [5, 123456789]}, dtype="float32"))
+        self.assertEqual(encode_event(small), '{"amount":5.0}')
+        with self.assertRaisesRegex(ValueError, "amount.*rounded"):
+            encode_event(large)

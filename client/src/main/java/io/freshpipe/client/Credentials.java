@@ -9,6 +9,8 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,14 @@ public final class Credentials {
    */
   public SslContext createSslContext(@Nullable SslProvider provider) {
     try {
+      // Before 0.3.0, a revocation left the authority in place and added such a line.
+      if (caFile != null
+          && Files.readString(caFile, StandardCharsets.ISO_8859_1).contains("# revoked: ")) {
+        throw new FreshpipeException(
+            "the authority in "
+                + caFile
+                + " has revoked nodes; run 'freshpipe init revoke-node' again, and use the new ca.pem");
+      }
       SslContextBuilder builder =
           SslContextBuilder.forClient()
               .sslProvider(provider)

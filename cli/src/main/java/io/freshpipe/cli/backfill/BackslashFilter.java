@@ -9,13 +9,19 @@ import java.io.Reader;
  * 4180. {@link EscapeMode#ALL} keeps the sequences that the parser's escape character handles.
  */
 final class BackslashFilter extends Reader {
+  /** Stands for the null escape. No valid input has a lone surrogate. */
+  static final String NULL_CELL = "\uDC01";
+
   private final Reader input;
+  private final char delimiter;
   private final EscapeMode mode;
   private final StringBuilder output = new StringBuilder();
   private boolean isQuoted;
+  private boolean canOpenQuote = true;
   private boolean isAfterBackslash;
 
-  BackslashFilter(Reader input, EscapeMode mode) {
+  BackslashFilter(Reader input, EscapeMode mode, char delimiter) {
+    this.delimiter = delimiter;
     this.input = input;
     this.mode = mode;
   }
@@ -77,7 +83,10 @@ final class BackslashFilter extends Reader {
     } else if (character == '\\' && (isQuoted || mode == EscapeMode.ALL)) {
       isAfterBackslash = true;
     } else {
-      isQuoted ^= character == '"';
+      // A quote within an unquoted cell is text.
+      boolean isQuote = character == '"' && (isQuoted || canOpenQuote);
+      isQuoted ^= isQuote;
+      canOpenQuote = isQuote || character == delimiter || character == '\n' || character == '\r';
       output.append(character);
     }
   }
@@ -91,7 +100,7 @@ final class BackslashFilter extends Reader {
       };
     }
     return switch (character) {
-      case 'N' -> "";
+      case 'N' -> NULL_CELL;
       case 'b' -> "\b";
       case 'f' -> "\f";
       case 'v' -> "\u000b";

@@ -32,7 +32,8 @@ record CsvHeader(int line, int endIndex, char delimiter, boolean hasQuotes, List
       for (char delimiter : DELIMITERS) {
         List<String> headings = splitLine(line, delimiter);
         if (CsvColumns.isHeader(headings, file.mapping())) {
-          checkTitles(lines.subList(0, index), skippedCount, delimiter);
+          checkTitles(
+              lines.subList(0, index), skippedCount, delimiter, countCells(line, delimiter));
           return new CsvHeader(index + 1, endIndex, delimiter, line.contains("\""), headings);
         }
       }
@@ -53,17 +54,25 @@ record CsvHeader(int line, int endIndex, char delimiter, boolean hasQuotes, List
         .allMatch(heading -> !heading.equals(heading.strip()));
   }
 
-  private static void checkTitles(List<String> lines, int skippedCount, char delimiter)
-      throws IOException {
+  private static void checkTitles(
+      List<String> lines, int skippedCount, char delimiter, long columnCount) throws IOException {
     for (int index = skippedCount; index < lines.size(); index++) {
-      long cellCount =
-          splitLine(lines.get(index), delimiter).stream().filter(cell -> !cell.isBlank()).count();
+      long cellCount = countCells(lines.get(index), delimiter);
+      // A title may have other delimiters, but not as many as a row.
+      for (char other : DELIMITERS) {
+        long otherCount = countCells(lines.get(index), other);
+        cellCount = otherCount >= columnCount ? Math.max(cellCount, otherCount) : cellCount;
+      }
       if (cellCount > 1) {
         throw new IOException(
             "line %d has %d cells and is above the header on line %d, so no row was read; move the header above all rows, or pass --skip-lines %d if the lines above it are titles"
                 .formatted(index + 1, cellCount, lines.size() + 1, lines.size()));
       }
     }
+  }
+
+  private static long countCells(String line, char delimiter) {
+    return splitLine(line, delimiter).stream().filter(cell -> !cell.isBlank()).count();
   }
 
   /** Returns the cells of {@code line}. Quotes that are not valid CSV count as text. */

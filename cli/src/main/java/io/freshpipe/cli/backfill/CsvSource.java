@@ -180,7 +180,11 @@ final class CsvSource implements RowSource {
     EscapeMode escapeMode = Objects.requireNonNullElse(options.escapeMode, EscapeMode.NONE);
     if (escapeMode == EscapeMode.ALL) {
       CsvSchema schema =
-          CsvSchema.emptySchema().withColumnSeparator(header.delimiter()).withEscapeChar('\\');
+          CsvSchema.emptySchema()
+              .withColumnSeparator(header.delimiter())
+              .withEscapeChar('\\')
+              .withNullValue(BackslashFilter.NULL_CELL);
+      csv = csv.without(CsvReadFeature.EMPTY_UNQUOTED_STRING_AS_NULL);
       // The databases' tab-separated formats have no quoting.
       csv =
           csv.with(
@@ -189,7 +193,9 @@ final class CsvSource implements RowSource {
                   : schema);
     }
     return csv.createParser(
-        escapeMode == EscapeMode.NONE ? rows : new BackslashFilter(rows, escapeMode));
+        escapeMode == EscapeMode.NONE
+            ? rows
+            : new BackslashFilter(rows, escapeMode, header.delimiter()));
   }
 
   static ObjectReader createReader(char delimiter) {

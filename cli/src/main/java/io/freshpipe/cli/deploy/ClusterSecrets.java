@@ -247,7 +247,10 @@ public final class ClusterSecrets {
   private void replaceAuthority() throws IOException {
     CertificateAuthority.Successor successor = loadAuthority().generateSuccessor();
     String links = successor.linkCertificate() + readOptionalFile(LINKS_FILE);
-    writeFile(root.resolve(OLD_AUTHORITIES_FILE), readNodeAuthorities(), PUBLIC_MODE);
+    writeFile(
+        root.resolve(OLD_AUTHORITIES_FILE),
+        readNodeAuthorities().replaceAll("(?m)^#.*\\R", ""),
+        PUBLIC_MODE);
     writeFile(
         root.resolve(LINKS_FILE),
         Stream.of(links.split("(?=-----BEGIN )"))

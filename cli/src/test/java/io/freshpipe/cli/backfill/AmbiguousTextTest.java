@@ -405,7 +405,8 @@ final class AmbiguousTextTest {
         "TIME,c,1",
         "a,TIME,c,1,\"n",
         "Exported,2027-01-07,,,",
-        "Account,4711"
+        "Account,4711",
+        "a;TIME;c;1;n"
       })
   void lineWithSeveralCellsAboveTheHeaderRequiresTheOption(String line) throws IOException {
     String text = "Title,,,\n" + line + "\n" + HEADER + "f,TIME,c,2,\n";
@@ -467,6 +468,22 @@ final class AmbiguousTextTest {
 
     options.escapeMode = mode;
     assertThat(readText(text, "note")).containsExactly(expectedNote);
+  }
+
+  @Test
+  void emptyCellIsAStringWhereNullIsEscaped() throws IOException {
+    options.escapeMode = EscapeMode.ALL;
+
+    assertThat(readText(TAB_HEADER + "a\tTIME\tc\t\t\nb\tTIME\tc\t1\t\\N\n", "note"))
+        .containsExactly("", "null");
+  }
+
+  @Test
+  void quoteWithinAnUnquotedCellEscapesNothing() throws IOException {
+    options.escapeMode = EscapeMode.QUOTED;
+
+    assertThat(readText(HEADER + "a,TIME,c,1,5\" disk\nb,TIME,c,1,\\\\x\n", "note"))
+        .containsExactly("5\" disk", "\\\\x");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.client.Credentials;
 import io.freshpipe.server.config.SecurityFiles;
@@ -52,6 +53,17 @@ class RevokedCertificateTest {
     }
 
     assertThat(runHandshake(createNodeContext(1), oldClient).isSuccess()).isTrue();
+  }
+
+  @Test
+  void caFileWithAnEarlierReleasesRevocationNeedsARotation() throws IOException {
+    Files.writeString(
+        secrets.getCaFile(),
+        "# revoked: CN=node-4,O=test\n" + Files.readString(secrets.getCaFile()));
+    assertThatThrownBy(this::createClientContext).hasMessageContaining("revoke-node");
+
+    revokeNode();
+    assertThat(runHandshake(createNodeContext(1), createClientContext()).isSuccess()).isTrue();
   }
 
   @Test
