@@ -114,16 +114,16 @@ final class CommandQueue {
   }
 
   /**
-   * Names the nodes that are still {@code UP}, but silent since {@code sinceNanos}, or returns
+   * Names the nodes that may be running, but have not confirmed their release since {@code sinceNanos}, or returns
    * null.
    */
   private @Nullable String describeSilentNodes(
       ClusterMetadata metadata, long sinceNanos, long nowNanos) {
     List<Integer> silentIds =
         metadata.nodes().stream()
-            .filter(node -> node.state() == NodeState.UP)
+            .filter(node -> node.state() == NodeState.UP || tracker.isRunning(node, nowNanos))
+            .filter(node -> !tracker.hasConfirmedRelease(node, sinceNanos))
             .map(NodeEntry::id)
-            .filter(nodeId -> tracker.getSilenceNanos(nodeId, nowNanos) >= nowNanos - sinceNanos)
             .toList();
     return silentIds.isEmpty()
         ? null

@@ -8,6 +8,7 @@ import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.VersionRange;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +35,9 @@ sealed interface ControlMessage {
    * @param term the term of the latest heartbeat received before the report was collected
    * @param round that heartbeat's round
    * @param storedVersion the metadata version on the sender's disk
+   * @param featureLevels those of the sender's release, which it may not have registered yet
    */
-  record Report(long term, long round, long storedVersion, NodeReport report)
+  record Report(long term, long round, long storedVersion, VersionRange featureLevels, NodeReport report)
       implements PeriodicRequest {}
 
   /**

@@ -108,6 +108,7 @@ final class Controller {
       case Registration registration -> topology.recordRegistration(registration.node(), metadata);
       case Report report -> {
         tracker.recordStoredVersion(senderId, report.storedVersion());
+        tracker.recordRelease(senderId, report.featureLevels(), nowNanos);
         tracker.recordReport(senderId, report.term() == term ? report.round() : 0, report.report());
         topology.recordReport(report.report(), metadata);
       }
@@ -190,7 +191,7 @@ final class Controller {
       delta = readiness.createReadyDelta(metadata, nowNanos);
     }
     if (delta == null
-        && (nowNanos >= scanDeadlineNanos || topology.hasUnregisteredRelease(metadata))) {
+        && nowNanos >= scanDeadlineNanos) {
       // Every delta costs several messages for each node, so large clusters batch more changes.
       scanDeadlineNanos =
           nowNanos

@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.VersionRange;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +27,8 @@ final class NodeTracker {
     long metadataVersion;
     long storedVersion;
     long reportRound;
+    @Nullable VersionRange featureLevels;
+    long featureLevelsNanos;
     // The starts since the node was last ready, and the time from its failure to the last of them.
     int startCount;
     long failureNanos;
@@ -73,6 +77,20 @@ final class NodeTracker {
 
   void recordStoredVersion(int nodeId, long storedVersion) {
     getContact(nodeId).storedVersion = storedVersion;
+  }
+
+  void recordRelease(int nodeId, VersionRange featureLevels, long nowNanos) {
+    Contact contact = getContact(nodeId);
+    contact.featureLevels = featureLevels;
+    contact.featureLevelsNanos = nowNanos;
+  }
+
+  /** Returns whether a node's last report followed {@code sinceNanos}, and had its registered release. */
+  boolean hasConfirmedRelease(NodeEntry node, long sinceNanos) {
+    Contact contact = contacts.get(node.id());
+    return contact != null
+        && contact.featureLevelsNanos > sinceNanos
+        && node.info().featureLevels().equals(contact.featureLevels);
   }
 
   /** Stores a report that was collected after the heartbeat of {@code round}. */

@@ -60,16 +60,6 @@ final class TopologyManager {
         new NodeInfo(node.address(), node.machine(), node.zone(), role, node.featureLevels()));
   }
 
-  /** Returns whether a node's feature levels have changed, which must precede a finalization. */
-  boolean hasUnregisteredRelease(ClusterMetadata metadata) {
-    return registrations.values().stream()
-        .anyMatch(
-            node -> {
-              NodeEntry entry = metadata.findNode(node.id());
-              return entry != null && !entry.info().featureLevels().equals(node.featureLevels());
-            });
-  }
-
   void recordReport(NodeReport report, ClusterMetadata metadata) {
     for (NodeReport.Replica replica : report.replicas()) {
       int partition = replica.partition();

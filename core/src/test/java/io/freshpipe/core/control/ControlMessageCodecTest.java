@@ -65,7 +65,7 @@ class ControlMessageCodecTest {
         adminRequests,
         Stream.of(
             new ControlMessage.Registration(TestNodes.createNode(9, 2, 2)),
-            new ControlMessage.Report(1, 2, 5, report),
+            new ControlMessage.Report(1, 2, 5, FeatureLevels.SUPPORTED, report),
             new ControlMessage.VersionAck(5),
             new ControlMessage.StatusRequest(-3, true),
             new ControlMessage.RelayRequest(List.of(1, 2), new ControlMessage.VersionAck(5)),

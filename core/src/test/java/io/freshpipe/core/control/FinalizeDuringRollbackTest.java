@@ -2,10 +2,13 @@ package io.freshpipe.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.protocol.VersionRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FinalizeDuringRollbackTest {
   private static final VersionRange NEXT_LEVELS =
@@ -15,10 +18,7 @@ class FinalizeDuringRollbackTest {
 
   @Test
   void finalizationIsRefusedIfANodeReturnsWithThePreviousRelease() {
-    for (int nodeId : List.copyOf(cluster.nodes.keySet())) {
-      startRelease(cluster.killNode(nodeId), NEXT_LEVELS);
-    }
-    cluster.runFor(5000);
+    upgradeNodes();
     TestNode stopped = cluster.killNode(cluster.getNonMember().getNodeId());
     cluster.runFor(100);
     List<AdminResult> results = new ArrayList<>();
@@ -30,6 +30,53 @@ class FinalizeDuringRollbackTest {
 
     assertThat(results.getFirst().status()).isEqualTo(AdminResult.Status.CONFLICT);
     assertThat(cluster.getMetadata().featureLevel()).isEqualTo(FeatureLevels.SUPPORTED.max());
+  }
+
+  enum Disk {
+    CURRENT,
+    EMPTY,
+    COPY_FROM_BEFORE_THE_UPGRADE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void finalizationIsRefusedIfTheFirstRegistrationsOfThePreviousReleaseAreLost(Disk disk) {
+    cluster.runFor(1000);
+    NodeInfo previousRelease = cluster.getNonMember().info;
+    MemoryFileStore copy = cluster.getNonMember().files.copy();
+    upgradeNodes();
+    TestNode stopped = cluster.killNode(previousRelease.id());
+    // A new leader sends heartbeats to the nodes that have not reported in its term.
+    cluster.restartNode(cluster.getLeader());
+    cluster.waitUntil(() -> cluster.nodes.values().stream().anyMatch(TestNode::isMetadataLeader));
+    cluster.runFor(100);
+    List<AdminResult> results = new ArrayList<>();
+    cluster.getLeader().control.handleAdmin(new AdminCommand.FinalizeUpgrade(), results::add);
+    cluster.runFor(500);
+
+    cluster.isMessageDropped = (_, message) -> message instanceof ControlMessage.Registration;
+    MemoryFileStore files =
+        switch (disk) {
+          case CURRENT -> stopped.files;
+          case EMPTY -> new MemoryFileStore();
+          case COPY_FROM_BEFORE_THE_UPGRADE -> copy;
+        };
+    cluster.nodes.put(
+        previousRelease.id(),
+        new TestNode(cluster, previousRelease, TestNodes.CLUSTER_ID, files, new ArrayList<>()));
+    cluster.runFor(1000);
+    cluster.isMessageDropped = (_, _) -> false;
+    cluster.waitUntil(() -> !results.isEmpty());
+
+    assertThat(results.getFirst().status()).isEqualTo(AdminResult.Status.CONFLICT);
+    assertThat(cluster.getMetadata().featureLevel()).isEqualTo(FeatureLevels.SUPPORTED.max());
+  }
+
+  private void upgradeNodes() {
+    for (int nodeId : List.copyOf(cluster.nodes.keySet())) {
+      startRelease(cluster.killNode(nodeId), NEXT_LEVELS);
+    }
+    cluster.runFor(5000);
   }
 
   private void startRelease(TestNode stopped, VersionRange levels) {
