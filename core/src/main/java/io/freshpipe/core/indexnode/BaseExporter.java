@@ -101,10 +101,14 @@ final class BaseExporter {
     Export previous = exports.get(request.viewId());
     long minOffset =
         previous == null ? log.getMark().getOffset() - MAX_REUSE_GAP_RECORDS : previous.minOffset();
-    exports.put(
-        request.viewId(), new Export(minOffset, log.getGroup().getSnapshot().index(), nowNanos));
     long offset = rows.getBase().getOffset();
     boolean isRecent = offset >= Math.max(minOffset, log.getSnapshotWatermark().getOffset());
+    // Without disk space, an index node can load only the empty base.
+    if (request.isWaitingForSpace() && !(isRecent && offset == 0)) {
+      return BaseOffer.NOT_READY;
+    }
+    exports.put(
+        request.viewId(), new Export(minOffset, log.getGroup().getSnapshot().index(), nowNanos));
     // A merge replaces a damaged file, or else finds the damage.
     if (!isRecent || request.hasLoadFailed()) {
       rows.requestMerge();

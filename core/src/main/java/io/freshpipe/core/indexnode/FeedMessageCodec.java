@@ -63,6 +63,7 @@ public final class FeedMessageCodec {
       case BaseRequest request -> {
         writeFields(output, BASE_REQUEST, request.partition(), request.viewId());
         output.writeBoolean(request.hasLoadFailed());
+        output.writeBoolean(request.isWaitingForSpace());
       }
       case BaseStatus(int partition, int viewId, BaseOffer offer) -> {
         writeFields(output, BASE_STATUS, partition, viewId);
@@ -95,7 +96,7 @@ public final class FeedMessageCodec {
               input.readList(() -> new Acknowledgment(input.readVarInt(), input.readVarLong())));
       case PROOF_REQUEST -> new ProofRequest(input.readVarInt());
       case BASE_REQUEST ->
-          new BaseRequest(input.readVarInt(), input.readVarInt(), input.readBoolean());
+          new BaseRequest(input.readVarInt(), input.readVarInt(), input.readBoolean(), input.readBoolean());
       case BASE_STATUS -> new BaseStatus(input.readVarInt(), input.readVarInt(), readOffer(input));
       case DELIVERY ->
           new Delivery(

@@ -74,11 +74,12 @@ final class LogArchiver {
    * pressure. Whoever still needs them then reads history.
    */
   void compactIfDue(long processedIndex) {
+    boolean isUrgent = host.getLimits().isCompactionUrgent();
     // An index copy that changes feeders continues from the new one's log, or else must reload.
     boolean keepsLastSeal =
         host.hasIndexNodes()
             && host.getNowNanos() - sealedNanos < host.getLimits().getTuning().sealAgeNanos() / 2
-            && host.getLimits().findExceededLiveLimit() == null;
+            && !isUrgent;
     IndexedWatermark mark = keepsLastSeal ? previousSealedMark : sealedMark;
     RaftGroup group = log.getGroup();
     if (mark.index() <= group.getSnapshot().index()) {
@@ -88,7 +89,7 @@ final class LogArchiver {
     boolean isLarge =
         group.getBytesBetween(0, mark.index())
             > host.getLimits().getTuning().sealBytes() * MAX_UNCOMPACTED_SEALS;
-    if (!isNeeded || isLarge || host.getLimits().findExceededLiveLimit() != null) {
+    if (!isNeeded || isLarge || isUrgent) {
       log.getRecentEntries().retainEntriesThrough(mark.index());
       group.compact(
           mark.index(),

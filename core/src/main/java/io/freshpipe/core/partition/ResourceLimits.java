@@ -119,6 +119,14 @@ public final class ResourceLimits {
     return tailBytes <= tailLimitBytes / 2;
   }
 
+  /**
+   * Returns whether logs must drop their sealed entries, whoever needs them. Each log checks this
+   * only in its housekeeping, so it starts below the limit at which live writes are refused.
+   */
+  boolean isCompactionUrgent() {
+    return tailBytes > tailLimitBytes * BACKGROUND_STOP_FRACTION;
+  }
+
   void addActiveSeals(int delta) {
     activeSealCount += delta;
   }

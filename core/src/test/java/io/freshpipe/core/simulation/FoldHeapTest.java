@@ -8,6 +8,7 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
@@ -120,19 +121,26 @@ class FoldHeapTest {
     writeSegments(30, 10);
     startAndPauseViews(List.of("paused"));
 
-    // Live segments are merged once a segment that is 3 minutes newer follows them.
-    fixture.timeline.runFor(200 * SECOND);
-    writeSegments(1, 1);
+    startSegmentMerge();
 
-    fixture.waitUntil(
-        () ->
-            listFileStores().stream()
-                .allMatch(
-                    files ->
-                        files.listAllFiles().stream()
-                                .filter(file -> file.name().endsWith("segment"))
-                                .count()
-                            < 10));
+    fixture.waitUntil(() -> countMaxSegments() < 10);
+  }
+
+  @Test
+  void cappedReplayLosesSupersededSegmentsBeforeTheDiskIsFull() {
+    writeSegments(30, 40);
+    applyViews(List.of("capped"), 1, 1);
+    startSegmentMerge();
+    fixture.timeline.runFor(30 * SECOND);
+    assertThat(countMaxSegments()).isGreaterThan(30);
+
+    listFileStores().forEach(files -> files.setCapacityBytes(HistoryResources.DEFAULT_MIN_FREE_BYTES));
+    writeSegments(2, 1);
+
+    assertThat(countMaxSegments()).isLessThan(10);
+    assertThat(isReady("capped")).isFalse();
+    fixture.timeline.runUntil(() -> isReady("capped"), 2400 * SECOND, SECOND);
+    assertHasAllEvents("capped");
   }
 
   @Test
@@ -156,6 +164,20 @@ class FoldHeapTest {
 
     fixture.waitUntil(() -> !results.isEmpty());
     assertThat(results).allMatch(WriteResult::isAcknowledged);
+  }
+
+  /** Live segments are merged once a segment that is 3 minutes newer follows them. */
+  private void startSegmentMerge() {
+    fixture.timeline.runFor(200 * SECOND);
+    writeSegments(1, 1);
+  }
+
+  /** Returns the most segment files on one node. */
+  private long countMaxSegments() {
+    return listFileStores().stream()
+        .mapToLong(files -> files.listAllFiles().stream().filter(file -> file.name().endsWith("segment")).count())
+        .max()
+        .orElseThrow();
   }
 
   private void startAndPauseViews(List<String> views) {
