@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -97,11 +98,24 @@ final class ProduceDecoder {
     return batches;
   }
 
+  /**
+   * KafkaJS omits its records when a broker's id changes, and takes a response with no error as
+   * their success. Sarama sends such a request before a retry from an earlier epoch, so it needs the
+   * connection to stay open. It ignores the error of a topic that it did not send.
+   */
+  private static ProduceResponseData refuseEmptyRequest() {
+    PartitionProduceResponse failure =
+        new PartitionProduceResponse()
+            .setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
+            .setErrorMessage("the produce request has no topic");
+    ProduceResponseData response = new ProduceResponseData();
+    response.responses().add(new TopicProduceResponse().setPartitionResponses(List.of(failure)));
+    return response;
+  }
+
   private ProduceResponseData decodeRequest(ProduceRequestData request) {
-    // KafkaJS omits its records when a broker's id changes, and takes any response as their
-    // success.
     if (request.topicData().isEmpty()) {
-      throw new ProtocolViolationException("the produce request has no topic");
+      return refuseEmptyRequest();
     }
     if (request.topicData().stream()
             .mapToLong(topic -> Math.max(1, topic.partitionData().size()))

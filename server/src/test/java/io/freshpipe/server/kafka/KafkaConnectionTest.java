@@ -101,13 +101,15 @@ class KafkaConnectionTest {
   }
 
   @Test
-  void produceRequestWithoutATopicGetsNoResponse() {
+  void produceRequestWithoutATopicGetsARetriableErrorAndKeepsTheConnection() {
     TestConnection connection = new TestConnection(backend);
 
-    connection.sendRequest(
-        new ProduceRequestData().setAcks((short) -1), TestRequests.PRODUCE_VERSION);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      connection.sendRequest(
+          new ProduceRequestData().setAcks((short) -1), TestRequests.PRODUCE_VERSION);
 
-    assertThat(connection.pollResponse()).isNull();
+      assertThat(pollError(connection)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
   }
 
   @ParameterizedTest
