@@ -114,8 +114,8 @@ final class CommandQueue {
   }
 
   /**
-   * Names the nodes that may be running, but have not confirmed their release since {@code sinceNanos}, or returns
-   * null.
+   * Names the nodes that may be running, but have not confirmed their release since {@code
+   * sinceNanos}, or returns null.
    */
   private @Nullable String describeSilentNodes(
       ClusterMetadata metadata, long sinceNanos, long nowNanos) {

@@ -6,9 +6,9 @@ import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.NodeAddress;
-import io.freshpipe.protocol.VersionRange;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,8 @@ sealed interface ControlMessage {
    * @param storedVersion the metadata version on the sender's disk
    * @param featureLevels those of the sender's release, which it may not have registered yet
    */
-  record Report(long term, long round, long storedVersion, VersionRange featureLevels, NodeReport report)
+  record Report(
+      long term, long round, long storedVersion, VersionRange featureLevels, NodeReport report)
       implements PeriodicRequest {}
 
   /**

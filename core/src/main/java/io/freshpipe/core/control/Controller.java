@@ -190,8 +190,7 @@ final class Controller {
     if (delta == null) {
       delta = readiness.createReadyDelta(metadata, nowNanos);
     }
-    if (delta == null
-        && nowNanos >= scanDeadlineNanos) {
+    if (delta == null && nowNanos >= scanDeadlineNanos) {
       // Every delta costs several messages for each node, so large clusters batch more changes.
       scanDeadlineNanos =
           nowNanos

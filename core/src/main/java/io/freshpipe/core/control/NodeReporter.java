@@ -231,7 +231,9 @@ final class NodeReporter {
                   MIN_REPORT_INTERVAL_NANOS,
                   metadata.nodes().size() * FULL_REPORT_INTERVAL_PER_NODE_NANOS);
       sendToLeader(
-          new Report(term, round, storedVersionSupplier.getAsLong(), self.featureLevels(), report), metadata, nowNanos);
+          new Report(term, round, storedVersionSupplier.getAsLong(), self.featureLevels(), report),
+          metadata,
+          nowNanos);
     }
   }
 

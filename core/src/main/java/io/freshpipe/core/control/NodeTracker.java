@@ -1,13 +1,13 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.protocol.VersionRange;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The metadata leader's knowledge of the nodes. It lasts for one term and is not replicated. */
 final class NodeTracker {
@@ -85,7 +85,10 @@ final class NodeTracker {
     contact.featureLevelsNanos = nowNanos;
   }
 
-  /** Returns whether a node's last report followed {@code sinceNanos}, and had its registered release. */
+  /**
+   * Returns whether a node's last report followed {@code sinceNanos}, and had its registered
+   * release.
+   */
   boolean hasConfirmedRelease(NodeEntry node, long sinceNanos) {
     Contact contact = contacts.get(node.id());
     return contact != null

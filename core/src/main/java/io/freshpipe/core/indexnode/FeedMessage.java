@@ -57,7 +57,8 @@ public sealed interface FeedMessage {
   record ProofRequest(int partition) implements Upstream {}
 
   /** Asks for a {@link BaseStatus}. It is repeated until the version is on the live path. */
-  record BaseRequest(int partition, int viewId, boolean hasLoadFailed, boolean isWaitingForSpace) implements Upstream {}
+  record BaseRequest(int partition, int viewId, boolean hasLoadFailed, boolean isWaitingForSpace)
+      implements Upstream {}
 
   /** The answer to a {@link BaseRequest}. */
   record BaseStatus(int partition, int viewId, BaseOffer offer) implements Downstream {}

@@ -96,7 +96,8 @@ public final class FeedMessageCodec {
               input.readList(() -> new Acknowledgment(input.readVarInt(), input.readVarLong())));
       case PROOF_REQUEST -> new ProofRequest(input.readVarInt());
       case BASE_REQUEST ->
-          new BaseRequest(input.readVarInt(), input.readVarInt(), input.readBoolean(), input.readBoolean());
+          new BaseRequest(
+              input.readVarInt(), input.readVarInt(), input.readBoolean(), input.readBoolean());
       case BASE_STATUS -> new BaseStatus(input.readVarInt(), input.readVarInt(), readOffer(input));
       case DELIVERY ->
           new Delivery(

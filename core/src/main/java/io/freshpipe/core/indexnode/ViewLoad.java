@@ -147,7 +147,9 @@ final class ViewLoad implements LiveRows.Owner {
     requestDeadlineNanos = nowNanos + REQUEST_INTERVAL_NANOS;
     boolean isWaitingForSpace = state instanceof Requesting && !directory.hasFreeSpace();
     host.sendFeedMessage(
-        feederId, new FeedMessage.BaseRequest(directory.partition(), viewId, hasLoadFailed, isWaitingForSpace));
+        feederId,
+        new FeedMessage.BaseRequest(
+            directory.partition(), viewId, hasLoadFailed, isWaitingForSpace));
     hasLoadFailed = false;
   }
 

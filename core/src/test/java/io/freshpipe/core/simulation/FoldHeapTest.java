@@ -134,7 +134,8 @@ class FoldHeapTest {
     fixture.timeline.runFor(30 * SECOND);
     assertThat(countMaxSegments()).isGreaterThan(30);
 
-    listFileStores().forEach(files -> files.setCapacityBytes(HistoryResources.DEFAULT_MIN_FREE_BYTES));
+    listFileStores()
+        .forEach(files -> files.setCapacityBytes(HistoryResources.DEFAULT_MIN_FREE_BYTES));
     writeSegments(2, 1);
 
     assertThat(countMaxSegments()).isLessThan(10);
@@ -175,7 +176,11 @@ class FoldHeapTest {
   /** Returns the most segment files on one node. */
   private long countMaxSegments() {
     return listFileStores().stream()
-        .mapToLong(files -> files.listAllFiles().stream().filter(file -> file.name().endsWith("segment")).count())
+        .mapToLong(
+            files ->
+                files.listAllFiles().stream()
+                    .filter(file -> file.name().endsWith("segment"))
+                    .count())
         .max()
         .orElseThrow();
   }

@@ -149,14 +149,16 @@ class RetainedLogTest {
   private void assertViewHasAllEvents() {
     fixture.waitUntilReady("totals", 1);
     for (String key : KEYS) {
-      assertThat(fixture.readKey(client, new KeyRead("totals", 1, key)).features().getValue("total"))
+      assertThat(
+              fixture.readKey(client, new KeyRead("totals", 1, key)).features().getValue("total"))
           .isEqualTo(eventCountPerKey);
     }
   }
 
   private void setCopiesStalled(boolean isStalled) {
     listIndexMachines()
-        .forEach(machine -> machine.getProcess().setWorkersStalled(WorkClass.REPLAY_COPY, isStalled));
+        .forEach(
+            machine -> machine.getProcess().setWorkersStalled(WorkClass.REPLAY_COPY, isStalled));
   }
 
   private void setIndexDiskCapacity(long capacityBytes) {

@@ -100,8 +100,8 @@ final class ProduceDecoder {
 
   /**
    * KafkaJS omits its records when a broker's id changes, and takes a response with no error as
-   * their success. Sarama sends such a request before a retry from an earlier epoch, so it needs the
-   * connection to stay open. It ignores the error of a topic that it did not send.
+   * their success. Sarama sends such a request before a retry from an earlier epoch, so it needs
+   * the connection to stay open. It ignores the error of a topic that it did not send.
    */
   private static ProduceResponseData refuseEmptyRequest() {
     PartitionProduceResponse failure =
