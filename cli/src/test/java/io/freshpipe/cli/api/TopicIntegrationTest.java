@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -301,6 +302,37 @@ class TopicIntegrationTest {
           (new String(createJson(1, Duration.ZERO), UTF_8) + " ".repeat(100_000)).getBytes(UTF_8));
     }
     waitForTotal("stalled", 300);
+  }
+
+  @Test
+  void treatsAGapInACompactedTopicAsALoss() throws Exception {
+    kafka
+        .admin
+        .createTopics(
+            List.of(
+                new NewTopic("compacted", 1, (short) 1)
+                    .configs(Map.of("cleanup.policy", "compact"))))
+        .all()
+        .get();
+    applyTopic("compacted", "");
+    waitForTotal("compacted", 0);
+    producer
+        .send(new ProducerRecord<>("compacted", new byte[1], createJson(1, Duration.ZERO)))
+        .get();
+    waitForTotal("compacted", 1);
+    // A marker leaves the same gap as the log cleaner, and needs no wait for it.
+    try (var transactional =
+        createProducer(Map.of("bootstrap.servers", kafka.getAddress(), "transactional.id", "c"))) {
+      transactional.initTransactions();
+      transactional.beginTransaction();
+      transactional
+          .send(new ProducerRecord<>("compacted", new byte[2], createJson(2, Duration.ZERO)))
+          .get();
+      transactional.commitTransaction();
+    }
+    waitForProblem("compacted", "may have been compacted");
+    fixture.runSuccessfully("accept-loss", "compacted");
+    waitForTotal("compacted", 3);
   }
 
   private static String createPipeline(String name, String topicOptions) {

@@ -25,9 +25,11 @@ public sealed interface TopicCommand {
   }
 
   /**
-   * Raises positions. The result omits the partitions, since every reader sends one each second.
+   * Raises positions, and records any {@code loss} below them. The result omits the partitions,
+   * since every reader sends one each second.
    */
-  record Advance(TopicKey key, String topicId, Map<Integer, TopicPosition> positions)
+  record Advance(
+      TopicKey key, String topicId, Map<Integer, TopicPosition> positions, @Nullable String loss)
       implements TopicCommand {}
 
   /**

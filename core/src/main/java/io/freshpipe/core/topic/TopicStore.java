@@ -39,7 +39,9 @@ public final class TopicStore {
       case TopicCommand.Start start when state.topicId().equals(start.replacedTopicId()) ->
           start.state();
       case TopicCommand.Advance advance when state.topicId().equals(advance.topicId()) ->
-          state.mergePositions(advance.positions());
+          state
+              .mergePositions(advance.positions())
+              .withLoss(advance.loss() == null ? state.loss() : advance.loss());
       case TopicCommand.Reset reset when state.topicId().equals(reset.topicId()) ->
           resetPositions(state, reset);
       case TopicCommand.AcceptLoss accept when accept.loss().equals(state.loss()) ->

@@ -86,7 +86,8 @@ class TopicStoreSimulationTest {
   }
 
   private static TopicCommand createAdvance(String topicId, long offset) {
-    return new TopicCommand.Advance(KEY, topicId, Map.of(0, new TopicPosition(offset, 0, 0, 0)));
+    return new TopicCommand.Advance(
+        KEY, topicId, Map.of(0, new TopicPosition(offset, 0, 0, 0)), null);
   }
 
   private static TopicCommand createReset(long failedOffset, long newOffset) {

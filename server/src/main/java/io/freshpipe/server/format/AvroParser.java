@@ -3,6 +3,7 @@ package io.freshpipe.server.format;
 import io.freshpipe.client.InvalidInputException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -91,7 +92,10 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
         case FLOAT -> decoder.readFloat();
         case DOUBLE -> decoder.readDouble();
         case STRING -> readText();
-        case BYTES -> convertBytes(readBytes(decoder.readLong()), type.getLogicalType());
+        case BYTES ->
+            type.getLogicalType() instanceof LogicalTypes.BigDecimal
+                ? readBigDecimal()
+                : convertBytes(readBytes(decoder.readLong()), type.getLogicalType());
         case FIXED -> convertBytes(readBytes(type.getFixedSize()), type.getLogicalType());
         case ENUM -> readChoice(type.getEnumSymbols());
         case UNION -> readValue(readChoice(type.getTypes()), path, depth);
@@ -162,6 +166,16 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
                 .formatted(choices.size(), index));
       }
       return choices.get(index);
+    }
+
+    /** The value's bytes hold the unscaled value and then the scale, each in Avro's encoding. */
+    private BigDecimal readBigDecimal() throws IOException {
+      byte[] bytes = readBytes(decoder.readLong());
+      BinaryDecoder content = DecoderFactory.get().binaryDecoder(bytes, null);
+      byte[] unscaledValue =
+          new ValueReader(content, bytes.length, heapCounter, isKnownName)
+              .readBytes(content.readLong());
+      return PayloadParser.decodeDecimal(unscaledValue, content.readInt());
     }
 
     private Object readText() throws IOException {

@@ -1,10 +1,13 @@
 package io.freshpipe.server.format;
 
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.Edition;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FeatureSet;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.squareup.wire.Syntax;
@@ -13,6 +16,7 @@ import com.squareup.wire.schema.Location;
 import com.squareup.wire.schema.internal.parser.EnumElement;
 import com.squareup.wire.schema.internal.parser.FieldElement;
 import com.squareup.wire.schema.internal.parser.MessageElement;
+import com.squareup.wire.schema.internal.parser.OptionElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
 import com.squareup.wire.schema.internal.parser.TypeElement;
@@ -23,6 +27,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,6 +39,8 @@ final class ProtobufSchemas {
   static final String CONFLUENT_DECIMAL_FILE = "confluent/type/decimal.proto";
 
   private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/=]++");
+  private static final Pattern EDITION =
+      Pattern.compile("(?m)^[ \\t]*edition\\s*=\\s*[\"'](\\d{4})[\"']");
   private static final Pattern MAP_TYPE = Pattern.compile("map<(.+), (.+)>");
   private static final Pattern SCALAR_TYPE =
       Pattern.compile("double|float|bool|string|bytes|([su]?int|s?fixed)(32|64)");
@@ -117,7 +124,12 @@ final class ProtobufSchemas {
   }
 
   private static FileDescriptorProto.Builder parseText(String name, String text) {
-    ProtoFileElement element = ProtoParser.Companion.parse(Location.get(name), text);
+    Matcher edition = EDITION.matcher(text);
+    String editionName = edition.find() ? edition.group(1) : null;
+    // The parser lacks editions, whose grammar is otherwise that of proto3.
+    ProtoFileElement element =
+        ProtoParser.Companion.parse(
+            Location.get(name), edition.replaceFirst("syntax = \"proto3\""));
     FileDescriptorProto.Builder file =
         FileDescriptorProto.newBuilder()
             .setName(name)
@@ -125,8 +137,29 @@ final class ProtobufSchemas {
             .setSyntax(element.getSyntax() == Syntax.PROTO_3 ? "proto3" : "proto2")
             .addAllDependency(element.getImports())
             .addAllDependency(element.getPublicImports());
+    if (editionName != null) {
+      file.setSyntax("editions").setEdition(Edition.valueOf("EDITION_" + editionName));
+      addFeatures(element.getOptions(), () -> file.getOptionsBuilder().getFeaturesBuilder());
+    }
     addTypes(element.getTypes(), file::addMessageType, file::addEnumType);
     return file;
+  }
+
+  private static void addFeatures(
+      List<OptionElement> options, Supplier<FeatureSet.Builder> features) {
+    for (OptionElement option : options) {
+      if (option.getName().equals("features")) {
+        throw new IllegalArgumentException("write each feature as an option 'features.NAME'");
+      }
+      for (FieldDescriptor feature : FeatureSet.getDescriptor().getFields()) {
+        if (option.getName().equals("features." + feature.getName())) {
+          features
+              .get()
+              .setField(
+                  feature, feature.getEnumType().findValueByName(option.getValue().toString()));
+        }
+      }
+    }
   }
 
   private static void addTypes(
@@ -187,6 +220,7 @@ final class ProtobufSchemas {
     }
     FieldDescriptorProto.Builder field =
         addField(message, element.getName(), element.getTag(), type);
+    addFeatures(element.getOptions(), () -> field.getOptionsBuilder().getFeaturesBuilder());
     if (isMap || element.getLabel() == Field.Label.REPEATED) {
       field.setLabel(FieldDescriptorProto.Label.LABEL_REPEATED);
     }

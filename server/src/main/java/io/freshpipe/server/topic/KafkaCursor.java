@@ -11,7 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -20,7 +24,10 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +35,16 @@ import org.jspecify.annotations.Nullable;
 /** Reads with Kafka's consumer, which it opens at the first call. */
 final class KafkaCursor implements TopicCursor, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final long POLICY_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Map<String, Object> properties;
   private final String topic;
   // By assigned partition, where the consumer continues.
   private final Map<Integer, Long> offsets = new HashMap<>();
   private @Nullable KafkaConsumer<ByteBuffer, byte[]> openConsumer;
+  private @Nullable Admin admin;
+  private boolean isCompacted;
+  private long policyExpiryNanos = System.nanoTime();
 
   KafkaCursor(Map<String, Object> properties, String topic) {
     this.properties = properties;
@@ -86,19 +97,22 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
               record.partition(),
               record.offset() + 1,
               record.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
-              record.value()));
+              record.value(),
+              !Objects.equals(
+                  offsets.put(record.partition(), record.offset() + 1), record.offset())));
     }
     records
         .nextOffsets()
         .forEach(
             (partition, next) -> {
-              offsets.put(partition.partition(), next.offset());
               entries.add(
                   new Entry(
                       partition.partition(),
                       next.offset(),
                       next.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
-                      null));
+                      null,
+                      !Objects.equals(
+                          offsets.put(partition.partition(), next.offset()), next.offset())));
             });
     return entries;
   }
@@ -122,7 +136,44 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
   }
 
   @Override
+  public boolean isTopicCompacted() {
+    if (System.nanoTime() - policyExpiryNanos < 0) {
+      return isCompacted;
+    }
+    if (admin == null) {
+      admin = Admin.create(properties);
+    }
+    policyExpiryNanos = System.nanoTime() + POLICY_LIFETIME_NANOS;
+    try {
+      isCompacted =
+          admin
+              .describeConfigs(
+                  List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)),
+                  new DescribeConfigsOptions().timeoutMs((int) TIMEOUT.toMillis()))
+              .all()
+              .toCompletionStage()
+              .toCompletableFuture()
+              .join()
+              .values()
+              .stream()
+              .anyMatch(
+                  config ->
+                      config
+                          .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+                          .value()
+                          .contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+    } catch (CompletionException e) {
+      throw new KafkaException(
+          "offsets have a gap, and DescribeConfigs for the topic's cleanup.policy failed", e);
+    }
+    return isCompacted;
+  }
+
+  @Override
   public void close() {
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+    }
     if (openConsumer != null) {
       openConsumer.close(CloseOptions.timeout(Duration.ZERO));
     }

@@ -14,7 +14,12 @@ interface TopicCursor {
    * nextOffset}.
    */
   @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
-  record Entry(int partition, long nextOffset, int leaderEpoch, byte @Nullable [] value) {}
+  record Entry(
+      int partition,
+      long nextOffset,
+      int leaderEpoch,
+      byte @Nullable [] value,
+      boolean followsGap) {}
 
   /** Kafka no longer has the requested positions of some partitions. */
   final class MissingPositionException extends Exception {
@@ -34,6 +39,9 @@ interface TopicCursor {
    */
   List<Entry> pollEntries(Map<Integer, TopicPosition> positions, Duration timeout)
       throws MissingPositionException;
+
+  /** Returns whether a gap in the offsets may be compacted records, blocking. */
+  boolean isTopicCompacted();
 
   /** Returns the readable offsets of every partition, blocking. */
   Map<Integer, TopicState.LoadRange> fetchRanges(int partitionCount);

@@ -49,6 +49,7 @@ final class TopicReader {
   private Map<Integer, TopicPosition> storedPositions = Map.of();
   private Map<Integer, Long> endOffsets = Map.of();
   private @Nullable String loss;
+  private @Nullable String unstoredLoss;
   private @Nullable SchemaPendingException pendingSchema;
   private CompletableFuture<?> positionUpdate = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<?> termination;
@@ -191,6 +192,12 @@ final class TopicReader {
       boolean isCatalogConfirmed = false;
       for (TopicCursor.Entry entry : entries) {
         TopicPosition position = Objects.requireNonNull(cursorPositions.get(entry.partition()));
+        if (entry.followsGap() && cursor.isTopicCompacted()) {
+          unstoredLoss =
+              "offset %d of Kafka partition %d may have been compacted unread"
+                  .formatted(position.offset(), entry.partition());
+          loss = unstoredLoss;
+        }
         long expiredCount = position.expiredCount();
         if (entry.value() != null) {
           EncodedEvent event = host.decodeValue(entry.value());
@@ -270,16 +277,20 @@ final class TopicReader {
     storeNanos = nowNanos;
     Map<Integer, TopicPosition> newPositions = writer.computeStoredPositions(positions);
     if (loss != null || !newPositions.equals(storedPositions)) {
+      String sentLoss = unstoredLoss;
       positionUpdate =
           context
               .submitCommand(
-                  new TopicCommand.Advance(context.key(), startState.topicId(), newPositions))
+                  new TopicCommand.Advance(
+                      context.key(), startState.topicId(), newPositions, sentLoss))
               .thenAccept(
                   state ->
                       state.ifPresent(
                           stored -> {
                             storedPositions = newPositions;
-                            loss = stored.loss();
+                            unstoredLoss =
+                                Objects.equals(unstoredLoss, sentLoss) ? null : unstoredLoss;
+                            loss = unstoredLoss == null ? stored.loss() : unstoredLoss;
                           }));
     }
   }

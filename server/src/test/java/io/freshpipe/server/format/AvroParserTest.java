@@ -14,6 +14,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.avro.Conversions;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -83,6 +85,23 @@ class AvroParserTest {
   @Test
   void throwsOnlyInputErrorsForDamagedRecords() throws IOException {
     PayloadFuzzer.assertOnlyInputErrors(parser, encodePayment(2));
+  }
+
+  @Test
+  void convertsABigDecimal() throws IOException {
+    Schema type = LogicalTypes.bigDecimal().addToSchema(Schema.create(Schema.Type.BYTES));
+    Schema schema =
+        Schema.createRecord("R", null, null, false, List.of(new Schema.Field("price", type)));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    EncoderFactory.get()
+        .directBinaryEncoder(output, null)
+        .writeBytes(
+            new Conversions.BigDecimalConversion()
+                .toBytes(new BigDecimal("1.25"), type, type.getLogicalType()));
+    assertThat(
+            new AvroParser(new Schema.Parser().parse(schema.toString()), _ -> true)
+                .parsePayload(ByteBuffer.wrap(output.toByteArray()), _ -> {}))
+        .containsEntry("price", new BigDecimal("1.25"));
   }
 
   private Map<String, Object> parseBytes(byte[] bytes) {

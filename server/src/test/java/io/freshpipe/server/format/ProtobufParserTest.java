@@ -124,6 +124,28 @@ class ProtobufParserTest {
     assertThat(heapBytes.get()).isBetween(600_000L, 3_000_000L);
   }
 
+  @Test
+  void followsTheFeaturesOfAnEdition() {
+    String schema =
+        """
+   edition = "2023";
+   option features.message_encoding = DELIMITED;
+   message M {
+     int32 absent = 1;
+     int32 implicit = 2 [features.field_presence = IMPLICIT];
+     int32 preset = 3 [default = 7];
+     M child = 4;
+   }
+   """;
+    Map<String, Object> event =
+        createParser(schema).parsePayload(ByteBuffer.wrap(new byte[] {0, 0x23, 0x24}), _ -> {});
+    assertThat(event)
+        .containsEntry("absent", null)
+        .containsEntry("implicit", 0)
+        .containsEntry("preset", 7);
+    assertThat(event.get("child")).isInstanceOf(Map.class);
+  }
+
   private static ProtobufParser createParser(String text) {
     return new ProtobufParser(
         ProtobufSchemas.buildFile(List.of(new RegisteredSchema("schema-1", "PROTOBUF", text))));

@@ -100,6 +100,12 @@ final class SimulatedKafka implements Brokers {
         });
   }
 
+  void compactRecentRecord() {
+    LoggedRecord record = records.get(records.size() - random.nextInt(1, 10));
+    record.isCompacted = true;
+    record.isDeleted = true;
+  }
+
   void deleteOldRecords() {
     Partition partition = partitions.get(random.nextInt(partitions.size()));
     partition.startOffset = random.nextInt(partition.startOffset, partition.getStableOffset() + 1);
@@ -185,10 +191,15 @@ final class SimulatedKafka implements Brokers {
                 record.commitMillis == Long.MAX_VALUE || record.isCompacted
                     ? null
                     : ByteBuffer.allocate(4).putInt(record.id).array();
-            entries.add(new Entry(index, offset + 1L, 0, value));
+            entries.add(new Entry(index, offset + 1L, 0, value, record.isCompacted));
           }
         }
         return entries;
+      }
+
+      @Override
+      public boolean isTopicCompacted() {
+        return true;
       }
 
       @Override

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the production readers in virtual time. {@code -Dtopic.seeds=N} runs more seeds. */
 class TopicSimulationTest {
@@ -156,7 +155,6 @@ class TopicSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("A compacted record leaves the same gap in the offsets as a transaction marker.")
   void reportsNoBarrierPastARecordThatWasCompactedUnread() {
     startSimulation(1, true);
     time.runFor(1000);
@@ -164,6 +162,8 @@ class TopicSimulationTest {
       kafka.produceRecord();
       kafka.records.getLast().isCompacted = true;
     }
+    time.runFor(3000);
+    PARTS.forEach(part -> processes.add(new ReaderProcess(part)));
     time.runFor(1000);
     assertThat(host.violations).isEmpty();
   }
@@ -186,7 +186,7 @@ class TopicSimulationTest {
 
   private void injectFault(int durationMillis) {
     int index = random.nextInt(PARTS.size());
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(13)) {
       case 0 -> kafka.addPartition();
       case 1 -> kafka.runTransaction(durationMillis / 4);
       case 2 -> kafka.deleteOldRecords();
@@ -198,6 +198,7 @@ class TopicSimulationTest {
         time.scheduleTask(durationMillis + 2000L, () -> former.isKilled = true);
       }
       case 7 -> host.acceptLoss();
+      case 8 -> kafka.compactRecentRecord();
       default ->
           host.stallEndMillis[random.nextInt(host.stallEndMillis.length)] =
               time.getMillis() + durationMillis;
