@@ -156,6 +156,17 @@ class ClientClockCheckTest {
   }
 
   @Test
+  void otherFollowersClockAddsLittleToABound() {
+    List<Integer> followerIds = startClusterWithFollowerClient();
+    nodes.cutLinks(List.of(client.getId()), nodes.listNodesExcept(followerIds));
+
+    for (int index = 0; index < 40; index++) {
+      assertThat(readKey().stalenessBoundMillis().orElseThrow()).isLessThan(250);
+      nodes.timeline.runFor(50 * MILLISECOND);
+    }
+  }
+
+  @Test
   void resumedPeerVerifiesLaterProofs() {
     List<Integer> followerIds = startClusterWithFollowerClient();
     suspendNodes(List.of(followerIds.getLast()), 1000);

@@ -80,8 +80,9 @@ class MissedCommandTest {
         .isEqualTo(getMetadata().catalog().findView("cards", 2).definition().id());
   }
 
-  @Test
-  void reloadedIndexCopyProvesNoBoundUnderItsFormerCatalog() {
+  @ParameterizedTest
+  @ValueSource(longs = {5, 15})
+  void reloadedIndexCopyProvesNoBoundUnderItsFormerCatalog(long sendingMillis) {
     startCluster(2, new LogTuning(10_000, 200 * MILLISECOND, 500));
     applyVersion(2);
     int nodeId = getMetadata().getPlacement(partition).getReadHosts().getLast();
@@ -102,19 +103,19 @@ class MissedCommandTest {
     SimulatedProcess process = test.cluster.findProcess(nodeId);
     process.resume();
     test.timeline.runFor(50 * MILLISECOND);
-    // The echoes of a session read arrive while the node cannot send, so its request for metadata
+    // The echoes of its first frames arrive while the node cannot send, so its request for metadata
     // is lost. The copy reloads before the second one.
     test.restoreLinks();
     replicaIds.forEach(
         id ->
             test.cluster
                 .getNetwork()
-                .delayLink(new Link(id, nodeId), 20 * MILLISECOND, 5 * MILLISECOND));
+                .delayLink(new Link(id, nodeId), 20 * MILLISECOND, sendingMillis * MILLISECOND));
     Request read =
         new Request.Read(
             1, partition, "cards", Catalog.ACTIVE_VERSION, key.getBytes(UTF_8), 0, false, 0);
     process.runOnLoop(() -> process.getNode().onClientRequest(read, _ -> {}));
-    test.timeline.runFor(5 * MILLISECOND);
+    test.timeline.runFor(sendingMillis * MILLISECOND);
 
     assertThat(reconnectAndRead(nodeId, read))
         .filteredOn(Response.Context.class::isInstance)
