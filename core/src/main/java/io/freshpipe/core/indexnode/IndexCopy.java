@@ -143,8 +143,7 @@ public final class IndexCopy implements ReadSource {
         host.getCatalog().groups().stream()
             .filter(group -> group.state() == ViewState.READY && !group.active())
             .map(group -> group.definition().id())
-            .filter(
-                groupId -> !createViewReport(Objects.requireNonNull(views.get(groupId))).serving())
+            .filter(groupId -> !isServing(groupId))
             .toList(),
         List.of(),
         false);
@@ -157,6 +156,12 @@ public final class IndexCopy implements ReadSource {
         report.serving() && isCaughtUp(view.getViewId()),
         report.replayedRecordCount(),
         report.totalRecordCount());
+  }
+
+  private boolean isServing(int groupId) {
+    // No group is loaded until the catalog is migrated.
+    ViewLoad view = views.get(groupId);
+    return view != null && createViewReport(view).serving();
   }
 
   private boolean isCaughtUp(int groupId) {

@@ -3,6 +3,7 @@ package io.freshpipe.core.view;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.LiveRows;
 import io.freshpipe.core.rowstore.RowMemory;
@@ -48,6 +49,8 @@ public final class ViewManager {
   // Sampled by housekeeping.
   private boolean isRecoveryRunning;
   private boolean isStarting = true;
+  // While set, `views` lacks the catalog's groups.
+  private boolean isMigrationPending;
   private long housekeepingCount;
   // Groups from this id on were added while this process ran.
   private int firstNewGroupId = Integer.MAX_VALUE;
@@ -110,6 +113,7 @@ public final class ViewManager {
   public void applyCatalog() {
     programs.applyCatalog();
     Catalog catalog = host.getCatalog();
+    isMigrationPending = CatalogMigration.isPending(catalog);
     List<Integer> removedIds =
         views.keySet().stream().filter(viewId -> !needsRows(catalog.findGroup(viewId))).toList();
     for (int viewId : removedIds) {
@@ -260,7 +264,7 @@ public final class ViewManager {
         return false;
       }
     }
-    return true;
+    return !isMigrationPending;
   }
 
   /**
