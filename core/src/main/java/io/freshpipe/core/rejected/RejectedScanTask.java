@@ -51,6 +51,8 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
   private enum Pass {
     MARKERS,
     ENTRIES,
+    /** A slice of its own, which waits until the values' heap is reserved. */
+    ALLOCATION,
     VALUES
   }
 
@@ -78,9 +80,12 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
       }
       case ENTRIES -> {
         if (!cursor.visitRecords(this::addEntry)) {
-          pass = Pass.VALUES;
-          allocateValues();
+          pass = Pass.ALLOCATION;
         }
+      }
+      case ALLOCATION -> {
+        allocateValues();
+        pass = Pass.VALUES;
       }
       case VALUES -> {
         if (!cursor.visitRecords((record, _) -> copyChunk(record))) {
@@ -89,6 +94,12 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
       }
     }
     return null;
+  }
+
+  @Override
+  public long estimateHeapBytes() {
+    boolean listsEntries = query.afterId() < query.maxListedId();
+    return listsEntries ? Math.max(RejectedPage.TARGET_BYTES, selectedBytes) : 0;
   }
 
   @Override

@@ -9,6 +9,8 @@ import io.freshpipe.client.RejectedRecordEncoder;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -117,6 +119,29 @@ class RejectedRecordsSimulationTest {
             createEncoder(0).encodeMarker(queryPartition(0, 0).page().lastId(), listed.offset())));
     nodes.timeline.runFor(10 * SECOND);
     assertThat(listRecords()).map(record -> record.value().length).containsExactly(3);
+  }
+
+  @Test
+  void scanReservesTheHeapOfItsPage() {
+    createStream("1h");
+    int valueLength = 2_500_000;
+    writeRecords(0, List.of(createRecord(valueLength)), 0);
+    RejectedQuery query = new RejectedQuery(1, 0, Long.MAX_VALUE, Long.MAX_VALUE);
+    List<Response> responses = new ArrayList<>();
+    client.runOnLoop(
+        () -> client.getCore().listRejectedRecords(0, query, Duration.ofSeconds(8), responses::add));
+
+    long maxReservedBytes = 0;
+    while (responses.isEmpty()) {
+      nodes.timeline.runFor(MILLISECOND / 100);
+      for (SimulatedMachine machine : nodes.cluster.getMachines()) {
+        HeapBudget budget = machine.getProcess().getNode().getHeapBudget();
+        maxReservedBytes =
+            Math.max(maxReservedBytes, budget.getAccount(HeapShare.HISTORY_MERGES).getUsedBytes());
+      }
+    }
+
+    assertThat(maxReservedBytes).isBetween((long) valueLength, valueLength + 1000L);
   }
 
   @Test

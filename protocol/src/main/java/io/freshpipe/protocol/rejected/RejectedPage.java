@@ -43,9 +43,11 @@ public record RejectedPage(
 
   /** Returns whether the page's size, and not the time of the query, has excluded an entry. */
   public boolean hasMore() {
-    return lastId > maxListedId
-        && entries.stream().mapToLong(entry -> entry.record().computeSizeBytes()).sum()
-            >= TARGET_BYTES;
+    return lastId > maxListedId && computeEntryBytes() >= TARGET_BYTES;
+  }
+
+  public long computeEntryBytes() {
+    return entries.stream().mapToLong(entry -> entry.record().computeSizeBytes()).sum();
   }
 
   public void writeTo(ByteWriter writer) {

@@ -1,9 +1,13 @@
 package io.freshpipe.server.http;
 
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -40,17 +44,34 @@ record ApiResponse(
             super.write(bytes, start, length);
           }
         };
-    try (JsonGenerator json = Json.MAPPER.createGenerator(body)) {
-      json.writeStartObject();
-      writeProperties.accept(json);
-      json.writeEndObject();
-    }
-    body.write('\n');
+    writeObject(body, writeProperties);
     return new ApiResponse(status, JSON_TYPE, body.toByteArray(), Map.of());
   }
 
   static ApiResponse createJson(Consumer<JsonGenerator> writeProperties) {
     return createJson(HttpResponseStatus.OK, writeProperties);
+  }
+
+  /**
+   * Runs {@code writeProperties} twice, so that it allocates the body once, after {@code
+   * heapCounter} has received its size.
+   */
+  static ApiResponse createPresizedJson(LongConsumer heapCounter, Consumer<JsonGenerator> writeProperties) {
+    DataOutputStream counter = new DataOutputStream(OutputStream.nullOutputStream());
+    writeObject(counter, writeProperties);
+    heapCounter.accept(counter.size());
+    byte[] body = new byte[counter.size()];
+    writeObject(new ByteBufOutputStream(Unpooled.wrappedBuffer(body).clear()), writeProperties);
+    return new ApiResponse(HttpResponseStatus.OK, JSON_TYPE, body, Map.of());
+  }
+
+  private static void writeObject(OutputStream output, Consumer<JsonGenerator> writeProperties) {
+    try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
+      json.writeStartObject();
+      writeProperties.accept(json);
+      json.writeEndObject();
+      json.writeRaw('\n');
+    }
   }
 
   static ApiResponse createText(HttpResponseStatus status, String text) {

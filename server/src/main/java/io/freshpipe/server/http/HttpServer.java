@@ -73,7 +73,7 @@ public final class HttpServer implements AutoCloseable {
     new ContextRoutes(node, client, metrics, workers, memory).addRoutes(router);
     new EventRoutes(node, client, metrics, memory).addRoutes(router);
     new SourceRoutes(node, client).addRoutes(router);
-    new RejectedRoutes(node, client).addRoutes(router);
+    new RejectedRoutes(node, client, workers, memory).addRoutes(router);
     new PartitionRoutes(client).addRoutes(router);
     new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
     new DashboardRoutes().addRoutes(router);

@@ -32,17 +32,20 @@ import tools.jackson.core.JsonGenerator;
  */
 final class RejectedRoutes {
   private static final String PATH = "/v1/streams/{stream}/rejected";
-  private static final int MAX_CONCURRENT_QUERIES = 32;
 
   private static final WriteOptions WRITE_OPTIONS =
       WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
 
   private final NodeGateway node;
   private final FreshpipeClient client;
+  private final Executor workers;
+  private final RequestMemory memory;
 
-  RejectedRoutes(NodeGateway node, FreshpipeClient client) {
+  RejectedRoutes(NodeGateway node, FreshpipeClient client, Executor workers, RequestMemory memory) {
     this.node = node;
     this.client = client;
+ this.workers = workers;
+ this.memory = memory;
   }
 
   void addRoutes(Router router) {
@@ -50,95 +53,77 @@ final class RejectedRoutes {
     router.addRoute(HttpMethod.DELETE, PATH, this::clearRecords, "through_id", "max_count");
   }
 
-  /** One query of all partitions. The first few answers narrow the ids that the others list. */
-  private final class Listing {
-    private final StreamSchema stream;
-    private final RejectedQuery query;
-    private final List<EncodedEvent> markers = new ArrayList<>();
-    private RejectedPage page;
-
-    Listing(StreamSchema stream, RejectedQuery query, RejectedPage firstPage) {
-      this.stream = stream;
-      this.query = query;
-      page = firstPage;
-    }
-
-    CompletableFuture<Listing> queryPartitions(int start, Executor executor) {
-      int end =
-          Math.min(
-              start + Math.clamp(start, 4, MAX_CONCURRENT_QUERIES),
-              client.getRoutingTable().replicas().size());
-      RejectedQuery narrowed =
-          new RejectedQuery(
-              stream.id(),
-              query.afterId(),
-              Math.min(query.maxListedId(), page.maxListedId()),
-              query.maxCountedId());
-      CompletableFuture<Void> merged = CompletableFuture.completedFuture(null);
-      for (int partition : IntStream.range(start, end).toArray()) {
-        merged =
-            merged.thenAcceptBothAsync(
-                client.listRejectedRecords(partition, narrowed),
-                (_, response) -> addAnswer(partition, response),
-                executor);
-      }
-      return start >= end
-          ? CompletableFuture.completedFuture(this)
-          : merged.thenCompose(_ -> queryPartitions(end, executor));
-    }
-
-    private void addAnswer(int partition, Response response) {
-      if (response instanceof Response.Failure failure) {
-        throw ApiException.unavailable("partition " + partition + ": " + failure.message());
-      }
-      Response.RejectedRecords answer = (Response.RejectedRecords) response;
-      page = page.mergeWith(answer.page());
-      if (answer.page().recordCount() > 0) {
-        markers.add(
-            client
-                .createRejectedRecordEncoder(stream, partition)
-                .encodeMarker(answer.page().lastId(), answer.offset()));
-      }
-    }
-  }
-
   private CompletableFuture<ApiResponse> listRecords(ApiRequest request) {
     long afterId = request.getOptionalLong("after_id", 0, Long.MAX_VALUE, 0);
-    return queryCluster(
-            request,
-            streamId -> new RejectedQuery(streamId, afterId, Long.MAX_VALUE, Long.MAX_VALUE))
-        .thenApply(listing -> encodePage(listing.page));
+    return getStream(request)
+        .thenCompose(
+            stream -> listPage(new RejectedQuery(stream.id(), afterId, Long.MAX_VALUE, Long.MAX_VALUE)));
+  }
+
+  private CompletableFuture<ApiResponse> listPage(RejectedQuery query) {
+    return RejectedPartitions.countRecords(client, workers, query)
+        .thenCompose(
+            partitions ->
+                memory.runRequest(
+                    partitions.estimateHeapBytes(),
+                    workers,
+                    reservation ->
+                        queryMetadataGroup(query)
+                            .thenComposeAsync(partitions::mergePages, workers)
+                            .thenApplyAsync(page -> encodePage(page, reservation), workers),
+                    () ->
+                        CompletableFuture.failedFuture(
+                            ApiException.unavailable(RequestMemory.TIMEOUT_REASON))));
   }
 
   private CompletableFuture<ApiResponse> clearRecords(ApiRequest request) {
     long throughId = request.getOptionalLong("through_id", 0, Long.MAX_VALUE, Long.MAX_VALUE);
     long maxCount = request.getOptionalLong("max_count", 0, Long.MAX_VALUE, Long.MAX_VALUE);
-    return queryCluster(request, streamId -> RejectedQuery.createCount(streamId, throughId))
-        .thenCompose(
-            listing -> {
-              if (listing.page.recordCount() > maxCount) {
-                throw new ApiException(
-                    HttpResponseStatus.CONFLICT,
-                    "nothing was removed: %d records have an id up to %d, but max_count is %d; list them again"
-                        .formatted(listing.page.recordCount(), throughId, maxCount));
-              }
-              return submitCommand(new RejectedCommand.ClearEntries(listing.stream.id(), throughId))
-                  .thenCompose(_ -> client.write(listing.markers, WRITE_OPTIONS));
-            })
+    return getStream(request)
+        .thenCompose(stream -> clearStream(stream, throughId, maxCount))
         .thenApply(RejectedRoutes::encodeRemoval);
   }
 
-  private CompletableFuture<Listing> queryCluster(
-      ApiRequest request, IntFunction<RejectedQuery> queryFactory) {
-    return ClusterRouting.getStream(node, client, request.getString("stream"), null)
+  private CompletableFuture<List<WriteResult>> clearStream(
+      StreamSchema stream, long throughId, long maxCount) {
+    RejectedQuery query = RejectedQuery.createCount(stream.id(), throughId);
+    RejectedCommand removal = new RejectedCommand.ClearEntries(stream.id(), throughId);
+    return RejectedPartitions.countRecords(client, workers, query)
         .thenCompose(
-            stream -> {
-              RejectedQuery query = queryFactory.apply(stream.id());
-              return queryMetadataGroup(query)
-                  .thenCompose(
-                      page ->
-                          new Listing(stream, query, page).queryPartitions(0, request.executor()));
-            });
+            partitions ->
+                queryMetadataGroup(query)
+                    .thenComposeAsync(partitions::mergePages, workers)
+                    .thenAccept(page -> checkCount(page.recordCount(), throughId, maxCount))
+                    .thenCompose(_ -> submitCommand(removal))
+                    .thenApplyAsync(_ -> encodeMarkers(stream, partitions.getCounts()), workers))
+        .thenCompose(markers -> client.write(markers, WRITE_OPTIONS));
+  }
+
+  private static void checkCount(long recordCount, long throughId, long maxCount) {
+    if (recordCount > maxCount) {
+      throw new ApiException(
+          HttpResponseStatus.CONFLICT,
+          "nothing was removed: %d records have an id up to %d, but max_count is %d; list them again"
+              .formatted(recordCount, throughId, maxCount));
+    }
+  }
+
+  private List<EncodedEvent> encodeMarkers(StreamSchema stream, List<Response.RejectedRecords> counts) {
+    List<EncodedEvent> markers = new ArrayList<>();
+    for (int partition = 0; partition < counts.size(); partition++) {
+      Response.RejectedRecords count = counts.get(partition);
+      if (count.page().recordCount() > 0) {
+        markers.add(
+            client
+                .createRejectedRecordEncoder(stream, partition)
+                .encodeMarker(count.page().lastId(), count.offset()));
+      }
+    }
+    return markers;
+  }
+
+  private CompletableFuture<StreamSchema> getStream(ApiRequest request) {
+    return ClusterRouting.getStream(node, client, request.getString("stream"), null);
   }
 
   private CompletableFuture<RejectedPage> queryMetadataGroup(RejectedQuery query) {
@@ -180,31 +165,13 @@ final class RejectedRoutes {
         json -> json.writeStringProperty("message", "the rejected records are removed"));
   }
 
-  private static ApiResponse encodePage(RejectedPage page) {
-    return ApiResponse.createJson(
-        json -> {
-          json.writeArrayPropertyStart("records");
-          page.entries().forEach(entry -> writeEntry(json, entry));
-          json.writeEndArray();
-          json.writeBooleanProperty("has_more", page.hasMore());
-          json.writeNumberProperty("record_count", page.recordCount());
-          json.writeNumberProperty("size_bytes", page.sizeBytes());
-          json.writeNumberProperty("limit_bytes", RejectedRecord.MAX_VALUE_BYTES);
-        });
-  }
-
-  private static void writeEntry(JsonGenerator json, RejectedEntry entry) {
-    byte[] value = entry.record().value();
-    String text = new String(value, StandardCharsets.UTF_8);
-    json.writeStartObject();
-    json.writeNumberProperty("id", entry.id());
-    json.writeNumberProperty("rejected_at", entry.storedAtMillis());
-    json.writeStringProperty("client_id", entry.record().clientId());
-    json.writeStringProperty("reason", entry.record().reason());
-    json.writeStringProperty("value", text);
-    if (!Arrays.equals(text.getBytes(StandardCharsets.UTF_8), value)) {
-      json.writeBinaryProperty("value_base64", value);
+  private static ApiResponse encodePage(RejectedPage page, RequestMemory.Reservation reservation) {
+    try {
+      return RejectedPageEncoder.encodePage(page, reservation::addBytes);
+    } catch (RequestMemory.LimitException _) {
+      throw ApiException.unavailable(
+          "the page of records up to id %d exceeds this node's memory for one request; use a node with a larger heap"
+              .formatted(page.maxListedId()));
     }
-    json.writeEndObject();
   }
 }

@@ -288,12 +288,26 @@ final class ClientConnection extends FrameHandler {
   }
 
   private static boolean isLargeAnswer(Response response) {
-    return response instanceof Response.Context answer
-        && answer.features().length >= TARGET_FRAME_BYTES;
+    return switch (response) {
+      case Response.Context answer -> answer.features().length >= TARGET_FRAME_BYTES;
+      case Response.RejectedRecords answer -> answer.page().computeEntryBytes() >= TARGET_FRAME_BYTES;
+      default -> false;
+    };
   }
 
   /** Refuses answers, the large ones first, before they could close a connection that is in use. */
   private Response limitUnsentAnswers(Response response) {
+    if (response instanceof Response.RejectedRecords
+        && (!channel.isWritable() || freeUnsentBytes.get() < TARGET_FRAME_BYTES)
+        && isLargeAnswer(response)) {
+      // After this error, the client resends its query.
+      return new Response.Failure(
+          response.requestId(),
+          ErrorCode.UNAVAILABLE,
+          NodeAddress.NO_NODE,
+          0,
+          "earlier responses to this or other clients are not yet sent");
+    }
     if (freeUnsentBytes.get() <= 0
         && response instanceof Response.Context
         && (isLargeAnswer(response) || unsentFrameCount > 0)) {

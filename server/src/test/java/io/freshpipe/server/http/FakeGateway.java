@@ -32,6 +32,7 @@ final class FakeGateway implements NodeGateway {
   static final int PARTITION_COUNT = 2000;
 
   final List<Object> received = new CopyOnWriteArrayList<>();
+  volatile RejectedResult rejectedResult = new RejectedResult.Unavailable("no leader");
   volatile AdminResult adminResult = AdminResult.of(AdminResult.Status.OK, "done");
 
   @Override
@@ -114,7 +115,7 @@ final class FakeGateway implements NodeGateway {
 
   @Override
   public CompletableFuture<RejectedResult> submitRejectedCommand(RejectedCommand command) {
-    return CompletableFuture.completedFuture(new RejectedResult.Unavailable("no leader"));
+    return CompletableFuture.completedFuture(rejectedResult);
   }
 
   @Override

@@ -190,6 +190,10 @@ class RequestHeapTest {
   }
 
   private static RoutingTable createTable(int fieldCount, String address) {
+    return createTable(fieldCount, address, 1);
+  }
+
+  static RoutingTable createTable(int fieldCount, String address, int partitionCount) {
     StreamSchema schema =
         new StreamSchema(
             1,
@@ -216,7 +220,7 @@ class RequestHeapTest {
                             "machine" + id,
                             "zone"))
                 .toList(),
-            1);
+            partitionCount);
     return new ClusterMetadata(
             2,
             "test",
