@@ -89,12 +89,12 @@ public final class RequestMemory {
     /**
      * Counts bytes that the request allocates, or frees if {@code byteCount} is negative.
      *
-     * @throws LimitException if the request can never fit
+     * @throws LimitException if the request exceeds the limit of one request
      * @throws RetryException if it does not fit now
      */
     public void addBytes(long byteCount) {
-      if (usedBytes + byteCount > largePool.share.getMaxBytes()) {
-        throw new LimitException(largePool.share.getMaxBytes());
+      if (usedBytes + byteCount > reservedBytes && byteCount > 0) {
+        checkRequestLimit(usedBytes + byteCount);
       }
       usedBytes += byteCount;
       if (usedBytes > reservedBytes
@@ -129,6 +129,20 @@ public final class RequestMemory {
 
   HeapBudget getBudget() {
     return budget;
+  }
+
+  /**
+   * Decoding stops at the idle limit, which any resident data puts below the maximum, so that limit
+   * must refuse a request. While resident data takes most of the share, ordinary requests reach it
+   * too. They then time out instead, so that their producers resend them.
+   */
+  private void checkRequestLimit(long requiredBytes) {
+    long maxBytes = largePool.share.getMaxBytes();
+    long idleLimitBytes = largePool.share.computeIdleLimitBytes();
+    long limitBytes = idleLimitBytes >= maxBytes / 2 ? idleLimitBytes : maxBytes;
+    if (requiredBytes > limitBytes) {
+      throw new LimitException(limitBytes);
+    }
   }
 
   /** An estimate that is too high must not refuse a request that fits. */

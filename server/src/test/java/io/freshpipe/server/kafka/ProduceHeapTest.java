@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.server.http.RequestMemory;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -66,6 +67,18 @@ class ProduceHeapTest {
     assertThat(listErrors(startWrite(createBacklog(1, 20_000)).join()))
         .containsExactly(Errors.RECORD_LIST_TOO_LARGE);
     assertThat(backend.getStoredCount()).isZero();
+  }
+
+  @Test
+  void batchThatCanNeverFitAlsoFailsBesideAFewRecentIds() {
+    HeapBudget budget = new HeapBudget(41 << 20);
+    budget.getAccount(HeapShare.RECENT_IDS).setUsedBytes(100_000);
+    backend.memory = new RequestMemory(budget, Duration.ofMinutes(1));
+
+    assertThat(listErrors(startWrite(createBacklog(1, 20_000)).join()))
+        .containsExactly(Errors.RECORD_LIST_TOO_LARGE);
+    assertThat(listErrors(startWrite(createBacklog(2, 2000)).join())).containsExactly(Errors.NONE);
+    assertThat(backend.getStoredCount()).isEqualTo(2000);
   }
 
   @Test
