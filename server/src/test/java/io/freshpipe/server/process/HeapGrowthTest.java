@@ -8,12 +8,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HeapGrowthTest {
+  /**
+   * In the second case, the pages ahead reach the heap's maximum. ZGC needs free pages of 2 MiB to
+   * relocate into, and the child's own objects can fill 10 MiB, so each case leaves far more.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {256, 72})
-  void pagesAheadOfTheCommittedHeapAreAllocated(int maxHeapMib) throws IOException {
+  @CsvSource({"256, 60", "200, 160"})
+  void pagesAheadOfTheCommittedHeapAreAllocated(int maxHeapMib, int liveMib) throws IOException {
     String output =
         runCommand(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -23,7 +27,8 @@ class HeapGrowthTest {
             "-Xmx" + maxHeapMib + "m",
             "-cp",
             System.getProperty("java.class.path"),
-            GrowingHeap.class.getName());
+            GrowingHeap.class.getName(),
+ Integer.toString(liveMib));
 
     List<Integer> sizesMib = output.lines().map(Integer::valueOf).toList();
     int minCommittedMib = sizesMib.get(0);
@@ -47,7 +52,7 @@ class HeapGrowthTest {
 
     public static void main(String[] arguments) throws IOException {
       HeapSizer sizer = new HeapSizer(128 << 20);
-      byte[] liveData = new byte[60 << 20];
+      byte[] liveData = new byte[Integer.parseInt(arguments[0]) << 20];
       System.out.println(Runtime.getRuntime().totalMemory() >> 20);
       try {
         sizer.run();
