@@ -129,7 +129,8 @@ class RejectedRecordsSimulationTest {
     RejectedQuery query = new RejectedQuery(1, 0, Long.MAX_VALUE, Long.MAX_VALUE);
     List<Response> responses = new ArrayList<>();
     client.runOnLoop(
-        () -> client.getCore().listRejectedRecords(0, query, Duration.ofSeconds(8), responses::add));
+        () ->
+            client.getCore().listRejectedRecords(0, query, Duration.ofSeconds(8), responses::add));
 
     long maxReservedBytes = 0;
     while (responses.isEmpty()) {

@@ -56,7 +56,8 @@ record ApiResponse(
    * Runs {@code writeProperties} twice, so that it allocates the body once, after {@code
    * heapCounter} has received its size.
    */
-  static ApiResponse createPresizedJson(LongConsumer heapCounter, Consumer<JsonGenerator> writeProperties) {
+  static ApiResponse createPresizedJson(
+      LongConsumer heapCounter, Consumer<JsonGenerator> writeProperties) {
     DataOutputStream counter = new DataOutputStream(OutputStream.nullOutputStream());
     writeObject(counter, writeProperties);
     heapCounter.accept(counter.size());

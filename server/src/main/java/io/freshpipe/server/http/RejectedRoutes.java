@@ -9,22 +9,15 @@ import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.rejected.RejectedEntry;
 import io.freshpipe.protocol.rejected.RejectedPage;
 import io.freshpipe.protocol.rejected.RejectedQuery;
-import io.freshpipe.protocol.rejected.RejectedRecord;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import tools.jackson.core.JsonGenerator;
 
 /**
  * The routes that list and remove a stream's invalid Kafka records. Any partition can have some.
@@ -44,8 +37,8 @@ final class RejectedRoutes {
   RejectedRoutes(NodeGateway node, FreshpipeClient client, Executor workers, RequestMemory memory) {
     this.node = node;
     this.client = client;
- this.workers = workers;
- this.memory = memory;
+    this.workers = workers;
+    this.memory = memory;
   }
 
   void addRoutes(Router router) {
@@ -57,7 +50,8 @@ final class RejectedRoutes {
     long afterId = request.getOptionalLong("after_id", 0, Long.MAX_VALUE, 0);
     return getStream(request)
         .thenCompose(
-            stream -> listPage(new RejectedQuery(stream.id(), afterId, Long.MAX_VALUE, Long.MAX_VALUE)));
+            stream ->
+                listPage(new RejectedQuery(stream.id(), afterId, Long.MAX_VALUE, Long.MAX_VALUE)));
   }
 
   private CompletableFuture<ApiResponse> listPage(RejectedQuery query) {
@@ -108,7 +102,8 @@ final class RejectedRoutes {
     }
   }
 
-  private List<EncodedEvent> encodeMarkers(StreamSchema stream, List<Response.RejectedRecords> counts) {
+  private List<EncodedEvent> encodeMarkers(
+      StreamSchema stream, List<Response.RejectedRecords> counts) {
     List<EncodedEvent> markers = new ArrayList<>();
     for (int partition = 0; partition < counts.size(); partition++) {
       Response.RejectedRecords count = counts.get(partition);

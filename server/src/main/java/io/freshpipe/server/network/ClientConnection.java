@@ -290,7 +290,8 @@ final class ClientConnection extends FrameHandler {
   private static boolean isLargeAnswer(Response response) {
     return switch (response) {
       case Response.Context answer -> answer.features().length >= TARGET_FRAME_BYTES;
-      case Response.RejectedRecords answer -> answer.page().computeEntryBytes() >= TARGET_FRAME_BYTES;
+      case Response.RejectedRecords answer ->
+          answer.page().computeEntryBytes() >= TARGET_FRAME_BYTES;
       default -> false;
     };
   }

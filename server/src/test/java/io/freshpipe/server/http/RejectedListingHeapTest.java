@@ -98,7 +98,8 @@ class RejectedListingHeapTest {
 
     RejectedPageEncoder.encodePage(createPage(1, value), countedBytes::addAndGet);
 
-    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(countedBytes.get());
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(countedBytes.get());
     assertThat(encoded.findValue("value_base64").binaryValue()).isEqualTo(value);
   }
 
@@ -113,11 +114,13 @@ class RejectedListingHeapTest {
   }
 
   private static JsonNode encodeValue(byte[] bytes) {
-    return Json.MAPPER.readTree(RejectedPageEncoder.encodePage(createPage(1, bytes), _ -> {}).body());
+    return Json.MAPPER.readTree(
+        RejectedPageEncoder.encodePage(createPage(1, bytes), _ -> {}).body());
   }
 
   private static RejectedPage createPage(long id, byte[] bytes) {
-    RejectedEntry entry = new RejectedEntry(id, 0, new RejectedRecord(id, "client", "reason", bytes));
+    RejectedEntry entry =
+        new RejectedEntry(id, 0, new RejectedRecord(id, "client", "reason", bytes));
     return new RejectedPage(List.of(entry), id, id, 1, bytes.length);
   }
 
@@ -135,7 +138,8 @@ class RejectedListingHeapTest {
     address = "localhost:" + bound.getPort();
     client = FreshpipeClient.builder().eventLoop(loops.next()).bootstrap(address).build();
     FakeGateway gateway = new FakeGateway();
-    gateway.rejectedResult = new RejectedResult.Page(List.of(), new RejectedStore.Usage(1, 0, 0, 0));
+    gateway.rejectedResult =
+        new RejectedResult.Page(List.of(), new RejectedStore.Usage(1, 0, 0, 0));
     RequestMemory memory = new RequestMemory(new HeapBudget(heapBytes), Duration.ofMinutes(1));
     new RejectedRoutes(gateway, client, Runnable::run, memory).addRoutes(router);
   }
@@ -144,7 +148,9 @@ class RejectedListingHeapTest {
     Router.Match match = router.matchRequest(HttpMethod.GET, "/v1/streams/wide/rejected");
     return match
         .handler()
-        .handle(new ApiRequest(match.parameters(), new byte[0], Runnable::run, System.nanoTime(), _ -> {}))
+        .handle(
+            new ApiRequest(
+                match.parameters(), new byte[0], Runnable::run, System.nanoTime(), _ -> {}))
         .exceptionally(ConnectionHandler::describeHandlerFailure);
   }
 
@@ -156,7 +162,8 @@ class RejectedListingHeapTest {
               System.currentTimeMillis(),
               RequestHeapTest.createTable(1, address, PARTITION_COUNT)));
     } else if (request instanceof Request.ListRejected list) {
-      answerQuery(list, page -> reply.accept(new Response.RejectedRecords(list.requestId(), 1, page)));
+      answerQuery(
+          list, page -> reply.accept(new Response.RejectedRecords(list.requestId(), 1, page)));
     }
   }
 

@@ -28,7 +28,7 @@ class HeapGrowthTest {
             "-cp",
             System.getProperty("java.class.path"),
             GrowingHeap.class.getName(),
- Integer.toString(liveMib));
+            Integer.toString(liveMib));
 
     List<Integer> sizesMib = output.lines().map(Integer::valueOf).toList();
     int minCommittedMib = sizesMib.get(0);
