@@ -10,6 +10,10 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.protocol.rejected.RejectedEntry;
+import io.freshpipe.protocol.rejected.RejectedPage;
+import io.freshpipe.protocol.rejected.RejectedQuery;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetric;
@@ -35,7 +39,7 @@ class LargeFrameTest {
   private TestNode node;
   private int port;
 
-  /** Answers a read with as many bytes as its minimum offset. */
+  /** Answers a read with as many bytes as its minimum offset, and a listing with a maximal record. */
   @BeforeEach
   void startListener() throws IOException {
     node = new TestNode(root, "test", 1, 0);
@@ -47,6 +51,10 @@ class LargeFrameTest {
                 "test",
                 NodeSecurity.NONE,
                 (request, reply) -> {
+if (request instanceof Request.ListRejected) {
+ reply.accept(new Response.RejectedRecords(request.requestId(), 1, createLargePage()));
+ return;
+}
                   byte[] features = new byte[(int) ((Request.Read) request).minOffset()];
                   reply.accept(
                       new Response.Context(
@@ -84,6 +92,18 @@ class LargeFrameTest {
   }
 
   @Test
+  void pagesOfInvalidRecordsAreRefusedAtTheSharedLimit() throws IOException {
+    long limitBytes = ClientListener.computeMaxUnsentBytes(Runtime.getRuntime().maxMemory());
+    Request listing = new Request.ListRejected(1, 0, new RejectedQuery(1, 0, 1, 1));
+    long unsentBytes = 0;
+    for (int i = 0; i < 24; i++) {
+      unsentBytes += new DataInputStream(sendRequests(List.of(listing)).getInputStream()).readInt();
+    }
+
+    assertThat(unsentBytes).isBetween(limitBytes / 2, limitBytes + WireCodec.MAX_FRAME_BYTES);
+  }
+
+  @Test
   void smallerUnreadAnswersCountTowardTheSharedLimit() throws IOException {
     int[] answerSizes = new int[2000];
     Arrays.fill(answerSizes, 16_000);
@@ -101,7 +121,16 @@ class LargeFrameTest {
     assertThat(allocator.usedDirectMemory() - startBytes).isLessThan(3 * limitBytes);
   }
 
+  private static RejectedPage createLargePage() {
+    RejectedRecord record = new RejectedRecord(1, "", "", new byte[RejectedRecord.MAX_VALUE_BYTES]);
+    return new RejectedPage(List.of(new RejectedEntry(1, 0, record)), 1, 1, 1, record.computeSizeBytes());
+  }
+
   private Socket sendReads(int... answerSizes) throws IOException {
+    return sendRequests(Arrays.stream(answerSizes).<Request>mapToObj(size -> new Request.Read(size, 0, "view", 1, new byte[1], size, false, 0)).toList());
+  }
+
+  private Socket sendRequests(List<Request> requests) throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
     sockets.add(socket);
     socket.setReceiveBufferSize(256 << 10);
@@ -110,10 +139,7 @@ class LargeFrameTest {
     writeFrame(socket, frame.toByteArray());
     readFrame(socket);
     frame.truncate(0);
-    for (int size : answerSizes) {
-      WireCodec.writeRequest(
-          new Request.Read(size, 0, "view", 1, new byte[1], size, false, 0), frame);
-    }
+    requests.forEach(request -> WireCodec.writeRequest(request, frame));
     writeFrame(socket, frame.toByteArray());
     return socket;
   }
