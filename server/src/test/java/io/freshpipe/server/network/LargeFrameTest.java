@@ -39,7 +39,9 @@ class LargeFrameTest {
   private TestNode node;
   private int port;
 
-  /** Answers a read with as many bytes as its minimum offset, and a listing with a maximal record. */
+  /**
+   * Answers a read with as many bytes as its minimum offset, and a listing with a maximal record.
+   */
   @BeforeEach
   void startListener() throws IOException {
     node = new TestNode(root, "test", 1, 0);
@@ -51,10 +53,11 @@ class LargeFrameTest {
                 "test",
                 NodeSecurity.NONE,
                 (request, reply) -> {
-if (request instanceof Request.ListRejected) {
- reply.accept(new Response.RejectedRecords(request.requestId(), 1, createLargePage()));
- return;
-}
+                  if (request instanceof Request.ListRejected) {
+                    reply.accept(
+                        new Response.RejectedRecords(request.requestId(), 1, createLargePage()));
+                    return;
+                  }
                   byte[] features = new byte[(int) ((Request.Read) request).minOffset()];
                   reply.accept(
                       new Response.Context(
@@ -123,11 +126,16 @@ if (request instanceof Request.ListRejected) {
 
   private static RejectedPage createLargePage() {
     RejectedRecord record = new RejectedRecord(1, "", "", new byte[RejectedRecord.MAX_VALUE_BYTES]);
-    return new RejectedPage(List.of(new RejectedEntry(1, 0, record)), 1, 1, 1, record.computeSizeBytes());
+    return new RejectedPage(
+        List.of(new RejectedEntry(1, 0, record)), 1, 1, 1, record.computeSizeBytes());
   }
 
   private Socket sendReads(int... answerSizes) throws IOException {
-    return sendRequests(Arrays.stream(answerSizes).<Request>mapToObj(size -> new Request.Read(size, 0, "view", 1, new byte[1], size, false, 0)).toList());
+    return sendRequests(
+        Arrays.stream(answerSizes)
+            .<Request>mapToObj(
+                size -> new Request.Read(size, 0, "view", 1, new byte[1], size, false, 0))
+            .toList());
   }
 
   private Socket sendRequests(List<Request> requests) throws IOException {
