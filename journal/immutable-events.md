@@ -44,5 +44,9 @@ which bounds what any replica has deleted, as its `LegacyOrder`. Earlier records
 
 If the horizon has risen before a replica starts its migration, retention may have deleted a correction that a windowless `last` still holds. That replica rebuilds the group, or copies a peer's base.
 
+Until the `LegacyOrder` is committed, a node opens no group, and two places assumed that it had. An index node with an inactive `READY` version halted in its first report,
+which an independent tester (a model) found; a running replay was suspected first. And a replica without views counted as ready. No archive has index nodes, and the
+simulator creates only migrated catalogs, so `PendingCatalogMigrationTest` rewrites a stopped node's catalog.
+
 **Tests.** `EventCopyTest`, `AliasFoldTest` and `OrderTimeTest`. `BaseMigrationTest` restarts from the disk after every slice. `DataCompatibilityTest` compares real archives with a model,
 and kills all nodes during the migration. `scripts/mutate aliases order migration` removes each rule.
