@@ -33,6 +33,8 @@ That is outside the fault model, and now needs `restore`.
 **Wrong guesses.** Rule 4 first allowed any peer with the same id. `PartialRestoreTest` failed, because its copies have no restart after them.
 An earlier attempt's tests had failed with "one leader in a term". The simulator's observer must forget the terms of every restored group, as `RestoreFixture` makes it do.
 
+Rule 2 assumes that a group's replicas are restored together. It [misses a restored majority](bug-restored-majority-moves-session-backward.md).
+
 **Released data.** Each stored version gap is read as a history id, so a node that was refused for one stays refused. Marker files are ignored.
 
 **A restore onto empty nodes** can start with a list of one new id. Its metadata version must exceed those in the logs' starts, if it keeps any.
