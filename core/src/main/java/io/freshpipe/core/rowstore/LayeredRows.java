@@ -169,6 +169,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   public void replaceBase(RowBase newBase) {
     base.close();
     base = newBase;
+    // Those entries name key nodes of the merged chains, whose positions the newer chains reuse.
+    journal.discardThrough(base.getOffset());
     if (frozen != null) {
       cache.retireChains(frozen.chains());
       busyKeys.clear();

@@ -88,7 +88,7 @@ final class UpdateJournal {
     checkpointOffset = 0;
   }
 
-  private void discardThrough(long offset) {
+  void discardThrough(long offset) {
     int start = findEntryAfter(offset);
     limit -= start;
     System.arraycopy(entries, start, entries, 0, limit);

@@ -104,6 +104,24 @@ class PastOffsetTest {
   }
 
   @Test
+  void aReadBeforeTheBaseDoesNotChangeTheRowOfABusyKey() {
+    try (TestView view = createView(1 << 30)) {
+      appendRecords(view, Collections.nCopies(5000, "busy"));
+      view.rows.minReadOffset = 4000;
+      view.rows.advanceMerge();
+      view.rows.advanceMerge();
+      assertThat(view.rows.getBase().getOffset()).isEqualTo(5000);
+
+      for (int i = 0; i < 10; i++) {
+        appendRecords(view, Collections.nCopies(1000, "busy"));
+        view.rows.runHousekeeping(1);
+
+        assertThat(readCount(view, "busy", log.size())).isEqualTo(log.size());
+      }
+    }
+  }
+
+  @Test
   void aSmallHeapKeepsOnlyTheNewestOffsets() {
     int heapBytes = 16 << 20;
     try (TestView view = createView(heapBytes)) {
