@@ -63,7 +63,7 @@ class DataCompatibilityTest {
       }
       assertResults(fixture, 1, expected.path("results"));
       if (expected.has("session_token")) {
-        assertTokenIsRefusedOnce(fixture, expected);
+        assertSessionContinues(fixture, expected);
       }
 
       List<String> events = Files.readAllLines(archive.getPath("events.jsonl"));
@@ -155,7 +155,9 @@ class DataCompatibilityTest {
     assertResults(
         fixture,
         version,
-        ArchivedOrderModel.computeResults(expected.path("served_results"), writes));
+        expected.has("feature_level")
+            ? expected.path("served_results")
+            : ArchivedOrderModel.computeResults(expected.path("served_results"), writes));
   }
 
   private static void assertInvalidRecordIsListedAndCleared(ClusterFixture fixture)
@@ -215,17 +217,20 @@ class DataCompatibilityTest {
     }
   }
 
-  private static void assertTokenIsRefusedOnce(ClusterFixture fixture, JsonNode expected)
+  private static void assertSessionContinues(ClusterFixture fixture, JsonNode expected)
       throws Exception {
     ObjectNode request = JSON.createObjectNode().put("timeout_ms", 20_000);
     request
         .withArrayProperty("reads")
         .add(((ObjectNode) expected.at("/results/0").deepCopy()).retain("view", "key"));
     request.set("session_token", expected.path("session_token"));
-    JsonNode refusal = fixture.callRoute(1, "POST", "/v1/context", request.toString()).json();
-    assertThat(refusal.at("/results/0/cause").asString()).isEqualTo("CLUSTER_RESTORED");
+    // A token from before feature level 3 has no history id.
+    if (!expected.has("feature_level")) {
+      JsonNode refusal = fixture.callRoute(1, "POST", "/v1/context", request.toString()).json();
+      assertThat(refusal.at("/results/0/cause").asString()).isEqualTo("CLUSTER_RESTORED");
 
-    request.set("session_token", refusal.path("session_token"));
+      request.set("session_token", refusal.path("session_token"));
+    }
     JsonNode answer = fixture.callRoute(2, "POST", "/v1/context", request.toString()).json();
     assertThat(answer.path("status").asString()).as("%s", answer).isEqualTo("FRESH");
   }
