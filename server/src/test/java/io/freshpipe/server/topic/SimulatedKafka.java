@@ -50,6 +50,7 @@ final class SimulatedKafka implements Brokers {
     }
   }
 
+  boolean hasCompactPolicy = true;
   final List<LoggedRecord> records = new ArrayList<>();
   private final VirtualTime time;
   private final SplittableRandom random;
@@ -199,7 +200,7 @@ final class SimulatedKafka implements Brokers {
 
       @Override
       public boolean isTopicCompacted() {
-        return true;
+        return hasCompactPolicy;
       }
 
       @Override
