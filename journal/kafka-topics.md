@@ -47,3 +47,6 @@ Three nodes, three brokers, a controller and the generator shared 4 CPUs of a bu
 | Factor 0.25, 10 s of warm-up | 651,556 | None | 4.0; 4.2; 3.6 s |
 | Factor 0.1 | 412,147 | 3 `UNREADABLE`: the readers fell 70 s behind in the warm-up, while reads took 1-8 s | 1.4; 2.2; 1.5 s |
 | The same, after the unrelated catalog fix | 434,149 | None, but nearly all decisions were not fresh before the first fault | 0.9; 1.0; 1.0 s |
+
+On loaded CPUs, `TopicIntegrationTest` once stayed stale after `accept-loss`. By the code, the status asked for that command before the gap and the positions
+after it were stored, so an early acceptance had no effect. The status now waits for both. The failure was not reproduced, so this cause is inferred.

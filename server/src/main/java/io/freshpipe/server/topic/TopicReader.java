@@ -50,6 +50,7 @@ final class TopicReader {
   private Map<Integer, Long> endOffsets = Map.of();
   private @Nullable String loss;
   private @Nullable String unstoredLoss;
+  private final Map<Integer, Long> gapEndOffsets = new TreeMap<>();
   private @Nullable SchemaPendingException pendingSchema;
   private CompletableFuture<?> positionUpdate = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<?> termination;
@@ -197,6 +198,7 @@ final class TopicReader {
               "offset %d of Kafka partition %d may have been compacted unread"
                   .formatted(position.offset(), entry.partition());
           loss = unstoredLoss;
+          gapEndOffsets.merge(entry.partition(), entry.nextOffset(), Math::max);
         }
         long expiredCount = position.expiredCount();
         if (entry.value() != null) {
@@ -289,10 +291,23 @@ final class TopicReader {
                           stored -> {
                             storedPositions = newPositions;
                             unstoredLoss =
-                                Objects.equals(unstoredLoss, sentLoss) ? null : unstoredLoss;
+                                Objects.equals(unstoredLoss, sentLoss)
+                                        && areStoredPositionsPastGaps()
+                                    ? null
+                                    : unstoredLoss;
                             loss = unstoredLoss == null ? stored.loss() : unstoredLoss;
                           }));
     }
+  }
+
+  /** Until they are, a reader can find an accepted gap again. */
+  private boolean areStoredPositionsPastGaps() {
+    return gapEndOffsets.entrySet().stream()
+        .allMatch(
+            gap -> {
+              TopicPosition stored = storedPositions.get(gap.getKey());
+              return stored != null && stored.offset() >= gap.getValue();
+            });
   }
 
   private boolean isLoading() {
@@ -302,6 +317,9 @@ final class TopicReader {
   }
 
   private @Nullable String findProblem(String stream, long nowNanos) {
+    if (unstoredLoss != null) {
+      return "a gap in the offsets is being recorded, and cannot be accepted yet";
+    }
     if (loss != null) {
       return loss
           + "; backfill the missing events, then run 'freshpipe accept-loss "
