@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -8,11 +9,26 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.HttpsURLConnection;
 
 /** Parses client addresses, and fetches them from a node's HTTP API. */
 final class Addresses {
+  /** A thread for each lookup in progress, so that a slow one delays no other. */
+  static final Executor RESOLVER_EXECUTOR =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("freshpipe-resolver", true));
+
+  private static final long NEXT_URL_DELAY_MILLIS = 100;
   private static final int MAX_BOOTSTRAP_BYTES = 1 << 20;
   private static final int MAX_PORT = 65_535;
 
@@ -46,18 +62,41 @@ final class Addresses {
                 .add(entry));
     addresses.forEach(Addresses::parseAddress);
     List<String> errors = new ArrayList<>();
-    for (String url : urls) {
-      try {
-        addresses.addAll(fetchAddresses(url, credentials, timeout));
-        break;
-      } catch (IOException | IllegalArgumentException e) {
-        errors.add(url + ": " + e.getMessage());
-      }
-    }
+    addresses.addAll(fetchFromAnyUrl(urls, credentials, timeout, errors));
     if (addresses.isEmpty() && !errors.isEmpty()) {
       throw new FreshpipeException("cannot bootstrap from " + String.join("; ", errors));
     }
     return addresses;
+  }
+
+  /** Adds a URL after each failure or delay, so that a dead machine costs only that delay. */
+  private static List<String> fetchFromAnyUrl(
+      List<String> urls, Credentials credentials, Duration timeout, List<String> errors) {
+    CompletionService<List<String>> fetches = new ExecutorCompletionService<>(RESOLVER_EXECUTOR);
+    IdentityHashMap<Future<List<String>>, String> urlsByFetch = new IdentityHashMap<>();
+    while (errors.size() < urls.size()) {
+      if (urlsByFetch.size() < urls.size()) {
+        String url = urls.get(urlsByFetch.size());
+        urlsByFetch.put(fetches.submit(() -> fetchAddresses(url, credentials, timeout)), url);
+      }
+      Future<List<String>> fetch = null;
+      try {
+        fetch = fetches.poll(NEXT_URL_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        if (fetch != null) {
+          return fetch.get();
+        }
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof FreshpipeException invalidCredentials) {
+          throw invalidCredentials;
+        }
+        errors.add(
+            urlsByFetch.get(fetch) + ": " + Objects.requireNonNull(e.getCause()).getMessage());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new FreshpipeException("interrupted while fetching the bootstrap URLs");
+      }
+    }
+    return List.of();
   }
 
   private static List<String> fetchAddresses(String url, Credentials credentials, Duration timeout)

@@ -72,6 +72,7 @@ public final class FreshpipeClient implements AutoCloseable {
     private @Nullable EventLoop eventLoop;
     private Class<? extends SocketChannel> channelClass = NioSocketChannel.class;
     private int preferredNodeId = NodeAddress.NO_NODE;
+    private @Nullable String zone;
     private IntPredicate blockedNodes = nodeId -> false;
     private int maxBufferedBytes = 64 << 20;
     private Duration maxLinger = RoutingConfig.DEFAULT_MAX_LINGER;
@@ -142,6 +143,12 @@ public final class FreshpipeClient implements AutoCloseable {
     /** Reads from this node whenever it has a healthy replica, as suits a client on its machine. */
     public Builder preferredNode(int nodeId) {
       preferredNodeId = nodeId;
+      return this;
+    }
+
+    /** Reads from the nodes of this zone while their replicas are fresh and responsive. */
+    public Builder zone(@Nullable String name) {
+      zone = name;
       return this;
     }
 
@@ -231,6 +238,7 @@ public final class FreshpipeClient implements AutoCloseable {
                 builder.bootstrapEntries, builder.credentials, connectTimeout),
             builder.maxLinger,
             builder.preferredNodeId,
+            builder.zone,
             builder.blockedNodes);
     SslContext sslContext = builder.selectSslContext();
     EventLoop eventLoop = builder.eventLoop;

@@ -30,7 +30,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -60,10 +59,6 @@ final class NettyDriver implements ClientTransport {
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
           new DefaultThreadFactory("freshpipe-tls", true));
-
-  /** A thread for each name resolution in progress, so that a slow one delays no other. */
-  private static final Executor RESOLVER_EXECUTOR =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("freshpipe-resolver", true));
 
   private final EventLoop eventLoop;
   private final Class<? extends SocketChannel> channelClass;
@@ -156,7 +151,7 @@ final class NettyDriver implements ClientTransport {
               InetSocketAddress unresolved = Addresses.parseAddress(address);
               return new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
             },
-            RESOLVER_EXECUTOR)
+            Addresses.RESOLVER_EXECUTOR)
         .whenCompleteAsync(
             (resolved, error) -> {
               if (error != null || resolved.isUnresolved()) {

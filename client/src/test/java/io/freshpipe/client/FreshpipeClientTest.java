@@ -12,6 +12,8 @@ import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +89,20 @@ class FreshpipeClientTest {
     assertThat(pending.join().status()).isEqualTo(WriteStatus.UNKNOWN);
     assertThatThrownBy(() -> client.writeBlocking("payments", createEvent("c")))
         .hasMessage("the client is closed");
+  }
+
+  @Test
+  void connectDoesNotWaitForASilentUrl() throws IOException {
+    // It never accepts, and the connect timeout exceeds the test's.
+    try (ServerSocket silentServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        FreshpipeClient client =
+            FreshpipeClient.builder()
+                .bootstrap("http://127.0.0.1:" + silentServer.getLocalPort(), node.getUrl())
+                .authToken(LoopbackNode.TOKEN)
+                .connectTimeout(Duration.ofSeconds(100))
+                .connect()) {
+      assertThat(client.getRoutingTable().nodes()).isNotEmpty();
+    }
   }
 
   @Test

@@ -326,6 +326,7 @@ public final class NodeServer {
         .sslContext(security.transport().getClientContext())
         .eventLoop(Sockets.createEventLoops("client", 1).next())
         .preferredNode(config.getNodeId())
+        .zone(config.endpoint().zone())
         .blockedNodes(isPeerBlocked)
         .maxBufferedBytes(Math.min(MAX_CLIENT_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / 8))
         .build();

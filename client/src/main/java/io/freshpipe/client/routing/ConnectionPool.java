@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints of a client. Backfill has its own, so that live traffic never queues behind it. */
 final class ConnectionPool {
-  private static final long LIVENESS_CHECK_INTERVAL_NANOS = 250 * Scheduler.MILLISECOND;
+  static final long LIVENESS_CHECK_INTERVAL_NANOS = 250 * Scheduler.MILLISECOND;
 
   private final Scheduler scheduler;
   private final ClientTransport transport;

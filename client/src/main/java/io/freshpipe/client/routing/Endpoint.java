@@ -57,6 +57,11 @@ final class Endpoint {
   private long reconnectAt;
   private long lastSilentAt;
   private long pendingBytes;
+  private long answeredBytes;
+  // The most bytes that were answered between two recent liveness checks.
+  private long peakAnsweredBytes;
+  private long pingOverdueAt;
+  private long failingSince;
   private long uploadNanosPerByte = MIN_UPLOAD_NANOS_PER_BYTE;
 
   private record PendingRequest(long sentAt, int byteCount, Consumer<Response> handler) {}
@@ -118,6 +123,21 @@ final class Endpoint {
         : 0;
   }
 
+  /**
+   * Returns how long the node has been unreachable, or -1 if it may only be slow. A ping tells them
+   * apart, which this method sends after {@code SUSPECT_TIMEOUT_NANOS} of silence.
+   */
+  long measureUnreachableNanos(long now) {
+    if (!isConnected) {
+      return failure == null ? getUnansweredNanos() : now - failingSince;
+    }
+    if (getUnansweredNanos() <= SUSPECT_TIMEOUT_NANOS) {
+      return -1;
+    }
+    sendPing();
+    return now >= pingOverdueAt ? getUnansweredNanos() : -1;
+  }
+
   void flush() {
     if (pendingRequests.isEmpty()) {
       return;
@@ -164,6 +184,7 @@ final class Endpoint {
       PendingRequest request = pendingRequests.remove(response.requestId());
       if (request != null) {
         pendingBytes -= request.byteCount();
+        answeredBytes += request.byteCount();
         request.handler().accept(response);
       }
     }
@@ -171,6 +192,9 @@ final class Endpoint {
 
   void disconnect(String reason) {
     closeConnection();
+    if (failure == null) {
+      failingSince = scheduler.getNow() - getUnansweredNanos();
+    }
     failure = address + ": " + reason;
     reconnectDelay =
         Math.min(
@@ -181,6 +205,8 @@ final class Endpoint {
 
   /** Tells a slow request from a dead connection by a ping, and closes an idle connection. */
   void checkLiveness(long now) {
+    peakAnsweredBytes = Math.max(answeredBytes, peakAnsweredBytes / 2);
+    answeredBytes = 0;
     long unansweredNanos = now - unansweredSince;
     if (!pendingRequests.isEmpty() && unansweredNanos > PING_DELAY_NANOS) {
       lastSilentAt = now;
@@ -220,6 +246,13 @@ final class Endpoint {
   private void sendPing() {
     if (!isPinging) {
       isPinging = true;
+      // The ping waits behind the unanswered bytes.
+      long nanosPerByte =
+          Math.min(
+              uploadNanosPerByte,
+              ConnectionPool.LIVENESS_CHECK_INTERVAL_NANOS / (peakAnsweredBytes + 1));
+      pingOverdueAt =
+          scheduler.getNow() + Math.max(SUSPECT_TIMEOUT_NANOS, pendingBytes * nanosPerByte);
       send(id -> new Request.GetRouting(id, Long.MAX_VALUE), response -> isPinging = false);
     }
   }

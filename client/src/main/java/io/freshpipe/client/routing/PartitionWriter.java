@@ -271,20 +271,25 @@ final class PartitionWriter {
   }
 
   /**
-   * Sends the batch through {@code followerId} if there is no connection to its leader. A leader
-   * that is only slow gets no second copy. There may be no batch yet, if the attempts that wait for
-   * the connection fill the leader's queue.
+   * Sends the batch through {@code followerId} if its leader is unreachable. A leader that is only
+   * slow gets no second copy. There may be no batch yet, if the attempts that wait for the
+   * connection fill the leader's queue.
    */
   private void forwardIfUnreachable(int followerId) {
-    long waitedNanos = context.scheduler().getNow() - waitingSince;
+    long now = context.scheduler().getNow();
+    int targetId = leaderId;
+    Endpoint leader = context.pool().getEndpoint(targetId, profile.isBackfill());
+    long unreachableNanos = leader.measureUnreachableNanos(now);
     Set<Integer> pendingForwarders = batch == null ? Set.of() : batch.pendingForwarders;
     // A follower may not reach the leader either, so the next one gets a copy after another delay.
     int delayCount = pendingForwarders.size() + (route.forwarderId == NodeAddress.NO_NODE ? 1 : 0);
-    int targetId = leaderId;
+    boolean isDue =
+        now - waitingSince >= delayCount * FORWARDING_DELAY_NANOS
+            || (pendingForwarders.isEmpty() && unreachableNanos >= FORWARDING_DELAY_NANOS);
     if (followerId == targetId
         || pendingForwarders.contains(followerId)
-        || waitedNanos < delayCount * FORWARDING_DELAY_NANOS
-        || context.pool().getEndpoint(targetId, profile.isBackfill()).isConnected()) {
+        || !isDue
+        || unreachableNanos < 0) {
       return;
     }
     Batch sentBatch = prepareBatch();
@@ -302,6 +307,11 @@ final class PartitionWriter {
             route.forwarderId = followerId;
           }
           onResponse(sentBatch, targetId, response);
+          if (response instanceof Response.Written
+              && leader.isConnected()
+              && leader.measureUnreachableNanos(context.scheduler().getNow()) >= 0) {
+            leader.disconnect("the node answers only through node " + followerId);
+          }
         });
   }
 

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records how nodes and replicas answered, and ranks them. A penalty is the context age, in
@@ -33,6 +34,7 @@ final class ReplicaSelector {
   private final CoreContext context;
   private final RandomGenerator random;
   private final int preferredNodeId;
+  private final @Nullable String zone;
   private final Map<Integer, NodeHealth> nodes = new HashMap<>();
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final RoundTrip sessionRoundTrip = new RoundTrip(MILLISECOND, 4 * MILLISECOND);
@@ -110,7 +112,9 @@ final class ReplicaSelector {
     }
   }
 
-  ReplicaSelector(CoreContext context, RandomGenerator random, int preferredNodeId) {
+  ReplicaSelector(
+      CoreContext context, RandomGenerator random, int preferredNodeId, @Nullable String zone) {
+    this.zone = zone;
     this.context = context;
     this.random = random;
     this.preferredNodeId = preferredNodeId;
@@ -152,11 +156,12 @@ final class ReplicaSelector {
   }
 
   /**
-   * Orders nodes by preference: the preferred node, then the least loaded, then by how many keys
-   * each can serve.
+   * Orders nodes by preference: the preferred node, then the client's zone, then the least loaded,
+   * then by how many keys each can serve.
    */
   Comparator<Integer> createOrder(Map<Integer, Integer> keyCountByNode, long now) {
     return Comparator.comparing((Integer nodeId) -> nodeId != preferredNodeId)
+        .thenComparing(nodeId -> zone != null && !zone.equals(context.routing().findZone(nodeId)))
         // Small differences are ignored, so that clients do not all move to one node.
         .thenComparingLong(
             nodeId -> getHealth(nodeId).roundTrip.getExcessNanos(now) / LOAD_STEP_NANOS)

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -50,6 +51,7 @@ final class RoutingCache {
   private final Map<Runnable, Predicate<RoutingTable>> nextWaiters = new LinkedHashMap<>();
   private final Map<Runnable, Predicate<RoutingTable>> currentWaiters = new LinkedHashMap<>();
   private final Deque<Long> clockOffsetSamples = new ArrayDeque<>();
+  private final Map<Integer, String> zonesByNode = new HashMap<>();
   private volatile @Nullable RoutingTable table;
   private volatile long clockOffsetMillis;
   private boolean isRefreshing;
@@ -82,6 +84,10 @@ final class RoutingCache {
 
   List<Integer> getReplicas(int partition) {
     return getTable().replicas().get(partition);
+  }
+
+  @Nullable String findZone(int nodeId) {
+    return zonesByNode.get(nodeId);
   }
 
   /** Valid once there is a table. Thread-safe. */
@@ -186,6 +192,9 @@ final class RoutingCache {
     RoutingTable newTable = routing.table();
     if (newTable != null && isNewer(newTable)) {
       pool.updateNodes(newTable.nodes());
+      for (int i = 0; i < newTable.nodes().size(); i++) {
+        zonesByNode.put(newTable.nodes().get(i).id(), newTable.zones().get(i));
+      }
       table = newTable;
     }
     if (routing.confirmed()) {

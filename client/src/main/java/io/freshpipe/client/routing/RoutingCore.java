@@ -108,7 +108,7 @@ public final class RoutingCore {
     liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
     backfillWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());
     decisionWrites = new WriteRouter(context, WriteRouter.DECISION, encoder, Duration.ZERO);
-    selector = new ReplicaSelector(context, random, config.preferredNodeId());
+    selector = new ReplicaSelector(context, random, config.preferredNodeId(), config.zone());
   }
 
   /**

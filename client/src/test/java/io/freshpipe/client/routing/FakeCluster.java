@@ -101,12 +101,17 @@ final class FakeCluster implements ClientTransport {
 
   /** {@code nodeSetup} runs on each node before the client starts. */
   FakeCluster(int preferredNodeId, Consumer<Node> nodeSetup) {
+    this(preferredNodeId, null, nodeSetup);
+  }
+
+  FakeCluster(int preferredNodeId, String zone, Consumer<Node> nodeSetup) {
     nodes.forEach(nodeSetup);
     RoutingConfig config =
         new RoutingConfig(
             List.of("host-1:1", "host-2:1"),
             RoutingConfig.DEFAULT_MAX_LINGER,
             preferredNodeId,
+            zone,
             blockedNodes::contains);
     core = new RoutingCore(config, () -> now, new SplittableRandom(1), this);
     runFor(20);

@@ -53,6 +53,38 @@ class WriteForwardingTest {
   }
 
   @Test
+  void silentConnectionDelaysAWriteByUnderASecond() {
+    cluster.forwardsWrites = true;
+    writeEvent(20, "a");
+    cluster.getNode(1).isPaused = true;
+
+    assertThat(writeEvent(700, "b").isAcknowledged()).isTrue();
+    assertThat(writeEvent(10, "c").isAcknowledged()).isTrue();
+  }
+
+  @Test
+  void leaderThatAnswersPingsGetsNoForwardedCopy() {
+    cluster.forwardsWrites = true;
+    cluster.getNode(1).dropsAcknowledgments = true;
+    cluster.core.write(List.of(encode("a")), WriteOptions.DEFAULT, results -> {});
+    cluster.runFor(5000);
+
+    assertThat(cluster.writes).hasSize(1);
+  }
+
+  @Test
+  void largeFrameThatUploadsSlowlyIsNotForwarded() {
+    cluster.forwardsWrites = true;
+    cluster.getNode(1).delay = 2000 * Scheduler.MILLISECOND;
+    EncodedEvent event =
+        cluster.core.getEncoder().encode("payments", createEvent("a", "note", "x".repeat(200_000)));
+    cluster.core.write(List.of(event), WriteOptions.DEFAULT, results -> {});
+    cluster.runFor(3000);
+
+    assertThat(cluster.writes).hasSize(1);
+  }
+
+  @Test
   void forwardedWriteIsSentOnceAndAnsweredUnderItsOwnId() {
     assertThat(forwardWrite(1))
         .isInstanceOf(Response.Written.class)

@@ -267,6 +267,10 @@ public record ClusterMetadata(
         partitions.stream().map(Placement::hosts).toList(),
         partitions.stream().map(placement -> placement.indexCopies().getHosts()).toList(),
         catalog,
-        history);
+        history,
+        nodes.stream()
+            .filter(node -> node.state() != NodeState.REMOVED)
+            .map(node -> node.info().zone())
+            .toList());
   }
 }

@@ -40,7 +40,7 @@ final class SimulatedClient implements ClientTransport {
     core =
         new RoutingCore(
             new RoutingConfig(
-                addresses, RoutingConfig.DEFAULT_MAX_LINGER, preferredNodeId, _ -> false),
+                addresses, RoutingConfig.DEFAULT_MAX_LINGER, preferredNodeId, null, _ -> false),
             clock::getMonotonicNanos,
             new SplittableRandom(cluster.getRandom().nextLong()),
             this);

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param replicas the node ids of each partition's replicas, with the preferred leader first
  * @param indexNodes the node ids of each partition's index copies; none if its replicas serve reads
+ * @param zones the zone of each of {@code nodes}
  */
 public record RoutingTable(
     long metadataVersion,
@@ -16,15 +17,23 @@ public record RoutingTable(
     List<List<Integer>> replicas,
     List<List<Integer>> indexNodes,
     Catalog catalog,
-    ClusterHistory history) {
-  /** Creates the table of a cluster that has had no metadata leader. */
+    ClusterHistory history,
+    List<String> zones) {
+  /** Creates the table of a cluster in one zone that has had no metadata leader. */
   public RoutingTable(
       long metadataVersion,
       List<NodeAddress> nodes,
       List<List<Integer>> replicas,
       List<List<Integer>> indexNodes,
       Catalog catalog) {
-    this(metadataVersion, nodes, replicas, indexNodes, catalog, ClusterHistory.INITIAL);
+    this(
+        metadataVersion,
+        nodes,
+        replicas,
+        indexNodes,
+        catalog,
+        ClusterHistory.INITIAL,
+        Collections.nCopies(nodes.size(), ""));
   }
 
   /** Creates the table of a cluster without index nodes. */
@@ -38,7 +47,13 @@ public record RoutingTable(
   }
 
   public RoutingTable withHistory(ClusterHistory newHistory) {
-    return new RoutingTable(metadataVersion, nodes, replicas, indexNodes, catalog, newHistory);
+    return new RoutingTable(
+        metadataVersion, nodes, replicas, indexNodes, catalog, newHistory, zones);
+  }
+
+  public RoutingTable withZones(List<String> newZones) {
+    return new RoutingTable(
+        metadataVersion, nodes, replicas, indexNodes, catalog, history, newZones);
   }
 
   /** Returns the nodes that answer a partition's reads. */

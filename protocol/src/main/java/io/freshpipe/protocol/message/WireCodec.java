@@ -388,16 +388,20 @@ public final class WireCodec {
         table.indexNodes(), nodeIds -> writer.writeList(nodeIds, id -> writer.writeVarLong(id)));
     CatalogCodec.write(table.catalog(), writer);
     table.history().writeTo(writer);
+    table.zones().forEach(writer::writeString);
   }
 
   public static RoutingTable readRoutingTable(ByteReader reader) {
+    long metadataVersion = reader.readVarLong();
+    List<NodeAddress> nodes = reader.readList(() -> readNodeAddress(reader));
     return new RoutingTable(
-        reader.readVarLong(),
-        reader.readList(() -> readNodeAddress(reader)),
+        metadataVersion,
+        nodes,
         reader.readList(() -> reader.readList(reader::readVarInt)),
         reader.readList(() -> reader.readList(reader::readVarInt)),
         CatalogCodec.read(reader),
-        ClusterHistory.readFrom(reader));
+        ClusterHistory.readFrom(reader),
+        nodes.stream().map(node -> reader.readString()).toList());
   }
 
   public static void writeNodeAddress(NodeAddress node, ByteWriter writer) {

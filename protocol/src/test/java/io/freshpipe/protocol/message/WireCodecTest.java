@@ -73,6 +73,7 @@ class WireCodecTest {
                 List.of(new NodeAddress(1, "a", "b", "c", "d")),
                 List.of(List.of(1, 2)),
                 Catalog.EMPTY)
+            .withZones(List.of("zone-a"))
             .withHistory(ClusterHistory.INITIAL.withId(new HistoryId(3, -9), true));
     List.<Response>of(
             new Response.Routing(1, 2, table),
