@@ -18,7 +18,7 @@ from freshpipe import AsyncClient, EventWrite, KeyRead, ReadResult, ReadStatus, 
 
 BURST_COUNT = 10_000
 BURST_SIZE = 20
-BURSTS_PER_SECOND = 30
+BURSTS_PER_SECOND = 40
 WARM_UP_SECONDS = 20
 PROCESS_COUNT = 2
 # With many more calls in flight, a Python process is too busy to end any of them within its timeout.

@@ -1,29 +1,33 @@
 """Reads and writes with a session, failover and resends."""
 
 import asyncio
-import math
 import os
 import ssl
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import replace
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
-from .answers import Answer, classify_resend, create_refusal, parse_write_result
-from .encoding import encode_event, encode_json, list_events
+from .answers import classify_resend, parse_write_result
+from .encoding import encode_event, list_events
+from .hedging import HedgedRequests
 from .results import Context, EventWrite, KeyRead, KeySource, ReadStatus, WriteResult, WriteStatus
-from .transport import ConnectError, NodeConnections, NodeError, Reply, RequestError
+from .transport import (
+    ConnectError,
+    NodeConnections,
+    NodeError,
+    Reply,
+    RequestError,
+    check_certificates,
+)
 
 STALENESS_BUDGET_MS = 2000
 
 _MAX_READ_ATTEMPTS = 3
-_MAX_HEDGE_DELAY_S = 0.05
+_LIVENESS_DELAY_S = 0.25
 _LIVENESS_TIMEOUT_S = 0.5
-# The rest of an attempt's time is for the round trip, so that a refusal arrives with its cause.
-_NODE_TIMEOUT_FRACTION = 0.9
 # A node reports UNKNOWN after 5 s.
 _WRITE_ATTEMPT_TIMEOUT_S = 7.0
 _MIN_BACKOFF_S = 0.02
@@ -60,6 +64,7 @@ class AsyncClient:
         self._nodes = [NodeConnections(url, auth_token, ssl_context) for url in url_list]
         self._session_token = session_token
         self._token_count = 0
+        self._requests = HedgedRequests()
 
     async def __aenter__(self) -> "AsyncClient":  # noqa: PYI034 (typing.Self needs Python 3.11)
         return self
@@ -73,6 +78,7 @@ class AsyncClient:
         return self._session_token
 
     async def close(self) -> None:
+        await self._requests.close()
         for node in self._nodes:
             node.close()
 
@@ -136,7 +142,9 @@ class AsyncClient:
         }
         nodes = self._nodes[:_MAX_READ_ATTEMPTS]
         sent_token_count = self._token_count
-        answer, context = await _hedge_request(nodes, _omit_none(body), timeout_ms / 1000)
+        answer, context = await self._requests.send_request(
+            nodes, _omit_none(body), timeout_ms / 1000
+        )
         self._update_token(sent_token_count, answer.reply)
         self._nodes.sort(key=lambda node: node is not answer.node)
         if context.status is not ReadStatus.FRESH:
@@ -170,7 +178,7 @@ class AsyncClient:
                 attempt = await self._send_events(node, stream, list(events.values()), remaining_s)
             except NodeError as error:
                 errors[node] = error
-                _check_certificates(errors.values(), len(self._nodes))
+                check_certificates(errors.values(), len(self._nodes))
                 attempt = [WriteResult(WriteStatus.UNKNOWN, error=str(error))] * len(events)
                 is_sent = not isinstance(error, ConnectError)
             except RequestError as error:
@@ -204,7 +212,7 @@ class AsyncClient:
         task = asyncio.create_task(node.post_json(path, body, len(events), is_write=True))
         try:
             while True:
-                wait_s = min(_LIVENESS_TIMEOUT_S, deadline - time.monotonic())
+                wait_s = min(_LIVENESS_DELAY_S, deadline - time.monotonic())
                 await asyncio.wait([task], timeout=wait_s)
                 if task.done():
                     break
@@ -218,81 +226,6 @@ class AsyncClient:
             task.cancel()
         self._update_token(sent_token_count, reply)
         return [parse_write_result(result) for result in reply["results"]]
-
-
-async def _hedge_request(
-    nodes: Sequence[NodeConnections], request: Mapping[str, Any], timeout_s: float
-) -> tuple[Answer, Context]:
-    """Asks `nodes` in turn until an answer is final. Every attempt may last until the deadline."""
-    deadline = time.monotonic() + timeout_s
-    untried_nodes = list(nodes)
-    hedge_delay_s = min(_MAX_HEDGE_DELAY_S, timeout_s / len(nodes))
-    attempts: dict[asyncio.Task[Reply], tuple[NodeConnections, float]] = {}
-    answers: list[Answer] = []
-    errors: list[NodeError] = []
-    sent_count = 0
-    remaining_s = timeout_s
-    try:
-        while (untried_nodes or attempts) and remaining_s > 0:
-            if untried_nodes:
-                node = untried_nodes.pop(0)
-                post = _post_request(node, request, remaining_s, is_retry=sent_count > 0)
-                attempts[asyncio.create_task(post)] = node, time.monotonic()
-                sent_count += 1
-            wait_s = min(hedge_delay_s, remaining_s) if untried_nodes else remaining_s
-            done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when="FIRST_COMPLETED")
-            for task in done:
-                try:
-                    reply = task.result()
-                except NodeError as error:
-                    errors.append(error)
-                    sent_count -= isinstance(error, ConnectError)
-                    reply = create_refusal(request, str(error))
-                except RequestError as error:
-                    # The exception means that nothing was applied, which another attempt may be.
-                    if "write" not in request or sent_count == 1:
-                        raise
-                    sent_count -= 1
-                    reply = create_refusal(request, str(error))
-                answers.append(Answer(request, *attempts.pop(task), reply))
-                context = answers[-1].create_context()
-                if _is_final(context, sent_count, len(attempts)):
-                    return answers[-1], context
-            remaining_s = deadline - time.monotonic()
-    finally:
-        for task in attempts:
-            task.cancel()
-    _check_certificates(errors, len(answers) + len(attempts))
-    refusal = create_refusal(request, f"no node answered within {timeout_s * 1000:.0f} ms")
-    answers += [Answer(request, *attempt, refusal) for attempt in attempts.values()]
-    best = min(answers, key=Answer.compute_rank)
-    context = best.create_context()
-    if context.write is not None and sent_count > 1:
-        context = replace(context, write=classify_resend(context.write))
-    return best, context
-
-
-async def _post_request(
-    node: NodeConnections, request: Mapping[str, Any], timeout_s: float, *, is_retry: bool
-) -> Reply:
-    body = {**request, "timeout_ms": math.ceil(timeout_s * 1000 * _NODE_TIMEOUT_FRACTION)}
-    is_write = "write" in request
-    if is_write and is_retry:
-        body["write"] = {**request["write"], "retry": True}
-    content = encode_json(body).encode()
-    return await node.post_json("/v1/context", content, len(request["reads"]), is_write=is_write)
-
-
-def _is_final(context: Context, sent_count: int, pending_count: int) -> bool:
-    """Returns whether no other attempt can give a better answer."""
-    if context.status is not ReadStatus.FRESH:
-        return False
-    if context.write is None or context.write.status is WriteStatus.ACCEPTED:
-        return True
-    if context.write.status is WriteStatus.DUPLICATE:
-        # A hedge that overtook the first attempt has the event's position.
-        return pending_count == 0 or any(result.before_write for result in context.results)
-    return context.write.status is WriteStatus.REJECTED and sent_count == 1
 
 
 def _split_batches(events: Mapping[int, str]) -> Iterator[dict[int, str]]:
@@ -311,13 +244,6 @@ def _split_batches(events: Mapping[int, str]) -> Iterator[dict[int, str]]:
 def _describe_read(read: KeyRead) -> dict[str, object]:
     properties = _omit_none({"view": read.view, "version": read.version, "features": read.features})
     return properties if read.key is KeySource.EVENT else {**properties, "key": read.key}
-
-
-def _check_certificates(errors: Iterable[NodeError], node_count: int) -> None:
-    """Raises the verification error if all `node_count` nodes had one, since no retry can help."""
-    causes = [e.__cause__ for e in errors if isinstance(e.__cause__, ssl.SSLCertVerificationError)]
-    if len(causes) == node_count:
-        raise causes[0]
 
 
 def _check_timeout(timeout_ms: int) -> None:

@@ -8,6 +8,8 @@ import ipaddress
 import json
 import re
 import ssl
+import time
+from collections.abc import Iterable
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -57,6 +59,11 @@ class NodeConnections:
             self._headers += f"Authorization: Bearer {auth_token}\r\n"
         self._idle_connections: list[_Connection] = []
         self._loop: asyncio.AbstractEventLoop | None = None
+        self._unanswered_since: float | None = None
+
+    def measure_silence(self) -> float:
+        """Returns the seconds since the first request that followed the node's last response."""
+        return 0 if self._unanswered_since is None else time.monotonic() - self._unanswered_since
 
     async def post_json(
         self, path: str, body: bytes, result_count: int, *, is_write: bool
@@ -103,12 +110,15 @@ class NodeConnections:
     ) -> tuple[int, bytes]:
         head = f"{method} {self._path_prefix}{path} HTTP/1.1\r\n{self._headers}"
         request = f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+        if self._unanswered_since is None:
+            self._unanswered_since = time.monotonic()
         while True:
             (reader, writer), is_reused = await self._acquire_connection()
             is_reusable = False
             try:
                 writer.write(request)
                 status_code, content, is_reusable = await _read_response(reader)
+                self._unanswered_since = None
                 return status_code, content
             except _RESPONSE_ERRORS as error:
                 # A write may be applied already, which the caller must know before it resends.
@@ -119,6 +129,13 @@ class NodeConnections:
                     self._idle_connections.append((reader, writer))
                 else:
                     writer.transport.abort()
+
+
+def check_certificates(errors: Iterable[NodeError], node_count: int) -> None:
+    """Raises the verification error if all `node_count` nodes had one, since no retry can help."""
+    causes = [e.__cause__ for e in errors if isinstance(e.__cause__, ssl.SSLCertVerificationError)]
+    if len(causes) == node_count:
+        raise causes[0]
 
 
 async def _read_response(reader: asyncio.StreamReader) -> tuple[int, bytes, bool]:

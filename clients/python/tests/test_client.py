@@ -72,6 +72,22 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(node.requests[2][0], "/v1/streams/a%2Fb/events?session_token=a%2Bb")
         self.assertEqual(client.session_token, "last")
 
+    def test_hedges_a_share_of_the_calls_to_slow_nodes_and_keeps_connections(self) -> None:
+        first = StubNode(Reply(create_answer(5), delay_s=0.06))
+        second = StubNode(Reply(create_answer(5), delay_s=0.2))
+        client = self.create_client(first, second)
+        with mock.patch("freshpipe.hedging._MAX_SILENCE_S", 60):
+            for _ in range(50):
+                client.read_context(READS, timeout_ms=20_000)
+        self.assertLessEqual(len(first.requests) + len(second.requests), 50 + 20 + 5)
+        self.assertLess(len(first.client_ports) + len(second.client_ports), 15)
+
+    def test_leaves_a_silent_node_with_an_empty_hedge_budget(self) -> None:
+        nodes = StubNode(Reply(None, delay_s=30)), StubNode(Reply(create_answer(5)))
+        with mock.patch("freshpipe.hedging._MAX_HEDGE_COUNT", 0):
+            context = self.create_client(*nodes).read_context(READS, timeout_ms=20_000)
+        self.assertIs(context.status, ReadStatus.FRESH)
+
     def test_adds_the_round_trip_before_it_classifies_freshness(self) -> None:
         client = self.create_client(StubNode(Reply(create_answer(1990), delay_s=0.02)))
         refused = client.read_context(READS, timeout_ms=20_000)
@@ -165,7 +181,7 @@ class ClientTest(unittest.TestCase):
         result = {"view": "card_risk", "key": "c-1", "status": "REFUSED"}
         restored = StubNode(Reply({"session_token": "restored", "results": [result]}, 503))
         client = self.create_client(StubNode(NO_RESPONSE), restored)
-        with mock.patch("freshpipe.async_client._MAX_HEDGE_DELAY_S", 10):
+        with mock.patch("freshpipe.hedging._MAX_HEDGE_DELAY_S", 10):
             client.read_context(READS, timeout_ms=20_000)
         self.assertEqual(client.session_token, "restored")
 
@@ -173,7 +189,7 @@ class ClientTest(unittest.TestCase):
         result = {"view": "card_risk", "key": "c-1", "status": "FRESH", "staleness_bound_ms": 1350}
         client = self.create_client(StubNode(Reply({"waited_ms": 1350, "results": [result]})))
         with (
-            mock.patch("freshpipe.async_client.time", monotonic=lambda: 0),
+            mock.patch("freshpipe.hedging.time", monotonic=lambda: 0),
             mock.patch("freshpipe.answers.time", monotonic=lambda: 1.5),
         ):
             context = client.read_context(READS, timeout_ms=20_000)

@@ -1,0 +1,141 @@
+"""Sends a decision to further nodes, within a budget."""
+
+import asyncio
+import math
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
+from typing import Any
+
+from .answers import Answer, classify_resend, create_refusal
+from .encoding import encode_json
+from .results import Context, ReadStatus, WriteStatus
+from .transport import (
+    ConnectError,
+    NodeConnections,
+    NodeError,
+    Reply,
+    RequestError,
+    check_certificates,
+)
+
+_MAX_HEDGE_DELAY_S = 0.05
+_HEDGES_PER_CALL = 0.1
+_MAX_HEDGE_COUNT = 20.0
+_MAX_SILENCE_S = 0.25
+# The rest of an attempt's time is for the round trip, so that a refusal arrives with its cause.
+_NODE_TIMEOUT_FRACTION = 0.9
+
+
+class HedgedRequests:
+    """Limits one client's hedges to a share of its calls, so that they add little to an overload."""
+
+    def __init__(self) -> None:
+        self._hedge_count = _MAX_HEDGE_COUNT
+        self._timers_by_attempt: dict[asyncio.Task[Reply], asyncio.TimerHandle] = {}
+
+    async def send_request(
+        self, nodes: Sequence[NodeConnections], request: Mapping[str, Any], timeout_s: float
+    ) -> tuple[Answer, Context]:
+        """Asks `nodes` in turn until an answer is final. Every attempt may last until the deadline."""
+        self._hedge_count = min(_MAX_HEDGE_COUNT, self._hedge_count + _HEDGES_PER_CALL)
+        deadline = time.monotonic() + timeout_s
+        untried_nodes = list(nodes)
+        hedge_delay_s = min(_MAX_HEDGE_DELAY_S, timeout_s / len(nodes))
+        attempts: dict[asyncio.Task[Reply], tuple[NodeConnections, float]] = {}
+        answers: list[Answer] = []
+        errors: list[NodeError] = []
+        sent_count = 0
+        remaining_s = timeout_s
+        try:
+            while (untried_nodes or attempts) and remaining_s > 0:
+                if untried_nodes and self._try_start_attempt(node for node, _ in attempts.values()):
+                    node = untried_nodes.pop(0)
+                    post = _post_request(node, request, remaining_s, is_retry=sent_count > 0)
+                    attempts[asyncio.create_task(post)] = node, time.monotonic()
+                    sent_count += 1
+                wait_s = min(hedge_delay_s, remaining_s) if untried_nodes else remaining_s
+                done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when="FIRST_COMPLETED")
+                for task in done:
+                    try:
+                        reply = task.result()
+                    except NodeError as error:
+                        errors.append(error)
+                        sent_count -= isinstance(error, ConnectError)
+                        reply = create_refusal(request, str(error))
+                    except RequestError as error:
+                        # The exception means that nothing was applied, which another attempt may be.
+                        if "write" not in request or sent_count == 1:
+                            raise
+                        sent_count -= 1
+                        reply = create_refusal(request, str(error))
+                    answers.append(Answer(request, *attempts.pop(task), reply))
+                    context = answers[-1].create_context()
+                    if _is_final(context, sent_count, len(attempts)):
+                        return answers[-1], context
+                remaining_s = deadline - time.monotonic()
+        except asyncio.CancelledError:
+            deadline = time.monotonic()
+            raise
+        finally:
+            for task in attempts:
+                self._detach_attempt(task, deadline)
+        check_certificates(errors, len(answers) + len(attempts))
+        refusal = create_refusal(request, f"no node answered within {timeout_s * 1000:.0f} ms")
+        answers += [Answer(request, *attempt, refusal) for attempt in attempts.values()]
+        best = min(answers, key=Answer.compute_rank)
+        context = best.create_context()
+        if context.write is not None and sent_count > 1:
+            context = replace(context, write=classify_resend(context.write))
+        return best, context
+
+    async def close(self) -> None:
+        loop = asyncio.get_running_loop()
+        tasks = [task for task in self._timers_by_attempt if task.get_loop() is loop]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _try_start_attempt(self, pending_nodes: Iterable[NodeConnections]) -> bool:
+        """An attempt is a hedge unless all of `pending_nodes` are silent."""
+        if all(node.measure_silence() > _MAX_SILENCE_S for node in pending_nodes):
+            return True
+        if self._hedge_count < 1:
+            return False
+        self._hedge_count -= 1
+        return True
+
+    def _detach_attempt(self, task: asyncio.Task[Reply], deadline: float) -> None:
+        """Lets an attempt run until `deadline`, since cancelling it closes its connection."""
+        self._timers_by_attempt[task] = task.get_loop().call_later(
+            deadline - time.monotonic(), task.cancel
+        )
+        task.add_done_callback(self._discard_attempt)
+
+    def _discard_attempt(self, task: asyncio.Task[Reply]) -> None:
+        self._timers_by_attempt.pop(task).cancel()
+        if not task.cancelled():
+            task.exception()
+
+
+async def _post_request(
+    node: NodeConnections, request: Mapping[str, Any], timeout_s: float, *, is_retry: bool
+) -> Reply:
+    body = {**request, "timeout_ms": math.ceil(timeout_s * 1000 * _NODE_TIMEOUT_FRACTION)}
+    is_write = "write" in request
+    if is_write and is_retry:
+        body["write"] = {**request["write"], "retry": True}
+    content = encode_json(body).encode()
+    return await node.post_json("/v1/context", content, len(request["reads"]), is_write=is_write)
+
+
+def _is_final(context: Context, sent_count: int, pending_count: int) -> bool:
+    """Returns whether no other attempt can give a better answer."""
+    if context.status is not ReadStatus.FRESH:
+        return False
+    if context.write is None or context.write.status is WriteStatus.ACCEPTED:
+        return True
+    if context.write.status is WriteStatus.DUPLICATE:
+        # A hedge that overtook the first attempt has the event's position.
+        return pending_count == 0 or any(result.before_write for result in context.results)
+    return context.write.status is WriteStatus.REJECTED and sent_count == 1
