@@ -25,7 +25,9 @@ feedback corrects the scale. Only the reading node's slack counts.
 - An invalid record seemed invalid under any catalog. With `on_unknown_field: reject`, records that followed an `apply` were stored as invalid, and reads were
   `FRESH` without them. An independent tester (a model) found it. A fetch with an invalid record now confirms the catalog, and decodes it again.
 - Only an offset out of range seemed to be a loss. The same tester had unread records compacted, and got `FRESH` with 2 of 10 events. The consumer cannot tell such a gap
-  from a transaction's, so every gap in a compacted topic is now a loss.
+  from a transaction's, so every gap in a compacted topic became a loss.
+- That rule inferred the past from the current `cleanup.policy`, and gave a false `FRESH` once the policy returned to `delete`. Kafka does record the fact: markers and aborted
+  records stay in its batches. `CompactionDetector` now fetches the batches at skipped offsets. Replacing the consumer by such fetches would avoid the second read, but repeat its handling of transactions and truncation.
 - Leadership alone seemed enough to place readers. A node that leads but cannot reach Kafka would keep every key stale, hence the standby.
 - Readers used 0.39 core at load factor 0.25. Waking them less often gave no visible gain: 0.43 core at factor 0.1, with a profiler on. Two thirds of the samples are
   in Kafka's client, so the cost is for each request. One probe for all of a node's topics would remove about a third of the requests; it is not built.

@@ -60,6 +60,8 @@ final class KafkaFixture implements AutoCloseable {
         controller.quorum.voters=0@127.0.0.1:%<d
         controller.listener.names=CONTROLLER
         log.dirs=data
+        log.cleaner.backoff.ms=200
+        log.cleaner.dedupe.buffer.size=2097152
         listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
         ssl.keystore.type=PEM
         ssl.keystore.location=broker.pem

@@ -19,12 +19,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.EncoderFactory;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
@@ -305,34 +310,58 @@ class TopicIntegrationTest {
   }
 
   @Test
-  void treatsAGapInACompactedTopicAsALoss() throws Exception {
+  void reportsCompactedRecordsAfterThePolicyHasReturnedToDelete() throws Exception {
+    kafka.createTopic("compacted", 1);
+    setTopicConfig("compacted", "segment.ms", "100");
+    setTopicConfig("compacted", "min.cleanable.dirty.ratio", "0");
+    setTopicConfig("compacted", "cleanup.policy", "compact");
+    for (long amount : List.of(100L, 1L)) {
+      producer
+          .send(new ProducerRecord<>("compacted", new byte[1], createJson(amount, Duration.ZERO)))
+          .get();
+    }
+    TopicPartition partition = new TopicPartition("compacted", 0);
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.<String, Object>of("bootstrap.servers", kafka.getAddress()),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer())) {
+      consumer.assign(List.of(partition));
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .untilAsserted(
+              () -> {
+                // Only an append closes a segment, and only closed segments are compacted.
+                producer
+                    .send(
+                        new ProducerRecord<>(
+                            "compacted", new byte[2], createJson(0, Duration.ZERO)))
+                    .get();
+                consumer.seek(partition, 0);
+                assertThat(consumer.poll(Duration.ofSeconds(1)))
+                    .first()
+                    .extracting(ConsumerRecord::offset)
+                    .isEqualTo(1L);
+              });
+    }
+    setTopicConfig("compacted", "cleanup.policy", "delete");
+
+    applyTopic("compacted", "");
+    waitForProblem("compacted", "were compacted unread");
+    fixture.runSuccessfully("accept-loss", "compacted");
+    waitForTotal("compacted", 1);
+  }
+
+  private static void setTopicConfig(String topic, String name, String value) throws Exception {
     kafka
         .admin
-        .createTopics(
-            List.of(
-                new NewTopic("compacted", 1, (short) 1)
-                    .configs(Map.of("cleanup.policy", "compact"))))
+        .incrementalAlterConfigs(
+            Map.of(
+                new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                List.of(new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET))))
         .all()
         .get();
-    applyTopic("compacted", "");
-    waitForTotal("compacted", 0);
-    producer
-        .send(new ProducerRecord<>("compacted", new byte[1], createJson(1, Duration.ZERO)))
-        .get();
-    waitForTotal("compacted", 1);
-    // A marker leaves the same gap as the log cleaner, and needs no wait for it.
-    try (var transactional =
-        createProducer(Map.of("bootstrap.servers", kafka.getAddress(), "transactional.id", "c"))) {
-      transactional.initTransactions();
-      transactional.beginTransaction();
-      transactional
-          .send(new ProducerRecord<>("compacted", new byte[2], createJson(2, Duration.ZERO)))
-          .get();
-      transactional.commitTransaction();
-    }
-    waitForProblem("compacted", "may have been compacted");
-    fixture.runSuccessfully("accept-loss", "compacted");
-    waitForTotal("compacted", 3);
   }
 
   private static String createPipeline(String name, String topicOptions) {

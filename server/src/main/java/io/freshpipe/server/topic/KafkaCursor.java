@@ -11,11 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,10 +20,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -35,16 +28,13 @@ import org.jspecify.annotations.Nullable;
 /** Reads with Kafka's consumer, which it opens at the first call. */
 final class KafkaCursor implements TopicCursor, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
-  private static final long POLICY_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Map<String, Object> properties;
   private final String topic;
   // By assigned partition, where the consumer continues.
   private final Map<Integer, Long> offsets = new HashMap<>();
   private @Nullable KafkaConsumer<ByteBuffer, byte[]> openConsumer;
-  private @Nullable Admin admin;
-  private boolean isCompacted;
-  private long policyExpiryNanos = System.nanoTime();
+  private @Nullable CompactionDetector detector;
 
   KafkaCursor(Map<String, Object> properties, String topic) {
     this.properties = properties;
@@ -92,28 +82,35 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
     }
     List<Entry> entries = new ArrayList<>(records.count());
     for (ConsumerRecord<ByteBuffer, byte[]> record : records) {
-      entries.add(
-          new Entry(
-              record.partition(),
-              record.offset() + 1,
-              record.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
-              record.value(),
-              !Objects.equals(
-                  offsets.put(record.partition(), record.offset() + 1), record.offset())));
+      int epoch = record.leaderEpoch().orElse(TopicPosition.NO_EPOCH);
+      entries.add(new Entry(record.partition(), record.offset() + 1, epoch, record.value(), false));
     }
     records
         .nextOffsets()
         .forEach(
             (partition, next) -> {
-              entries.add(
-                  new Entry(
-                      partition.partition(),
-                      next.offset(),
-                      next.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
-                      null,
-                      !Objects.equals(
-                          offsets.put(partition.partition(), next.offset()), next.offset())));
+              int epoch = next.leaderEpoch().orElse(TopicPosition.NO_EPOCH);
+              entries.add(new Entry(partition.partition(), next.offset(), epoch, null, false));
             });
+    List<CompactionDetector.SkippedRange> skippedRanges = new ArrayList<>();
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
+      long start = Objects.requireNonNull(offsets.put(entry.partition(), entry.nextOffset()));
+      long end = entry.nextOffset() - (index < records.count() ? 1 : 0);
+      if (start < end) {
+        skippedRanges.add(
+            new CompactionDetector.SkippedRange(index, entry.partition(), start, end));
+      }
+    }
+    if (!skippedRanges.isEmpty()) {
+      for (int index : getDetector().findCompactedRanges(skippedRanges)) {
+        Entry entry = entries.get(index);
+        entries.set(
+            index,
+            new Entry(
+                entry.partition(), entry.nextOffset(), entry.leaderEpoch(), entry.value(), true));
+      }
+    }
     return entries;
   }
 
@@ -136,43 +133,9 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
   }
 
   @Override
-  public boolean isTopicCompacted() {
-    if (System.nanoTime() - policyExpiryNanos < 0) {
-      return isCompacted;
-    }
-    if (admin == null) {
-      admin = Admin.create(properties);
-    }
-    policyExpiryNanos = System.nanoTime() + POLICY_LIFETIME_NANOS;
-    try {
-      isCompacted =
-          admin
-              .describeConfigs(
-                  List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic)),
-                  new DescribeConfigsOptions().timeoutMs((int) TIMEOUT.toMillis()))
-              .all()
-              .toCompletionStage()
-              .toCompletableFuture()
-              .join()
-              .values()
-              .stream()
-              .anyMatch(
-                  config ->
-                      config
-                          .get(TopicConfig.CLEANUP_POLICY_CONFIG)
-                          .value()
-                          .contains(TopicConfig.CLEANUP_POLICY_COMPACT));
-    } catch (CompletionException e) {
-      throw new KafkaException(
-          "offsets have a gap, and DescribeConfigs for the topic's cleanup.policy failed", e);
-    }
-    return isCompacted;
-  }
-
-  @Override
   public void close() {
-    if (admin != null) {
-      admin.close(Duration.ZERO);
+    if (detector != null) {
+      detector.close();
     }
     if (openConsumer != null) {
       openConsumer.close(CloseOptions.timeout(Duration.ZERO));
@@ -184,6 +147,13 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
       openConsumer = new KafkaConsumer<>(properties);
     }
     return openConsumer;
+  }
+
+  private CompactionDetector getDetector() {
+    if (detector == null) {
+      detector = new CompactionDetector(new KafkaBrokers(new ConsumerConfig(properties), topic));
+    }
+    return detector;
   }
 
   private void seekTo(Map<Integer, TopicPosition> positions) {

@@ -19,7 +19,7 @@ interface TopicCursor {
       long nextOffset,
       int leaderEpoch,
       byte @Nullable [] value,
-      boolean followsGap) {}
+      boolean followsCompactedRecord) {}
 
   /** Kafka no longer has the requested positions of some partitions. */
   final class MissingPositionException extends Exception {
@@ -39,9 +39,6 @@ interface TopicCursor {
    */
   List<Entry> pollEntries(Map<Integer, TopicPosition> positions, Duration timeout)
       throws MissingPositionException;
-
-  /** Returns whether a gap in the offsets may be compacted records, blocking. */
-  boolean isTopicCompacted();
 
   /** Returns the readable offsets of every partition, blocking. */
   Map<Integer, TopicState.LoadRange> fetchRanges(int partitionCount);

@@ -193,9 +193,9 @@ final class TopicReader {
       boolean isCatalogConfirmed = false;
       for (TopicCursor.Entry entry : entries) {
         TopicPosition position = Objects.requireNonNull(cursorPositions.get(entry.partition()));
-        if (entry.followsGap() && cursor.isTopicCompacted()) {
+        if (entry.followsCompactedRecord()) {
           unstoredLoss =
-              "offset %d of Kafka partition %d may have been compacted unread"
+              "records from offset %d of Kafka partition %d were compacted unread"
                   .formatted(position.offset(), entry.partition());
           loss = unstoredLoss;
           gapEndOffsets.merge(entry.partition(), entry.nextOffset(), Math::max);

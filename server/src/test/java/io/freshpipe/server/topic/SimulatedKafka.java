@@ -50,7 +50,6 @@ final class SimulatedKafka implements Brokers {
     }
   }
 
-  boolean hasCompactPolicy = true;
   final List<LoggedRecord> records = new ArrayList<>();
   private final VirtualTime time;
   private final SplittableRandom random;
@@ -196,11 +195,6 @@ final class SimulatedKafka implements Brokers {
           }
         }
         return entries;
-      }
-
-      @Override
-      public boolean isTopicCompacted() {
-        return hasCompactPolicy;
       }
 
       @Override

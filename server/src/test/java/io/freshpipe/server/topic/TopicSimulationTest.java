@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the production readers in virtual time. {@code -Dtopic.seeds=N} runs more seeds. */
 class TopicSimulationTest {
@@ -157,20 +156,7 @@ class TopicSimulationTest {
 
   @Test
   void reportsNoBarrierPastARecordThatWasCompactedUnread() {
-    assertNoBarrierPassesCompactedRecords(true);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "without the compact policy, a gap looks like a transaction's marker",
-      withExceptions = AssertionError.class)
-  void reportsNoBarrierPastACompactedRecordAfterThePolicyReturnsToDelete() {
-    assertNoBarrierPassesCompactedRecords(false);
-  }
-
-  private void assertNoBarrierPassesCompactedRecords(boolean keepsCompactPolicy) {
     startSimulation(1, true);
-    kafka.hasCompactPolicy = keepsCompactPolicy;
     time.runFor(1000);
     for (int i = 0; i < 5; i++) {
       kafka.produceRecord();
