@@ -18,7 +18,7 @@ Each keeps one state for each time bucket, which depends only on that bucket's e
 | | Misra-Gries in each bucket, cut from 513 values to 256 | Chosen. Kept counts stay at 1 or more, so a bucket of unique values still gives a list. |
 | `decayed_sum` | One sum at a fixed epoch | Rejected: it overflows after 1,024 half-lives. |
 | | An accumulator in `BucketSeries` | Rejected: partial aggregates and cached totals regroup the additions, which changes the last bits. |
-| | Each bucket's sum at its newest event | Chosen. A read visits every bucket. |
+| | Each bucket's sum at its newest event | Chosen at first, and replaced by [reproducible sums](reproducible-sums.md). |
 
 A busy key's histogram can have 31 buckets of about 900 bins. A row that stays decoded therefore keeps its window's total, and adds or
 subtracts only the buckets that enter or leave.

@@ -43,8 +43,14 @@ abstract class Accumulator {
 
   abstract void readCells(BucketPage page, int base, long count, ByteReader source);
 
+  /** Like {@link #readCells}, for a section that was written without {@link BinnedSum}s. */
+  void readRoundedCells(BucketPage page, int base, long count, ByteReader source) {
+    readCells(page, base, count, source);
+  }
+
   /** Evaluates {@code function} over the {@code count} values in {@code total}. */
-  abstract void evaluateTotal(FeatureFunction function, BucketPage total, long count, Value result);
+  abstract void evaluateTotal(
+      FeatureFunction function, BucketPage total, long count, long evaluatedAt, Value result);
 
   /**
    * The loop of {@link #addUpdates}. Each subclass calls it with its own lambda, which the compiler

@@ -78,10 +78,7 @@ final class AnswerWriter {
         case FeaturePlan.Frequent plan ->
             ((FrequentValues) row.openSection(plan.sectionIndex()))
                 .writeList(plan.limit(), time, value, output);
-        case FeaturePlan.Decayed plan -> {
-          value.setDouble(((DecayedSum) row.openSection(plan.sectionIndex())).computeSum(time));
-          writeFeature(i, output);
-        }
+
         case FeaturePlan.Distinct plan -> {
           DistinctCounter counter = (DistinctCounter) row.openSection(plan.sectionIndex());
           value.setLong(counter.countFrom(plan.window().computeFirstBucket(time)));
@@ -108,7 +105,7 @@ final class AnswerWriter {
     BucketPage total = totals[plan.totalIndex()];
     long count = total.cells[plan.countColumn()];
     Selection selection = (Selection) Objects.requireNonNull(plan.accumulator());
-    selection.evaluateTotal(plan.function(), total, count, value);
+    selection.evaluateTotal(plan.function(), total, count, evaluatedAt, value);
     long rank = count == 0 ? Long.MAX_VALUE : selection.getFirstRank(total);
     if (!capped.isEmpty() && !isOlderThanCapped(rank, RecentValues.NO_RANK, capped.getFirst())) {
       value.readTagged(new ByteReader(capped.getFirst().taggedValue()));
@@ -130,7 +127,7 @@ final class AnswerWriter {
       output.writeBytes(sum.toBigInteger(total).toByteArray());
       return;
     } else {
-      accumulator.evaluateTotal(plan.function(), total, count, value);
+      accumulator.evaluateTotal(plan.function(), total, count, evaluatedAt, value);
     }
     writeFeature(index, output);
   }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cells of a bucket: its number, then for each input an event count and the accumulators that
@@ -35,6 +36,8 @@ final class BucketLayout {
   private boolean hasOnlyIntegers = true;
   private boolean canAddRuns = true;
   private boolean dependsOnOrder;
+  private boolean hasBinnedSums;
+  private @Nullable DecayedSum decayedSum;
 
   /** Returns the group of {@code input}, and adds it if it is new. */
   Group addGroup(Input input) {
@@ -55,16 +58,39 @@ final class BucketLayout {
     Accumulator accumulator = group.accumulatorsByFunction.get(stored);
     if (accumulator == null) {
       accumulator = createAccumulator(group, stored, resolutionMillis);
-      stride += accumulator.getCellCount();
-      canAddRuns &= accumulator instanceof Accumulator.RunAdder;
-      dependsOnOrder |= function == FeatureFunction.FIRST;
-      hasStrings |= group.input.type() == FieldType.STRING;
-      hasOnlyIntegers &= group.input.type() == FieldType.LONG;
-      group.accumulatorsByFunction.put(stored, accumulator);
-      group.accumulators = appendElement(group.accumulators, accumulator);
-      setSimilarColumn(accumulator.column, findFirstColumn(stored, group.input.valueIndex()));
+      appendAccumulator(group, stored, accumulator);
     }
     return accumulator;
+  }
+
+  /** Adds the accumulator of a {@code decayed_sum}, which must be the layout's only one. */
+  Accumulator addDecayedSum(Group group, long halfLifeMillis) {
+    decayedSum = new DecayedSum(group.input, stride, halfLifeMillis);
+    appendAccumulator(group, FeatureFunction.DECAYED_SUM, decayedSum);
+    return decayedSum;
+  }
+
+  private void appendAccumulator(Group group, FeatureFunction function, Accumulator accumulator) {
+    stride += accumulator.getCellCount();
+    canAddRuns &= accumulator instanceof Accumulator.RunAdder;
+    dependsOnOrder |= function == FeatureFunction.FIRST;
+    hasStrings |= group.input.type() == FieldType.STRING;
+    hasBinnedSums |=
+        accumulator instanceof DoubleSum
+            || accumulator instanceof DoubleMoments
+            || accumulator instanceof DecayedSum;
+    hasOnlyIntegers &= group.input.type() == FieldType.LONG && !hasBinnedSums;
+    group.accumulatorsByFunction.put(function, accumulator);
+    group.accumulators = appendElement(group.accumulators, accumulator);
+    setSimilarColumn(accumulator.column, findFirstColumn(function, group.input.valueIndex()));
+  }
+
+  boolean hasBinnedSums() {
+    return hasBinnedSums;
+  }
+
+  @Nullable DecayedSum getDecayedSum() {
+    return decayedSum;
   }
 
   int getStride() {
@@ -175,13 +201,18 @@ final class BucketLayout {
     }
   }
 
-  void readBucket(BucketPage page, int base, ByteReader input) {
+  /** With {@code isRounded}, it uses {@link Accumulator#readRoundedCells}. */
+  void readBucket(BucketPage page, int base, boolean isRounded, ByteReader input) {
     for (Group group : groups) {
       long count = input.readVarLong();
       page.cells[base + group.countColumn] = count;
       if (count != 0) {
         for (Accumulator accumulator : group.accumulators) {
-          accumulator.readCells(page, base, count, input);
+          if (isRounded) {
+            accumulator.readRoundedCells(page, base, count, input);
+          } else {
+            accumulator.readCells(page, base, count, input);
+          }
         }
       }
     }

@@ -118,8 +118,8 @@ final class BucketList {
     }
   }
 
-  /** Loads an empty list. */
-  void readFrom(ByteReader input) {
+  /** Loads an empty list. See {@link BucketLayout#readBucket}. */
+  void readFrom(ByteReader input, boolean isRounded) {
     int count = input.readVarInt();
     long bucket = 0;
     while (bucketCount < count) {
@@ -128,7 +128,7 @@ final class BucketList {
       } else {
         bucket += input.readVarLong();
         BucketPage page = openBucket(bucket);
-        layout.readBucket(page, openedSnapshot, input);
+        layout.readBucket(page, openedSnapshot, isRounded, input);
       }
     }
   }

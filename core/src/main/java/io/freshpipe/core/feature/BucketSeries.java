@@ -2,6 +2,7 @@ package io.freshpipe.core.feature;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class BucketSeries extends RowSection {
   private static final int MAX_SINGLE_LEVEL_BUCKET_COUNT = 2048;
   private static final int MIN_RUN_LENGTH = 4;
+
+  /**
+   * Starts an encoding with {@link BinnedSum}s. Earlier releases stored rounded sums, after a
+   * varint of minimal length, which this is not.
+   */
+  private static final byte[] BINNED_SUMS_TAG = {(byte) 0x80, 0};
 
   private final BucketLayout layout;
   private final Window window;
@@ -169,6 +176,9 @@ final class BucketSeries extends RowSection {
   @Override
   void writeTo(ByteWriter output, SectionScratch scratch) {
     if (buckets.getBucketCount() > 0) {
+      if (layout.hasBinnedSums()) {
+        output.writeRaw(BINNED_SUMS_TAG, 0, BINNED_SUMS_TAG.length);
+      }
       buckets.writeTo(output, scratch);
       if (rollups != null) {
         rollups.writeTo(output, scratch);
@@ -178,10 +188,25 @@ final class BucketSeries extends RowSection {
 
   @Override
   void readFrom(ByteReader input) {
-    buckets.readFrom(input);
-    if (rollups != null) {
-      rollups.readFrom(input);
+    boolean isRounded = layout.hasBinnedSums() && !trySkipTag(input);
+    DecayedSum decayedSum = layout.getDecayedSum();
+    if (isRounded && decayedSum != null) {
+      decayedSum.readRoundedSection(this, layout, window.resolutionMillis(), input);
+      return;
     }
+    buckets.readFrom(input, isRounded);
+    if (rollups != null) {
+      rollups.readFrom(input, isRounded);
+    }
+  }
+
+  private static boolean trySkipTag(ByteReader input) {
+    int start = input.getPosition();
+    int length = BINNED_SUMS_TAG.length;
+    boolean hasTag =
+        Arrays.equals(input.getArray(), start, start + length, BINNED_SUMS_TAG, 0, length);
+    input.skipBytes(hasTag ? length : 0);
+    return hasTag;
   }
 
   @Override

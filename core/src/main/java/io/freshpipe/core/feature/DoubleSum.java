@@ -1,6 +1,5 @@
 package io.freshpipe.core.feature;
 
-import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 
 import io.freshpipe.core.expression.Value;
@@ -8,15 +7,15 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 
-/** A floating-point sum and its accumulated rounding error (Neumaier's compensated summation). */
-final class DoubleSum extends Accumulator {
+/** A {@link BinnedSum} of doubles. That of one value is stored as the value. */
+final class DoubleSum extends Accumulator implements Accumulator.RunAdder {
   DoubleSum(Input input, int column) {
     super(input, column);
   }
 
   @Override
   int getCellCount() {
-    return 2;
+    return BinnedSum.CELL_COUNT;
   }
 
   @Override
@@ -25,50 +24,61 @@ final class DoubleSum extends Accumulator {
         page,
         updates,
         targets,
-        (cells, index, value, _) -> addTerm(cells, index, longBitsToDouble(value), 0));
+        (cells, index, value, _) -> BinnedSum.addValue(cells, index, longBitsToDouble(value)));
+  }
+
+  @Override
+  public void addRun(long[] cells, int base, Updates updates, int start, int end) {
+    byte[] presence = updates.presence[input.index()];
+    long[] values = updates.values[input.valueIndex()];
+    for (int i = start; i < end; i++) {
+      BinnedSum.addValue(cells, base + column, longBitsToDouble(values[i] & -presence[i]));
+    }
   }
 
   @Override
   void mergeBuckets(BucketPage total, BucketPage page, int start, int end, int countColumn) {
     for (int base = start; base < end; base += page.stride) {
-      double term = longBitsToDouble(page.cells[base + column]);
-      addTerm(total.cells, column, term, longBitsToDouble(page.cells[base + column + 1]));
+      BinnedSum.addSum(total.cells, column, page.cells, base + column);
     }
   }
 
   @Override
   void writeCells(BucketPage page, int base, long count, ByteWriter output) {
-    output.writeLong(page.cells[base + column]);
-    ValueCodec.writeShortDouble(page.cells[base + column + 1], output);
+    if (count == 1) {
+      output.writeDouble(BinnedSum.computeValue(page.cells, base + column));
+    } else {
+      BinnedSum.writeCells(page.cells, base + column, output);
+    }
   }
 
   @Override
   void readCells(BucketPage page, int base, long count, ByteReader source) {
-    page.cells[base + column] = source.readLong();
-    page.cells[base + column + 1] = ValueCodec.readShortDouble(source);
+    if (count == 1) {
+      BinnedSum.addValue(page.cells, base + column, source.readDouble());
+    } else {
+      BinnedSum.readCells(page.cells, base + column, source);
+    }
+  }
+
+  /** Reads a sum and its accumulated rounding error. */
+  @Override
+  void readRoundedCells(BucketPage page, int base, long count, ByteReader source) {
+    BinnedSum.addValue(page.cells, base + column, source.readDouble());
+    BinnedSum.addValue(
+        page.cells, base + column, longBitsToDouble(ValueCodec.readShortDouble(source)));
   }
 
   @Override
-  void evaluateTotal(FeatureFunction function, BucketPage total, long count, Value result) {
-    double sum = longBitsToDouble(total.cells[column]) + longBitsToDouble(total.cells[column + 1]);
+  void evaluateTotal(
+      FeatureFunction function, BucketPage total, long count, long evaluatedAt, Value result) {
+    double sum = BinnedSum.computeValue(total.cells, column);
     if (function == FeatureFunction.SUM) {
       result.setDouble(sum);
     } else if (count == 0) {
       result.setNull();
     } else {
       result.setDouble(sum / count);
-    }
-  }
-
-  private static void addTerm(long[] cells, int index, double term, double termError) {
-    double previous = longBitsToDouble(cells[index]);
-    double sum = previous + term;
-    cells[index] = doubleToRawLongBits(sum);
-    if (Double.isFinite(sum)) {
-      double error =
-          Math.abs(previous) >= Math.abs(term) ? (previous - sum) + term : (term - sum) + previous;
-      cells[index + 1] =
-          doubleToRawLongBits(longBitsToDouble(cells[index + 1]) + error + termError);
     }
   }
 }

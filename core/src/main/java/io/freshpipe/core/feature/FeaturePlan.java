@@ -29,9 +29,6 @@ sealed interface FeaturePlan {
   /** A {@code top_k} over {@link FrequentValues}. */
   record Frequent(int sectionIndex, int limit) implements FeaturePlan {}
 
-  /** A {@link DecayedSum}. */
-  record Decayed(int sectionIndex) implements FeaturePlan {}
-
   /**
    * Where a feature finds the effects of {@link UpdateExtension}s.
    *

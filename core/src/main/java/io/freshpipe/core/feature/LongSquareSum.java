@@ -99,7 +99,8 @@ final class LongSquareSum extends Accumulator implements Accumulator.RunAdder {
   }
 
   @Override
-  void evaluateTotal(FeatureFunction function, BucketPage total, long count, Value result) {
+  void evaluateTotal(
+      FeatureFunction function, BucketPage total, long count, long evaluatedAt, Value result) {
     if (count < 2) {
       result.setNull();
       return;

@@ -75,7 +75,8 @@ final class LongSum extends Accumulator implements Accumulator.RunAdder {
   }
 
   @Override
-  void evaluateTotal(FeatureFunction function, BucketPage total, long count, Value result) {
+  void evaluateTotal(
+      FeatureFunction function, BucketPage total, long count, long evaluatedAt, Value result) {
     if (function == FeatureFunction.SUM) {
       result.setLong(total.cells[column]);
     } else if (count == 0) {
@@ -90,12 +91,16 @@ final class LongSum extends Accumulator implements Accumulator.RunAdder {
   }
 
   BigInteger toBigInteger(BucketPage total) {
-    return BigInteger.valueOf(total.cells[column + 1])
-        .shiftLeft(Long.SIZE)
-        .add(BigInteger.valueOf(total.cells[column]));
+    return toBigInteger(total.cells, column);
   }
 
-  private static void addTerm(long[] cells, int index, long term) {
+  static BigInteger toBigInteger(long[] cells, int index) {
+    return BigInteger.valueOf(cells[index + 1])
+        .shiftLeft(Long.SIZE)
+        .add(BigInteger.valueOf(cells[index]));
+  }
+
+  static void addTerm(long[] cells, int index, long term) {
     long low = cells[index];
     long sum = low + term;
     cells[index] = sum;

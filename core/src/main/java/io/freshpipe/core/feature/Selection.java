@@ -107,7 +107,8 @@ final class Selection extends Accumulator {
   }
 
   @Override
-  void evaluateTotal(FeatureFunction function, BucketPage total, long count, Value result) {
+  void evaluateTotal(
+      FeatureFunction function, BucketPage total, long count, long evaluatedAt, Value result) {
     if (count == 0) {
       result.setNull();
     } else if (isString) {

@@ -178,10 +178,7 @@ final class ViewPlanner {
           new FeaturePlan.Frequent(
               shareSection(feature, stream, () -> new FrequentValues(input, window)),
               feature.limit());
-      case DECAYED_SUM ->
-          new FeaturePlan.Decayed(
-              addSection(
-                  stream, window, () -> new DecayedSum(input, window, feature.halfLifeMillis())));
+      case DECAYED_SUM -> planDecayedSum(feature, stream, input, window);
     };
   }
 
@@ -246,6 +243,19 @@ final class ViewPlanner {
             : layout.addAccumulator(group, feature.function(), feature.resolutionMillis());
     return new FeaturePlan.Bucketed(
         feature.function(), totals.indexOf(total), group.countColumn, accumulator);
+  }
+
+  private FeaturePlan planDecayedSum(
+      Feature feature, StreamPlanner stream, Input input, Window window) {
+    int sectionIndex = addSeries(stream, window);
+    BucketLayout layout = Objects.requireNonNull(layoutsBySection.get(sectionIndex));
+    totals.add(new TotalPlan(sectionIndex, window, layout));
+    BucketLayout.Group group = layout.addGroup(input);
+    return new FeaturePlan.Bucketed(
+        feature.function(),
+        totals.size() - 1,
+        group.countColumn,
+        layout.addDecayedSum(group, feature.halfLifeMillis()));
   }
 
   private int addSeries(StreamPlanner stream, Window window) {

@@ -4,7 +4,6 @@ import static io.freshpipe.core.feature.TestView.HOUR;
 import static io.freshpipe.core.feature.TestView.MINUTE;
 import static io.freshpipe.core.feature.TestView.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.core.view.SegmentReplay;
@@ -152,27 +151,12 @@ class DenseReplayTest {
       segments.runBuild(replayed.rows, eventCount, NOW);
       for (int key = 0; key < KEY_COUNT; key++) {
         for (long time = NOW; time < NOW + 3 * HOUR; time += 10 * MINUTE) {
-          compareAnswers(
-              replayed.readFeatures(formatKey(key), time),
-              live.readFeatures(formatKey(key), time),
-              features);
+          assertThat(replayed.readFeatures(formatKey(key), time))
+              .as("%s", features)
+              .isEqualTo(live.readFeatures(formatKey(key), time));
         }
       }
       return segments.findCombinedOffset(replayed.rows, eventCount, NOW);
-    }
-  }
-
-  private static void compareAnswers(
-      List<Object> actual, List<Object> expected, List<Feature> features) {
-    assertThat(actual).hasSameSizeAs(expected);
-    for (int i = 0; i < expected.size(); i++) {
-      if (expected.get(i) instanceof Double number) {
-        assertThat((Double) actual.get(i))
-            .as("value %d of %s", i, features)
-            .isCloseTo(number, within(1e-9 * Math.max(1, Math.abs(number))));
-      } else {
-        assertThat(actual.get(i)).as("value %d of %s", i, features).isEqualTo(expected.get(i));
-      }
     }
   }
 

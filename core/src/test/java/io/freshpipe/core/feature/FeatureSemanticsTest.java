@@ -204,7 +204,7 @@ class FeatureSemanticsTest {
   void doubleSumKeepsSmallTermsBesideLargeOnes() {
     try (TestView view =
         new TestView(createFeature(SUM, "score", HOUR), createFeature(AVG, "score", HOUR))) {
-      for (double score : new double[] {1e100, 1, 1, -1e100}) {
+      for (double score : new double[] {1e35, 1, 1, -1e35}) {
         view.applyEvents(NOW, createLive("k", NOW, null, null, score));
         view.rows.compactRows(NOW);
       }

@@ -115,7 +115,11 @@ final class TestView implements AutoCloseable {
       composer.beginAnswer(ReadArguments.NONE);
       composer.writeAnswer(groupFeatures, evaluatedAt, Integer.MAX_VALUE, output);
     }
-    ByteReader input = new ByteReader(output.toByteArray());
+    return decodeValues(output);
+  }
+
+  static List<Object> decodeValues(ByteWriter answer) {
+    ByteReader input = new ByteReader(answer.toByteArray());
     List<Object> values = new ArrayList<>();
     while (input.hasRemaining()) {
       values.add(readValue(input));
