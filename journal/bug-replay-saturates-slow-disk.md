@@ -20,5 +20,16 @@ backfill and history copies nearly stop for about 5 s, until they have learned i
 **Result.** Three processes ran `kestrel.yaml` with uncapped replays. A preloaded library gave each a disk queue of a fixed bandwidth for 40 s. In one run
 each, the slowest acknowledgment went from 398 to 358 ms at 8 MiB/s, and from 4.2 to 2.6 s at 4 MiB/s. History copies were measured only in the model.
 
-**Left.** Sealing, merges of rows and recovery have no limit. At 4 MiB/s, a run without replays reached 1.6 s, so live traffic alone fills that disk. Such a
-delay can become the baseline, and replay then keeps the queue from draining. `SaturatedDiskTest` has that as an expected failure.
+**Left.** Sealing, merges of rows and recovery have no limit. At 4 MiB/s, a run without replays reached 1.6 s, so live traffic alone fills that disk. 
+
+## A live burst's queue became the baseline
+
+Replay then held the queue at that length. The baseline is now the mean delay, with three rules:
+
+| rule | without it |
+| --- | --- |
+| It is not learned while the delay falls by a tenth in 3 s. | A draining queue is learned again. |
+| It is discarded when the minimum rates must be halved to hold it. | Syncs stayed at 740 to 800 ms in three of four modelled bursts. |
+| It is discarded when slack runs out. | The slack cutoff held syncs at 1 s, below the target, so the limit never acted. |
+
+Testing single samples for a fall stopped replay for 30 s on a disk with jitter. So did, for 7 s of 60, a baseline that was learned in 0.3 s.

@@ -39,7 +39,14 @@ final class ClusterDirectory {
   private static final long MIB = 1 << 20;
   private static final Set<String> GENERATED_KEYS =
       Set.of(
-          "node_id", "cluster_id", "data_dir", "base_port", "role", "founding_nodes", "security");
+          "node_id",
+          "cluster_id",
+          "data_dir",
+          "base_port",
+          "role",
+          "zone",
+          "founding_nodes",
+          "security");
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -168,6 +175,7 @@ final class ClusterDirectory {
     config.put("cluster_id", manifest.clusterId());
     config.put("data_dir", "data");
     config.put("base_port", options.getEndpoint(nodeId).basePort());
+    config.put("zone", options.getEndpoint(nodeId).zone());
     config.put("role", formatRole(options.getEndpoint(nodeId)));
     config.put(
         "memory_limit",
@@ -180,7 +188,9 @@ final class ClusterDirectory {
         IntStream.rangeClosed(1, manifest.foundingNodeCount())
             .mapToObj(options::getEndpoint)
             .map(
-                node -> new FoundingNode(node.id(), node.host(), node.basePort(), formatRole(node)))
+                node ->
+                    new FoundingNode(
+                        node.id(), node.host(), node.basePort(), node.zone(), formatRole(node)))
             .toList());
     if (options.tls()) {
       config.put("security", ClusterSecrets.createConfigSection());
@@ -218,7 +228,7 @@ final class ClusterDirectory {
     }
   }
 
-  record FoundingNode(int id, String host, int basePort, String role) {}
+  record FoundingNode(int id, String host, int basePort, String zone, String role) {}
 
   private static String formatRole(NodeEndpoint node) {
     return node.role().name().toLowerCase(Locale.ROOT);

@@ -1,6 +1,8 @@
 package io.freshpipe.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.core.control.IndexCopies;
 import io.freshpipe.core.control.NodeRole;
@@ -17,6 +19,7 @@ import java.util.stream.IntStream;
  * @param basePort the first node's HTTP port; each further node starts 10 ports higher
  * @param indexNodeIds the index nodes, which {@code nodeCount} includes
  * @param tls whether the nodes require TLS and tokens, as they would beyond loopback
+ * @param zoneCount the zones over which the nodes are spread in turn, or 0 for the default zone
  */
 public record ClusterOptions(
     int nodeCount,
@@ -24,6 +27,7 @@ public record ClusterOptions(
     int basePort,
     List<Integer> indexNodeIds,
     boolean tls,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int zoneCount,
     @JsonUnwrapped RuntimeOptions runtime) {
   public static final int MIN_NODE_COUNT = 3;
   public static final int MAX_NODE_COUNT = 1000;
@@ -47,15 +51,17 @@ public record ClusterOptions(
 
   public static ClusterOptions createDefault(int nodeCount, int partitionCount, int basePort) {
     return new ClusterOptions(
-        nodeCount, partitionCount, basePort, List.of(), false, RuntimeOptions.DEFAULT);
+        nodeCount, partitionCount, basePort, List.of(), false, 0, RuntimeOptions.DEFAULT);
   }
 
   public ClusterOptions withNodeCount(int count) {
-    return new ClusterOptions(count, partitionCount, basePort, indexNodeIds, tls, runtime);
+    return new ClusterOptions(
+        count, partitionCount, basePort, indexNodeIds, tls, zoneCount, runtime);
   }
 
   public ClusterOptions withRuntime(RuntimeOptions options) {
-    return new ClusterOptions(nodeCount, partitionCount, basePort, indexNodeIds, tls, options);
+    return new ClusterOptions(
+        nodeCount, partitionCount, basePort, indexNodeIds, tls, zoneCount, options);
   }
 
   public ClusterOptions withFaultInjection(boolean enabled) {
@@ -87,11 +93,22 @@ public record ClusterOptions(
     }
     List<Integer> addedIds =
         IntStream.rangeClosed(nodeCount + 1, nodeCount + count).boxed().toList();
-    return new ClusterOptions(nodeCount + count, partitionCount, basePort, addedIds, tls, runtime);
+    return new ClusterOptions(
+        nodeCount + count, partitionCount, basePort, addedIds, tls, zoneCount, runtime);
   }
 
   public ClusterOptions withTls(boolean enabled) {
-    return new ClusterOptions(nodeCount, partitionCount, basePort, indexNodeIds, enabled, runtime);
+    return new ClusterOptions(
+        nodeCount, partitionCount, basePort, indexNodeIds, enabled, zoneCount, runtime);
+  }
+
+  public ClusterOptions withZoneCount(int count) {
+    if (count < 1 || count > nodeCount) {
+      throw new CommandException(
+          "--zones must be from 1 to the node count, %d, but is %d".formatted(nodeCount, count));
+    }
+    return new ClusterOptions(
+        nodeCount, partitionCount, basePort, indexNodeIds, tls, count, runtime);
   }
 
   NodeEndpoint getEndpoint(int nodeId) {
@@ -101,7 +118,7 @@ public record ClusterOptions(
         host,
         basePort + (nodeId - 1) * PORT_STRIDE,
         host,
-        "default",
+        zoneCount == 0 ? "default" : "zone-" + ((nodeId - 1) % zoneCount + 1),
         indexNodeIds.contains(nodeId) ? NodeRole.INDEX : NodeRole.REPLICA);
   }
 

@@ -50,6 +50,12 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Nullable Integer partitionCount;
 
   @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Spreads the nodes in turn over the zones zone-1 to zone-N. Default: 1.")
+  @Nullable Integer zoneCount;
+
+  @Option(
       names = "--base-port",
       paramLabel = "PORT",
       description =
@@ -124,6 +130,9 @@ final class ClusterUpCommand implements Callable<Integer> {
                     partitionCount, nodes * ClusterOptions.PARTITIONS_PER_NODE),
                 Objects.requireNonNullElse(basePort, NodeConfigFile.DEFAULT_BASE_PORT))
             .withAddedIndexNodes(Objects.requireNonNullElse(indexNodeCount, 0));
+    if (zoneCount != null) {
+      options = options.withZoneCount(zoneCount);
+    }
     return LocalCluster.createCluster(directory.path, applyRuntimeOptions(options.withTls(isTls)));
   }
 
@@ -133,6 +142,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     requireUnchanged("--nodes", nodeCount, stored.nodeCount() - stored.indexNodeIds().size());
     requireUnchanged("--index-nodes", indexNodeCount, stored.indexNodeIds().size());
     requireUnchanged("--partitions", partitionCount, stored.partitionCount());
+    requireUnchanged("--zones", zoneCount, Math.max(1, stored.zoneCount()));
     requireUnchanged("--base-port", basePort, stored.basePort());
     if (isTls && !stored.tls()) {
       throw new CommandException(

@@ -98,6 +98,9 @@ public final class AdmissionController {
     if (policy != AdmissionPolicy.SLACK) {
       allowance = new Allowance(workerCount, Allowance.UNLIMITED.bytesPerSecond());
     } else if (slackNanos <= 0) {
+      if (allowance.workers() > 0) {
+        saturationLimit.onSlackExhausted();
+      }
       workerLimit.resetToMinimum();
       byteLimit.resetToMinimum();
       allowance = Allowance.NONE;

@@ -15,8 +15,8 @@ final class DelaySignal {
   /** The pressure of a delay at twice its target. A longer one counts no more. */
   static final double MAX_PRESSURE = 16;
 
-  private static final int EXPONENT = 4;
-  private static final double MAX_SLOWDOWN = 1.25;
+  static final int EXPONENT = 4;
+  static final double MAX_SLOWDOWN = 1.25;
   private static final double BASELINE_FALL_SECONDS = 1;
 
   /**

@@ -4,6 +4,7 @@ import io.freshpipe.core.transport.ClockVoterSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +42,8 @@ public final class ClockVoters {
                         || node.state() == NodeState.UP
                         || node.keepsClockVote()
                         || hostIds.contains(node.id()))
+            // Equal distances in this order sample each zone in proportion to its size.
+            .sorted(Comparator.comparing(node -> node.info().zone()))
             .toList();
     List<List<NodeEntry>> machines =
         List.copyOf(

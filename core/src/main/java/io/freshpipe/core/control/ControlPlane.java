@@ -78,6 +78,7 @@ public final class ControlPlane {
   private final RequestForwarder<ClusterStatus> statusRequests;
   private final ReplayProgress progress = new ReplayProgress();
   private final DowntimeTracker downtimes = new DowntimeTracker();
+  private final ZoneOutageTracker zoneOutages = new ZoneOutageTracker();
   private final FetchBackoff fetches = new FetchBackoff();
   // For peers that may only be able to send, so that they delay no request to the others.
   private final FetchBackoff unconfirmedFetches = new FetchBackoff();
@@ -417,6 +418,7 @@ public final class ControlPlane {
               localHistory,
               progress,
               downtimes,
+              zoneOutages,
               addresses,
               executor,
               replacementDelayNanos,
@@ -579,6 +581,7 @@ public final class ControlPlane {
 
   private void updateNodes(ClusterMetadata metadata) {
     peerGate.applyMetadata(metadata);
+    zoneOutages.applyMetadata(metadata, runtime.clock().getMonotonicNanos());
     localHistory.applyMetadata(
         metadata.version(), metadata.history().getCurrentId(), metadata.recordedStarts());
     if (!metadata.nodes().equals(knownNodes)) {

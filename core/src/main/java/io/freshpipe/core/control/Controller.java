@@ -67,6 +67,7 @@ final class Controller {
       LocalHistory localHistory,
       ReplayProgress progress,
       DowntimeTracker downtimes,
+      ZoneOutageTracker zoneOutages,
       AddressPublisher addresses,
       TaskExecutor executor,
       long replacementDelayNanos,
@@ -90,7 +91,8 @@ final class Controller {
     regrouper = new Regrouper(tracker, readiness, () -> ++round);
     statuses = new StatusService(channel, executor, tracker, progress);
 
-    topology = new TopologyManager(tracker, addresses, executor, replacementDelayNanos);
+    topology =
+        new TopologyManager(tracker, zoneOutages, addresses, executor, replacementDelayNanos);
     progress.clearSamples();
   }
 

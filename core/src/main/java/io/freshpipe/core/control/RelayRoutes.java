@@ -4,16 +4,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /**
  * Which node relays another's periodic exchange with the metadata leader. In a large cluster, each
- * 32 consecutive nodes share a relay, so the leader has a connection to each relay only.
+ * 32 consecutive nodes of a zone share a relay, so the leader has a connection to each relay only.
  */
 final class RelayRoutes {
   private static final int MIN_NODE_COUNT = 65;
   private static final int GROUP_SIZE = 32;
+
   private static final long FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final int nodeId;
@@ -36,15 +38,22 @@ final class RelayRoutes {
     if (nodes.size() < MIN_NODE_COUNT) {
       return;
     }
-    for (int start = 0; start < nodes.size(); start += GROUP_SIZE) {
-      List<NodeEntry> group = nodes.subList(start, Math.min(nodes.size(), start + GROUP_SIZE));
-      group.stream()
-          .filter(node -> node.state() == NodeState.UP)
-          .findFirst()
-          .ifPresent(relay -> group.forEach(node -> assignedRelayIds.put(node.id(), relay.id())));
+    nodes.stream().collect(Collectors.groupingBy(node -> node.info().zone())).values().stream()
+        .flatMap(zoneNodes -> zoneNodes.stream().gather(Gatherers.windowFixed(GROUP_SIZE)))
+        .forEach(this::assignGroupRelay);
+  }
+
+  private void assignGroupRelay(List<NodeEntry> group) {
+    List<Integer> relayIds =
+        group.stream().filter(node -> node.state() == NodeState.UP).map(NodeEntry::id).toList();
+    if (!relayIds.isEmpty()) {
+      group.forEach(node -> assignedRelayIds.put(node.id(), relayIds.getFirst()));
+      if (group.stream().anyMatch(node -> node.id() == nodeId)) {
+        // Consecutive ids often share a machine or a rack.
+        otherRelayIds.add(relayIds.get(relayIds.size() / 2));
+        otherRelayIds.add(relayIds.getLast());
+      }
     }
-    otherRelayIds.addAll(new TreeSet<>(assignedRelayIds.values()));
-    otherRelayIds.remove(/* element */ assignedRelayIds.get(nodeId));
   }
 
   boolean hasRelay() {
@@ -52,8 +61,9 @@ final class RelayRoutes {
   }
 
   /**
-   * Uses another group's relay for a while, so that a failed one does not make this node seem down.
-   * The cause may also be an election, and a connection from every node would stall the new leader.
+   * Uses another node of the group for a while, so that a failed one does not make this node seem
+   * down. The cause may also be an election, and a connection from every node would stall the new
+   * leader.
    */
   void switchRelay(long nowNanos) {
     fallbackCount++;

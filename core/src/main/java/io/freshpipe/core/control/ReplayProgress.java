@@ -18,14 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class ReplayProgress {
   private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A shorter window could span one report more than its length, and overstate the rate. */
+  private static final long MIN_RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Map<Integer, Long> replayedEventCounts = new TreeMap<>();
   private final Map<Integer, Measurement> measurements = new TreeMap<>();
 
-  private record Sample(long nanos, long eventCount) {}
+  private record Sample(long nanos, double eventCount) {}
 
   private static final class Measurement {
     final long[] partitionCounts;
     final long[] partitionTotals;
+    final double[] partitionMeanCounts;
     final ArrayDeque<Sample> samples = new ArrayDeque<>();
     long totalEventCount;
     boolean coversAllPartitions;
@@ -33,6 +37,7 @@ final class ReplayProgress {
     Measurement(int partitionCount) {
       partitionCounts = new long[partitionCount];
       partitionTotals = new long[partitionCount];
+      partitionMeanCounts = new double[partitionCount];
     }
   }
 
@@ -91,8 +96,8 @@ final class ReplayProgress {
     }
     Sample first = measurement.samples.getFirst();
     Sample last = measurement.samples.getLast();
-    double seconds = Math.max(1, last.nanos() - first.nanos()) / 1e9;
-    return Math.round((double) (last.eventCount() - first.eventCount()) / seconds);
+    double seconds = Math.max(MIN_RATE_WINDOW_NANOS, last.nanos() - first.nanos()) / 1e9;
+    return Math.round((last.eventCount() - first.eventCount()) / seconds);
   }
 
   static boolean isUnfinished(@Nullable ViewEntry view) {
@@ -104,6 +109,8 @@ final class ReplayProgress {
       int viewId, int partitionCount, Collection<IndexedReport> reports, long nowNanos) {
     long[] slowestCounts = new long[partitionCount];
     long[] totalCounts = new long[partitionCount];
+    long[] summedCounts = new long[partitionCount];
+    int[] replicaCounts = new int[partitionCount];
     Arrays.fill(slowestCounts, Long.MAX_VALUE);
     for (IndexedReport report : reports) {
       NodeReport.View view = report.findView(viewId);
@@ -115,6 +122,8 @@ final class ReplayProgress {
         if (partition < partitionCount) {
           slowestCounts[partition] =
               Math.min(slowestCounts[partition], replica.replayedRecordCount());
+          summedCounts[partition] += replica.replayedRecordCount();
+          replicaCounts[partition]++;
           totalCounts[partition] = Math.max(totalCounts[partition], replica.totalRecordCount());
         }
       }
@@ -130,12 +139,19 @@ final class ReplayProgress {
       if (slowestCounts[partition] != Long.MAX_VALUE) {
         counts[partition] = Math.max(counts[partition], slowestCounts[partition]);
         measurement.partitionTotals[partition] = totalCounts[partition];
+        measurement.partitionMeanCounts[partition] =
+            Math.max(
+                measurement.partitionMeanCounts[partition],
+                (double) summedCounts[partition] / replicaCounts[partition]);
       }
       eventCount += counts[partition];
       measurement.totalEventCount +=
           Math.max(counts[partition], measurement.partitionTotals[partition]);
     }
-    measurement.samples.addLast(new Sample(nowNanos, raiseCount(viewId, eventCount)));
+    raiseCount(viewId, eventCount);
+    // Replicas that fold in different orders make the slowest counts lag and then jump.
+    measurement.samples.addLast(
+        new Sample(nowNanos, Arrays.stream(measurement.partitionMeanCounts).sum()));
     while (nowNanos - measurement.samples.getFirst().nanos() > RATE_WINDOW_NANOS) {
       measurement.samples.removeFirst();
     }

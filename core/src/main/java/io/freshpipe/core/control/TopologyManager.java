@@ -27,6 +27,7 @@ final class TopologyManager {
   private static final long MAX_INDEX_REPLACEMENT_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final NodeTracker tracker;
+  private final ZoneOutageTracker zoneOutages;
   private final AddressPublisher addresses;
   private final TaskExecutor executor;
   private final long replacementDelayNanos;
@@ -42,10 +43,12 @@ final class TopologyManager {
 
   TopologyManager(
       NodeTracker tracker,
+      ZoneOutageTracker zoneOutages,
       AddressPublisher addresses,
       TaskExecutor executor,
       long replacementDelayNanos) {
     this.tracker = tracker;
+    this.zoneOutages = zoneOutages;
     this.addresses = addresses;
     this.executor = executor;
     this.replacementDelayNanos = replacementDelayNanos;
@@ -249,7 +252,12 @@ final class TopologyManager {
       boolean isInCrashLoop = tracker.isInCrashLoop(node.id(), delayNanos);
       if (isInCrashLoop || !tracker.isRunning(node, nowNanos)) {
         unresponsiveNodeIds.add(node.id());
-        if (isInCrashLoop || tracker.getAbsenceNanos(node.id(), nowNanos) > delayNanos) {
+        // A zone's nodes return one by one, so the delay starts again when its outage ends.
+        boolean isSuspended =
+            node.info().role() == NodeRole.REPLICA
+                && zoneOutages.hasHadOutageSince(node.info().zone(), nowNanos - delayNanos);
+        if (!isSuspended
+            && (isInCrashLoop || tracker.getAbsenceNanos(node.id(), nowNanos) > delayNanos)) {
           expiredIds.add(node.id());
         }
       }

@@ -30,6 +30,7 @@ final class ReplayJob implements JobThrottle {
   private final LongAdder foldedCount = new LongAdder();
   private volatile ViewState state = ViewState.REPLAYING;
   private volatile double maxRecordsPerSecond;
+  private volatile long rateCapWaitEndNanos = Long.MIN_VALUE;
   // The rest belongs to the event loop.
   private final Map<Integer, Integer> copyCountsByPeer = new HashMap<>();
   private final Map<Integer, Long> cappedNanosByPeer = new HashMap<>();
@@ -193,7 +194,16 @@ final class ReplayJob implements JobThrottle {
     }
     double rate = maxRecordsPerSecond;
     rateLimit.setRate(rate, nowNanos);
-    return rate > 0 && isCapped() ? rateLimit.computeWaitNanos(nowNanos) : 0;
+    long waitNanos = rate > 0 && isCapped() ? rateLimit.computeWaitNanos(nowNanos) : 0;
+    if (waitNanos > 0) {
+      rateCapWaitEndNanos = nowNanos + waitNanos;
+    }
+    return waitNanos;
+  }
+
+  /** Returns whether a fold waited for the cap so recently that none of the cap went unused. */
+  boolean isAtRateCap(long nowNanos) {
+    return isCapped() && rateCapWaitEndNanos > nowNanos - RATE_BURST_NANOS;
   }
 
   /** Returns the number of partitions that have the rows on their live path. */

@@ -379,6 +379,15 @@ public final class ViewManager {
     if (job.isPreempted()) {
       return "a replay with a higher rate cap needs the Java heap";
     }
+    if (job.isAtRateCap(host.getNowNanos())) {
+      return "the rate cap";
+    }
+    boolean isWaitingForPeer =
+        view.replicas().values().stream().anyMatch(ViewReplica::isWaitingForPeer);
+    // The peer that folds gives the reason, if there is one.
+    if (isWaitingForPeer && job.getActiveBuildCount() == 0 && !job.hasCopies() && job.hasSlack()) {
+      return null;
+    }
     if (admissionThrottleReason != null) {
       return admissionThrottleReason;
     }
@@ -396,10 +405,7 @@ public final class ViewManager {
     if (job.hasCopies()) {
       return "copying bases from other replicas";
     }
-    // The peer that folds gives the reason, if there is one.
-    return view.replicas().values().stream().anyMatch(ViewReplica::isWaitingForPeer)
-        ? null
-        : "waiting for a quorum or for history from other replicas";
+    return isWaitingForPeer ? null : "waiting for a quorum or for history from other replicas";
   }
 
   /** Every replica may fold its partition's events, and the cap counts each event once. */

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.admission.AdmissionController.Sample;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.DoubleSummaryStatistics;
-import java.util.concurrent.TimeoutException;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay and its base copies share one disk queue with the WAL. */
 class SaturatedDiskTest {
@@ -60,22 +60,34 @@ class SaturatedDiskTest {
     assertThat(workers.scheduler.getMeteredBytes() - startBytes).isGreaterThan(100_000_000);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the delay of a live burst becomes the baseline",
-      withExceptions = TimeoutException.class)
-  void replayLetsTheQueueDrainAfterLiveTrafficHasFilledTheDisk() throws TimeoutException {
+  @ParameterizedTest
+  @CsvSource({"3000, 0.2e6", "3000, 0.16e6", "1500, 0.2e6", "1000, 0.16e6"})
+  void replayLetsTheQueueDrainAfterLiveTrafficHasFilledTheDisk(
+      long burstMillis, double spareBytesPerSecond) {
     runDisk(5000, 1e6, 1);
-    runDisk(3000, -2e6, 1);
-    runDisk(10_000, 0.2e6, 1);
+    runDisk(burstMillis, -2e6, 1);
+    runDisk(10_000, spareBytesPerSecond, 1);
 
     // Without replay, this would drain the queue twice over.
     runDisk(15_000, 1e6, 1);
 
-    double syncMillis = runDisk(1000, 1e6, 1).getMax();
-    if (syncMillis > 250) {
-      throw new TimeoutException("a sync takes " + syncMillis + " ms");
+    assertThat(runDisk(1000, 1e6, 1).getMax()).isLessThan(250);
+  }
+
+  @Test
+  void replayKeepsRunningOnASlowDiskWithJitter() {
+    SplittableRandom random = new SplittableRandom(1);
+    int stoppedSecondCount = 0;
+    for (int second = 0; second < 80; second++) {
+      long startBytes = workers.scheduler.getMeteredBytes();
+      for (int i = 0; i < 4; i++) {
+        runDisk(250, Double.POSITIVE_INFINITY, random.nextDouble(200, 400));
+      }
+      stoppedSecondCount +=
+          second >= 20 && workers.scheduler.getMeteredBytes() - startBytes < 1e6 ? 1 : 0;
     }
+
+    assertThat(stoppedSecondCount).isLessThan(6);
   }
 
   /** Returns the sync time of each tick, in milliseconds. */

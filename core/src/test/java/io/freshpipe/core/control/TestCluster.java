@@ -37,8 +37,12 @@ final class TestCluster {
   private List<Runnable> deliveries = new ArrayList<>();
 
   TestCluster(int nodeCount, int partitionCount, long seed) {
+    this(TestNodes.createMetadata(nodeCount, partitionCount, 1, 1), seed);
+  }
+
+  TestCluster(ClusterMetadata initialMetadata, long seed) {
     random = new SplittableRandom(seed);
-    initialMetadata = TestNodes.createMetadata(nodeCount, partitionCount, 1, 1);
+    this.initialMetadata = initialMetadata;
     for (NodeEntry node : initialMetadata.nodes()) {
       nodes.put(node.id(), TestNode.createFounder(this, node.info()));
     }

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes replay version 2 of a view, whose answers must equal those of the live version 1. */
 class SharedReplayTest {
@@ -106,6 +107,22 @@ class SharedReplayTest {
                 .sum())
         .isEqualTo(EVENT_COUNT);
     requireEqualAnswers(NODE_IDS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void statusShowsTheRateCapOnNodesWithLittleSpareCpu(int partitionCount) {
+    startCluster(partitionCount, 600);
+    NODE_IDS.forEach(id -> cluster.findProcess(id).getClock().setCpuLoad(0.6));
+    startReplay(500);
+
+    for (int i = 0; i < 40; i++) {
+      NODE_IDS.forEach(id -> readFeatures(id, 1, "c0"));
+      timeline.runFor(100 * Timeline.MILLISECOND);
+      ClusterStatus.View status = getStatus();
+      assertThat(status.throttleReason()).endsWith("the rate cap");
+      assertThat(status.eventsPerSecond()).isLessThan(600);
+    }
   }
 
   @Test

@@ -20,6 +20,7 @@ final class SimulatedClock implements NodeClock {
   private long sliceCpuNanos;
   private long cpuNanos;
   private CpuQuota quota;
+  private double cpuLoad;
 
   private record Suspension(long startNanos, long durationNanos) {}
 
@@ -50,7 +51,12 @@ final class SimulatedClock implements NodeClock {
 
   @Override
   public double getCpuLoad() {
-    return quota == null ? 0 : quota.getLoad();
+    return quota == null ? cpuLoad : quota.getLoad();
+  }
+
+  /** Sets the load of other processes, which applies without a quota. */
+  void setCpuLoad(double cpuLoad) {
+    this.cpuLoad = cpuLoad;
   }
 
   /**
