@@ -1,20 +1,38 @@
 # Consecutive suspensions hid a source's age
 
-A review asked whether [the sum of two clocks](sum-of-two-clocks.md) covers declared sources. It did not: the sum starts at the partition's proof, and a
-barrier is older. The simulator cut three nodes from each other, and suspended each in turn for 700 ms with both clocks stopped. Every clock lost the same
-time, so none detected a loss. After the next proof, a source that was 2,401 ms behind was `FRESH` with a bound of 1,723 ms.
+[The sum of two clocks](sum-of-two-clocks.md) starts at the partition's proof, and a barrier is older. For the time in between, a node inferred what its clock had lost.
 
-| option | verdict |
+| found by | schedule | result |
+| --- | --- | --- |
+| The simulator | Three isolated nodes are suspended in turn for 700 ms. | `FRESH` at 1,723 ms for a source that was 2,401 ms behind. No comparison of clocks shows equal losses. |
+| The simulator, after a first fix that summed two clocks over contact gaps of 300 ms | The same for 50 ms, five times. | The bound omitted the suspensions. |
+| An independent tester (a model), on real processes | A and then B for 3.5 s, and C's frames reach B 0.5 s late. | `FRESH` at 0.3 to 0.6 s for a barrier of 3.4 to 3.9 s. |
+
+A directed simulation with one report missed the last case. Each threshold left another schedule open, so the inference was deleted.
+
+## The rule
+
+Take an interval of true length `T`, and `n` machines whose clocks were read before and after it. Machine `i` has counted `e(i)`, so it was suspended for at least `T - e(i)`.
+Suspensions do not overlap, so these times add up to at most `T`. Hence `T <= sum(e) / (n - 1)`.
+
+`SuspensionBound` takes the lowest such limit over the subsets of a node's peers. A reading precedes the interval if it arrived before it, and follows it if its frame echoes a later instant.
+Each `SourceInstant` records until when it covers suspensions. The issuer, each hop of the flood, the answering node and the client then cover consecutive intervals.
+The rule detects nothing, and discards no barrier or report.
+
+## No system can give a lower bound
+
+| execution 1 | execution 2 |
 | --- | --- |
-| Sum two clocks since the barrier. | Not built. It is always true, but doubles every source's age, so a source that is 1.1 s behind would go stale. |
-| Discard claims and barriers after a time with no contact. | Not built. One pause would void all barriers of a lagging source. |
-| Sum two clocks only over times with no contact. | Chosen (`ContactGaps`). It costs nothing while frames arrive. |
+| No machine is suspended for a time `d`. | The `n` machines are suspended in turn, each for a time shorter than a frame's transit, for `d * n / (n - 1)` in all. |
 
-Gaps under 300 ms are not counted, since an idle link carries a frame every 250 ms. Equal, shorter suspensions of all machines therefore still lower the age:
-`SourceReportsTest` has the expected failure. No threshold removes that, because such suspensions look like clocks that all run slowly.
+Every clock counts `d` in both, and the network can deliver the same frames at the same readings. So a bound that is true in the second is `d * n / (n - 1)` in the first too.
+On three machines, a barrier therefore makes views stale after 1.33 s, and on two after 1 s. An `event_time` is not scaled, since it rests on wall clocks anyway.
 
-**Also open: long suspensions of two machines.** An independent tester (a model) suspended node A for 3.5 s, and then node B, and delayed C's frames to B for 0.5 s more.
-Answers were `FRESH` with bounds of 0.3 to 0.6 s for a barrier that was 3.4 to 3.9 s old, and the error persisted. The suspected cause is that the two losses cancel in
-`SuspensionDetector`, and that B repeats its claim to A before `ContactGaps` has counted 300 ms. A candidate fix counts a returning peer's elapsed time as a possible
-loss at once, until a frame from a peer with no gap refutes it.
-A directed simulation with a cut link and one report did not reproduce it, in any order of the three nodes.
+| option | why not |
+| --- | --- |
+| The sum of two clocks since the barrier. | It is the case `n = 2`, and is stale after 1 s on any cluster. |
+| Assume a shortest suspension. | It gives the factor 1 while frames arrive, but a hypervisor promises no such limit. |
+| A barrier carries a vector of readings. | In a large cluster, the answering node has no link to the issuer's peers. |
+| One logical clock that adds a limit for each round trip. | Consecutive round trips overlap, so their slack adds up. An interval has slack only at its two ends. |
+
+**Tests.** `SuspendedSourceTest` has the tester's schedule, and random ones on six layouts of machines. `scripts/mutate sources` removes each rule.

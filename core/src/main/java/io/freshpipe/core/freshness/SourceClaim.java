@@ -36,6 +36,7 @@ public record SourceClaim(
         writer,
         instant -> {
           writer.writeLong(instant.localNanos());
+          writer.writeLong(instant.coveredNanos());
           writer.writeLong(instant.clusterMillis());
         });
   }
@@ -46,6 +47,7 @@ public record SourceClaim(
         SourcePart.readFrom(reader),
         PartitionedWatermark.readFrom(reader, reader::readLong),
         PartitionedWatermark.readFrom(
-            reader, () -> new SourceInstant(reader.readLong(), reader.readLong())));
+            reader,
+            () -> new SourceInstant(reader.readLong(), reader.readLong(), reader.readLong())));
   }
 }

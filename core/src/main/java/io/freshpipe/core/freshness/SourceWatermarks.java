@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class SourceWatermarks {
    * The source that is furthest behind in an answer.
    *
    * @param name {@code stream/source}
+   * @param instant at least as old as that of every source
    */
   public record OldestSource(String name, SourceInstant instant) {}
 
@@ -44,13 +46,15 @@ public final class SourceWatermarks {
    *
    * @param eventTime null if the source has reported none
    * @param ageMillis null until the source has echoed a barrier
-   * @param laggingPartitions the partitions over the budget, unless all of them are
+   * @param isLagging whether the source takes the bound of any partition over the budget
+   * @param laggingPartitions those partitions, unless all of them are
    */
   public record Status(
       String stream,
       String source,
       @Nullable Long eventTime,
       @Nullable Long ageMillis,
+      boolean isLagging,
       List<Integer> laggingPartitions) {}
 
   private record Receipt(SourceClaim claim, long receivedNanos) {}
@@ -75,7 +79,7 @@ public final class SourceWatermarks {
     receipts.add(new Receipt(claim, nowNanos));
     // The copies of one report differ in their monotonic readings, by the delays of their paths.
     Function<SourceInstant, SourceInstant> toClusterTime =
-        instant -> new SourceInstant(0, instant.clusterMillis());
+        instant -> new SourceInstant(0, 0, instant.clusterMillis());
     return newest == null
         || !claim.mapInstants(toClusterTime).equals(newest.mapInstants(toClusterTime));
   }
@@ -87,7 +91,12 @@ public final class SourceWatermarks {
         : receipts.getLast().claim().eventTimes();
   }
 
-  public List<Status> listStatuses(Catalog catalog, int partitionCount, SourceInstant now) {
+  /** {@code suspensionCover} dates an instant back by the time that the clock can have lost. */
+  public List<Status> listStatuses(
+      Catalog catalog,
+      int partitionCount,
+      SourceInstant now,
+      UnaryOperator<SourceInstant> suspensionCover) {
     List<Status> statuses = new ArrayList<>();
     for (StreamSchema stream : catalog.streams()) {
       for (String source : stream.sources()) {
@@ -96,9 +105,16 @@ public final class SourceWatermarks {
             IntStream.range(0, partitionCount)
                 .mapToObj(partition -> findCoveredInstant(id, partition, Long.MAX_VALUE))
                 .toList();
+        List<SourceInstant> laggingInstants =
+            instants.stream()
+                .distinct()
+                .filter(
+                    instant ->
+                        suspensionCover.apply(instant).computeAgeNanos(now) > FreshnessBudget.NANOS)
+                .toList();
         List<Integer> laggingPartitions =
             IntStream.range(0, partitionCount)
-                .filter(index -> instants.get(index).computeAgeNanos(now) > FreshnessBudget.NANOS)
+                .filter(index -> laggingInstants.contains(instants.get(index)))
                 .boxed()
                 .toList();
         PartitionedWatermark<Long> eventTimes = getHighestEventTimes(id);
@@ -110,6 +126,7 @@ public final class SourceWatermarks {
                 Collections.max(instants).equals(SourceInstant.NONE)
                     ? null
                     : TimeUnit.NANOSECONDS.toMillis(Collections.min(instants).computeAgeNanos(now)),
+                !laggingPartitions.isEmpty(),
                 laggingPartitions.size() == partitionCount ? List.of() : laggingPartitions));
       }
     }
@@ -119,23 +136,6 @@ public final class SourceWatermarks {
   /** Removes the claims of the sources that {@code catalog} does not declare. */
   public void retainDeclared(Catalog catalog) {
     partsBySource.keySet().removeIf(id -> !isDeclared(id, catalog));
-  }
-
-  /** Moves the instants of all claims on the monotonic clock. */
-  public void addOffset(long offsetNanos) {
-    for (Map<SourcePart, List<Receipt>> parts : partsBySource.values()) {
-      for (List<Receipt> receipts : parts.values()) {
-        receipts.replaceAll(
-            receipt ->
-                new Receipt(
-                    receipt.claim().mapInstants(instant -> instant.addOffset(offsetNanos)),
-                    receipt.receivedNanos()));
-      }
-    }
-  }
-
-  public void clearClaims() {
-    partsBySource.clear();
   }
 
   public static boolean isDeclared(SourceId id, Catalog catalog) {
@@ -162,9 +162,13 @@ public final class SourceWatermarks {
       for (String source : stream.sources()) {
         SourceInstant instant =
             findCoveredInstant(new SourceId(stream.id(), source), partition, proofNanos);
-        if (oldestSource == null || instant.compareTo(oldestSource.instant()) < 0) {
-          oldestSource = new OldestSource(stream.name() + "/" + source, instant);
-        }
+        SourceInstant previous = oldestSource == null ? instant : oldestSource.instant();
+        oldestSource =
+            new OldestSource(
+                oldestSource == null || instant.compareTo(previous) < 0
+                    ? stream.name() + "/" + source
+                    : oldestSource.name(),
+                instant.limitTo(previous));
       }
     }
     return oldestSource;
@@ -184,7 +188,7 @@ public final class SourceWatermarks {
                   parts.getOrDefault(new SourcePart(index, first.count()), List.of()),
                   partition,
                   proofNanos);
-          oldest = instant.compareTo(oldest) < 0 ? instant : oldest;
+          oldest = instant.limitTo(oldest);
         }
         latest = oldest.compareTo(latest) > 0 ? oldest : latest;
       }

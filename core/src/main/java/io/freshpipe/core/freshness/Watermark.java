@@ -23,7 +23,11 @@ public record Watermark(long offset, long sourceTime, long proofNanos) {
     if (!hasProof()) {
       return Long.MAX_VALUE;
     }
-    long elapsedNanos = nowNanos - proofNanos;
+    return addDriftAllowance(nowNanos - proofNanos);
+  }
+
+  /** Returns the most true time in which a running clock counts {@code elapsedNanos}. */
+  public static long addDriftAllowance(long elapsedNanos) {
     return elapsedNanos + Math.ceilDiv(elapsedNanos, DRIFT_DIVISOR);
   }
 

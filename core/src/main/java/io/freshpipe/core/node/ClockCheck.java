@@ -22,9 +22,26 @@ record ClockCheck(ShardContext context, Read request, long arrivalNanos) {
         requestId, context.getNetwork().getIncarnation(), context.getNowNanos());
   }
 
-  /** Returns the peers' last clock readings from before the proof instant of {@code watermark}. */
-  ClockBaselines createClockBaselines(Watermark watermark) {
-    if ((request.latest() && !request.isBeforeEvent()) || watermark.proofNanos() >= arrivalNanos) {
+  /** Returns the instant from which the bound of an answer at {@code watermark} needs clocks. */
+  long findCoveredNanos(Watermark watermark, boolean hasSources) {
+    long coveredNanos =
+        request.latest() && !request.isBeforeEvent()
+            ? arrivalNanos
+            : Math.min(watermark.proofNanos(), arrivalNanos);
+    return hasSources
+        ? Math.min(coveredNanos, context.getSuspensionBound().findConfirmedNanos())
+        : coveredNanos;
+  }
+
+  /** Returns whether an answer would need a second clock only for the ages of its sources. */
+  boolean needsClockOnlyForSources(Watermark watermark) {
+    return findCoveredNanos(watermark, false) == arrivalNanos
+        && findCoveredNanos(watermark, true) < arrivalNanos;
+  }
+
+  /** Returns the peers' last clock readings from before {@code coveredNanos}. */
+  ClockBaselines createClockBaselines(long coveredNanos) {
+    if (coveredNanos >= arrivalNanos) {
       // The answer has every event from before the read, whatever any clock has counted.
       return ClockBaselines.NONE;
     }
@@ -41,8 +58,7 @@ record ClockCheck(ShardContext context, Read request, long arrivalNanos) {
     // An index node may share a machine with a replica under another name.
     boolean isBesideReplica = peerIds.size() < hostIds.size();
     return new ClockBaselines(
-        isBesideReplica ? 1 : 2,
-        context.getNetwork().listReadingsBefore(peerIds, watermark.proofNanos()));
+        isBesideReplica ? 1 : 2, context.getNetwork().listReadingsBefore(peerIds, coveredNanos));
   }
 
   private static @Nullable String findMachine(ClusterMetadata metadata, int nodeId) {

@@ -543,7 +543,6 @@ public final class Node {
           .getPeerVersions()
           .recordFrame(stamp, metadata.version(), context.getMetadataVersion());
       control.onPeerMetadata(stamp.senderId(), metadata, stamp.hasRecentEcho());
-      sources.onFrame(stamp);
     }
 
     @Override

@@ -182,10 +182,7 @@ final class NodeMonitor {
   }
 
   List<SourceWatermarks.Status> listSources() {
-    return context
-        .getSourceWatermarks()
-        .listStatuses(
-            context.getCatalog(), context.getPartitionCount(), SourceGossip.readClocks(context));
+    return SourceGossip.listStatuses(context);
   }
 
   long computeStateHash() {

@@ -477,6 +477,12 @@ final class ReadQueue implements ReadHandler {
       }
       return isExpired;
     }
+    if (nowNanos < read.deadlineNanos()
+        && read.clockCheck().needsClockOnlyForSources(watermark)
+        && findOldestSource(view, watermark.proofNanos()) != null) {
+      context.getSuspensionBound().requestFrames();
+      return false;
+    }
     boolean hasPermit = context.getLargeAnswerBudget().hasPermit(nowNanos);
     if (!hasPermit && largeReads.contains(read)) {
       return deferLargeRead(read, nowNanos);
@@ -568,10 +574,14 @@ final class ReadQueue implements ReadHandler {
     long boundNanos = watermark.computeBoundNanos(nowNanos);
     SourceWatermarks.OldestSource oldestSource = findOldestSource(view, watermark.proofNanos());
 
+    long coveredNanos = read.clockCheck().findCoveredNanos(watermark, oldestSource != null);
     long sourceAgeNanos =
         oldestSource == null
             ? 0
-            : oldestSource.instant().computeAgeNanos(SourceGossip.readClocks(context));
+            : context
+                .getSuspensionBound()
+                .coverSuspensions(oldestSource.instant(), coveredNanos)
+                .computeAgeNanos(SourceGossip.readClocks(context));
     // A stalled index holds the sources' claims back too, and is then the cause to name.
     boolean isSourceLimiting = sourceAgeNanos > 2 * boundNanos;
     // The client adds the time since it sent the read, which covers a later proof instant.
@@ -588,7 +598,7 @@ final class ReadQueue implements ReadHandler {
         oldestSource != null && isSourceLimiting ? oldestSource.name() : null,
         features.toByteArray(),
         ViewFingerprint.computeHash(view, context.getCatalog(), context.getPartitionCount()),
-        read.clockCheck().createClockBaselines(watermark),
+        read.clockCheck().createClockBaselines(coveredNanos),
         context.getLocalHistory().getId(),
         eventGroup);
   }

@@ -48,6 +48,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private final ShardReplication replication;
   private final BackfillScheduler backfillScheduler = new BackfillScheduler();
   private final PeerNetwork network;
+  private final SuspensionBound suspensionBound;
   private final HistoryResources historyResources;
   private final ResourceLimits limits;
   private final UpdateBatchPool updatePool = new UpdateBatchPool();
@@ -72,6 +73,7 @@ final class ShardContext implements PartitionHost, ServingHost {
     RowMemory rowMemory = services.getRowMemory();
     largeAnswerBudget = new LargeAnswerBudget(runtime.clock().getMonotonicNanos());
     network = new PeerNetwork(services.getNodeId(), runtime, services.getFaults()::isPeerBlocked);
+    suspensionBound = new SuspensionBound(network);
     replication = new ShardReplication(services, runtime, network);
     projectionWorkers = new ProjectionWorkers(scheduler);
     HeapBudget.Account lookupCache = heapBudget.getAccount(HeapShare.LOOKUP_CACHE);
@@ -215,6 +217,10 @@ final class ShardContext implements PartitionHost, ServingHost {
 
   AnswerComposers getComposers() {
     return composers;
+  }
+
+  SuspensionBound getSuspensionBound() {
+    return suspensionBound;
   }
 
   SourceWatermarks getSourceWatermarks() {

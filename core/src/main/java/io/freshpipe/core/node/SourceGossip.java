@@ -8,11 +8,10 @@ import io.freshpipe.core.freshness.SourceInstant;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.transport.ClockHistory;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.protocol.ByteReader;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.SourcePart;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,28 +25,26 @@ import java.util.function.Consumer;
  * leader, and most claims ride on frames that are sent anyway.
  *
  * <p>The sender converts a claim's instants to the receiver's monotonic clock. It uses the reading
- * in that peer's last frame, which precedes the frame's receipt, so a delay only adds to the age.
+ * in a frame of that peer, which precedes the frame's receipt, so a delay only adds to the age. The
+ * sender covers the suspensions until that receipt, and the receiver those from its reading on.
  */
 final class SourceGossip {
   private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long STAMP_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long READING_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final ShardContext context;
   private final SourceWatermarks watermarks;
   private final SourceReports reports;
-  private final ContactGaps gaps;
+  private final SuspensionBound suspensionBound;
   private final Set<Map.Entry<SourceWatermarks.SourceId, SourcePart>> unsentParts = new HashSet<>();
-  private final Map<Integer, FrameStamp> lastStamps = new HashMap<>();
+
   private List<Integer> peerIds = List.of();
   private long repeatDeadlineNanos;
-  // The start of the process, or the last detection that its monotonic clock had stopped.
-  private long clockStartNanos;
 
   SourceGossip(ShardContext context) {
     this.context = context;
     watermarks = context.getSourceWatermarks();
-    clockStartNanos = context.getNowNanos();
-    gaps = new ContactGaps(context);
+    suspensionBound = context.getSuspensionBound();
     reports = new SourceReports(context, this);
   }
 
@@ -57,7 +54,19 @@ final class SourceGossip {
 
   /** Returns the present, for an age that must not be understated. */
   static SourceInstant readClocks(ShardContext context) {
-    return new SourceInstant(context.getNowNanos(), context.getClusterClock().getUpperTimeMillis());
+    long nowNanos = context.getNowNanos();
+    return new SourceInstant(nowNanos, nowNanos, context.getClusterClock().getUpperTimeMillis());
+  }
+
+  static List<SourceWatermarks.Status> listStatuses(ShardContext context) {
+    long confirmedNanos = context.getSuspensionBound().findConfirmedNanos();
+    return context
+        .getSourceWatermarks()
+        .listStatuses(
+            context.getCatalog(),
+            context.getPartitionCount(),
+            readClocks(context),
+            instant -> context.getSuspensionBound().coverSuspensions(instant, confirmedNanos));
   }
 
   /**
@@ -80,56 +89,18 @@ final class SourceGossip {
       selectedIds.add(ringIds.get((ownIndex + distance) % ringIds.size()));
     }
     peerIds = List.copyOf(selectedIds);
-    gaps.selectPeers(metadata);
-  }
-
-  /** Returns whether {@code readingNanos} is a past reading, with no known loss of time since. */
-  boolean hasClockRunSince(long readingNanos) {
-    return readingNanos >= clockStartNanos && readingNanos <= context.getNowNanos();
-  }
-
-  /** Dates {@code instant} back by the time that may be lost since {@code readingNanos}. */
-  SourceInstant subtractLosses(SourceInstant instant, long readingNanos) {
-    return instant.addOffset(-gaps.sumLossesSince(readingNanos));
-  }
-
-  /** Takes each frame before its messages. After a loss of time, the peers repeat the claims. */
-  void onFrame(FrameStamp stamp) {
-    FrameStamp previous = lastStamps.put(stamp.senderId(), stamp);
-    long maxLossNanos = gaps.recordFrame(stamp, previous);
-    if (maxLossNanos > 0) {
-      watermarks.addOffset(-maxLossNanos);
-    }
-    long lossDetectedNanos = context.getClusterClock().getLossDetectedNanos();
-    if (lossDetectedNanos >= clockStartNanos) {
-      clockStartNanos = lossDetectedNanos + 1;
-      watermarks.clearClaims();
-    }
-    if (previous == null && peerIds.contains(stamp.senderId())) {
-      for (SourceClaim claim : watermarks.listNewestClaims()) {
-        sendClaim(claim, stamp.senderId(), stamp.receivedNanos());
-      }
-    }
-  }
-
-  void requestFrames() {
-    peerIds.forEach(context.getNetwork()::requestFrame);
+    suspensionBound.selectPeers(metadata, context.getNodeId(), peerIds);
   }
 
   /** Reads a peer's claim, and returns the action that adds it. */
   Consumer<FrameStamp> decodeClaim(ByteReader reader) {
-    long baseNanos = reader.readLong();
+
     SourceClaim claim = SourceClaim.readFrom(reader);
-    return stamp -> {
-      if (hasClockRunSince(baseNanos)) {
-        SourceInstant now = readClocks(context);
-        // The sender may have lost time without knowing it.
-        addClaim(
-            claim.mapInstants(
-                instant ->
-                    subtractLosses(instant, baseNanos).limitTo(instant.clusterMillis(), now)));
-      } else {
-        context.getNetwork().requestFrame(stamp.senderId());
+    return _ -> {
+      SourceInstant now = readClocks(context);
+      // A claim from before this process had a peer's reading would hide later copies.
+      if (suspensionBound.canCoverSince(claim.instants().commonValue().coveredNanos())) {
+        addClaim(claim.mapInstants(instant -> instant.limitTo(instant.clusterMillis(), now)));
       }
     };
   }
@@ -159,16 +130,21 @@ final class SourceGossip {
   }
 
   private void sendClaim(SourceClaim claim, int peerId, long nowNanos) {
-    FrameStamp stamp = lastStamps.get(peerId);
-    if (stamp == null || nowNanos - stamp.receivedNanos() > STAMP_REFRESH_NANOS) {
+    ClockHistory history = context.getNetwork().getClockHistory(peerId);
+    if (!history.hasReadingSince(nowNanos - READING_REFRESH_NANOS)) {
       context.getNetwork().requestFrame(peerId);
     }
-    if (stamp != null) {
-      long driftNanos = Math.max(0, nowNanos - stamp.receivedNanos()) / Watermark.DRIFT_DIVISOR;
-      long offsetNanos = stamp.senderNanos() - stamp.receivedNanos() - driftNanos;
-      ByteWriter writer = context.getNetwork().beginMessage(peerId, PeerChannel.SOURCE);
-      writer.writeLong(stamp.senderNanos());
-      claim.mapInstants(instant -> instant.addOffset(offsetNanos)).writeTo(writer);
+    ClockHistory.Reading reading = history.findReadingBefore(suspensionBound.findConfirmedNanos());
+    if (reading != null) {
+      long driftNanos = Math.max(0, nowNanos - reading.receivedNanos()) / Watermark.DRIFT_DIVISOR;
+      long offsetNanos = reading.peerNanos() - reading.receivedNanos() - driftNanos;
+      claim
+          .mapInstants(
+              instant ->
+                  suspensionBound
+                      .coverSuspensions(instant, reading.receivedNanos() + 1)
+                      .addOffset(offsetNanos, reading.peerNanos()))
+          .writeTo(context.getNetwork().beginMessage(peerId, PeerChannel.SOURCE));
     }
   }
 }

@@ -52,7 +52,7 @@ final class SourceReports {
     }
     long nowNanos = context.getNowNanos();
     if (!hasPeerContact(nowNanos)) {
-      gossip.requestFrames();
+      context.getSuspensionBound().requestFrames();
     } else if (report.progress().equals(SourceProgress.NONE)) {
       reply.accept(createReply(report));
       return;
@@ -123,14 +123,14 @@ final class SourceReports {
         isOwnBarrier(report.progress().barrier()));
   }
 
-  /** Returns whether this node's monotonic clock has run since it issued {@code barrier}. */
   private boolean isOwnBarrier(Barrier barrier) {
     return barrier.incarnation() == context.getNetwork().getIncarnation()
-        && gossip.hasClockRunSince(barrier.clockNanos());
+        && barrier.clockNanos() <= context.getNowNanos();
   }
 
   private SourceClaim createClaim(SourceId id, SourceProgress progress) {
     PartitionedWatermark<Long> eventTimes = progress.eventTimes();
+    SourceInstant now = SourceGossip.readClocks(context);
     Map<Integer, SourceInstant> olderInstants = new HashMap<>();
     Stream.concat(
             eventTimes.lowerValues().keySet().stream(), progress.olderBarriers().keySet().stream())
@@ -139,20 +139,22 @@ final class SourceReports {
                 olderInstants.put(
                     partition,
                     computeInstant(
-                        progress.getBarrier(partition), eventTimes.getValue(partition))));
-    SourceInstant commonInstant = computeInstant(progress.barrier(), eventTimes.commonValue());
+                        progress.getBarrier(partition), eventTimes.getValue(partition), now)));
+    SourceInstant commonInstant = computeInstant(progress.barrier(), eventTimes.commonValue(), now);
     return new SourceClaim(
         id, progress.part(), eventTimes, new PartitionedWatermark<>(commonInstant, olderInstants));
   }
 
-  private SourceInstant computeInstant(Barrier barrier, long eventTime) {
+  private SourceInstant computeInstant(Barrier barrier, long eventTime, SourceInstant now) {
+    SuspensionBound suspensionBound = context.getSuspensionBound();
     boolean hasEventTime = eventTime != SourceProgress.NO_EVENT_TIMES.commonValue();
     return isOwnBarrier(barrier)
-        ? gossip
-            .subtractLosses(
-                new SourceInstant(barrier.clockNanos(), barrier.clusterMillis()),
-                barrier.clockNanos())
-            .limitTo(hasEventTime ? eventTime : Long.MAX_VALUE, SourceGossip.readClocks(context))
+        ? suspensionBound
+            .coverSuspensions(
+                new SourceInstant(
+                    barrier.clockNanos(), barrier.clockNanos(), barrier.clusterMillis()),
+                suspensionBound.findConfirmedNanos())
+            .limitTo(hasEventTime ? eventTime : Long.MAX_VALUE, now)
         : SourceInstant.NONE;
   }
 

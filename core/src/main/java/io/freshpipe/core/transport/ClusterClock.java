@@ -107,11 +107,6 @@ public final class ClusterClock {
     return ownErrorMillis;
   }
 
-  /** Returns the monotonic reading at the last detection that this clock had lost time, or 0. */
-  public long getLossDetectedNanos() {
-    return lossDetectedNanos;
-  }
-
   public boolean isOwnClockRight() {
     return isTrusted && Math.abs(ownErrorMillis) < AGREEMENT_MILLIS;
   }

@@ -103,6 +103,10 @@ public final class PeerNetwork {
     return getLink(peerId).getReceivedEchoNanos();
   }
 
+  public ClockHistory getClockHistory(int peerId) {
+    return getLink(peerId).getClockHistory();
+  }
+
   public ClusterClock getClusterClock() {
     return clusterClock;
   }
@@ -114,12 +118,11 @@ public final class PeerNetwork {
     List<ClockBaselines.Peer> readings = new ArrayList<>(peerIds.size());
     for (int peerId : peerIds) {
       PeerLink link = getLink(peerId);
-      link.getClockHistory()
-          .findReadingBefore(nanos)
-          .ifPresent(
-              reading ->
-                  readings.add(
-                      new ClockBaselines.Peer(peerId, link.getAdoptedIncarnation(), reading)));
+      ClockHistory.Reading reading = link.getClockHistory().findReadingBefore(nanos);
+      if (reading != null) {
+        readings.add(
+            new ClockBaselines.Peer(peerId, link.getAdoptedIncarnation(), reading.peerNanos()));
+      }
     }
     return readings;
   }
@@ -256,7 +259,7 @@ public final class PeerNetwork {
     }
     FrameStamp stamp = new FrameStamp(peerId, header.senderNanos(), header.echoNanos(), nowNanos);
     clusterClock.addSample(stamp, header.wallMillis());
-    link.getClockHistory().addReading(nowNanos, header.senderNanos());
+    link.getClockHistory().addReading(stamp);
     if (link.getSuspensionDetector().recordFrame(stamp)) {
       clusterClock.recordTimeLoss(peerId);
       requestFrame(peerId);

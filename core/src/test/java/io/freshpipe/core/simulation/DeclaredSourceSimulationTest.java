@@ -167,7 +167,8 @@ class DeclaredSourceSimulationTest {
     assertThat(getLastResult().error()).contains("payments/west has not reported");
     timeline.runFor(30 * SECOND);
     assertThat(getLastResult().status()).isEqualTo(ReadStatus.STALE);
-    assertThat(getLastResult().stalenessBoundMillis().orElseThrow()).isBetween(30_000L, 30_500L);
+    assertThat(getLastResult().stalenessBoundMillis().orElseThrow())
+        .isBetween(30_000L, 30_500L * 3 / 2);
     assertThat(getLastResult().error()).contains("payments/west");
 
     applyPipeline(SimulatedPipeline.createFile("merchant", 2));

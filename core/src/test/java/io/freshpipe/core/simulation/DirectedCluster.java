@@ -110,6 +110,20 @@ final class DirectedCluster implements AutoCloseable {
     cutLinks.clear();
   }
 
+  /** Stops the nodes, and both of their clocks. */
+  void suspendNodes(List<Integer> nodeIds, long durationMillis) {
+    List<SimulatedProcess> processes = nodeIds.stream().map(cluster::findProcess).toList();
+    long startNanos = timeline.getNowNanos();
+    processes.forEach(SimulatedProcess::pause);
+    timeline.runFor(durationMillis * MILLISECOND);
+    processes.forEach(process -> process.getClock().omitTimeSince(startNanos));
+    for (int nodeId : nodeIds) {
+      SimulatedMachine machine = cluster.getMachines().get(nodeId - 1);
+      machine.setWallErrorMillis(machine.getWallErrorMillis() - durationMillis);
+    }
+    processes.forEach(SimulatedProcess::resume);
+  }
+
   AdminResult runCommand(int nodeId, AdminCommand command) {
     return awaitResult(
         reply -> cluster.sendAdminCommand(cluster.getMachines().get(nodeId - 1), command, reply));

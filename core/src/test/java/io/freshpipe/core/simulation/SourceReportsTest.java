@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The way of a declared source's watermark from its producer to the answers. */
 class SourceReportsTest {
@@ -102,7 +101,7 @@ class SourceReportsTest {
   void correctSourceDoesNotStallJustBelowAReportFromTheFuture() {
     startCluster(3);
     sendReport(1, nodes.timeline.getWallMillis() + 3000);
-    startSource(0, -1400);
+    startSource(0, -1000);
 
     for (int i = 0; i < 20; i++) {
       assertThat(readStatus()).isEqualTo(ReadStatus.FRESH);
@@ -163,7 +162,7 @@ class SourceReportsTest {
     startSource(5000, -5000);
     nodes.timeline.runFor(5 * SECOND);
 
-    assertThat(readBoundMillis()).isBetween(5000L, 5500L);
+    assertThat(readBoundMillis()).isBetween(5000L, computeLowestBound(5500));
   }
 
   @Test
@@ -186,7 +185,7 @@ class SourceReportsTest {
           nodeId, new SourceProgress(nodes.timeline.getWallMillis() + leadMillis, barrier));
     }
 
-    assertThat(readBoundMillis()).isBetween(4000L, 4600L);
+    assertThat(readBoundMillis()).isBetween(4000L, computeLowestBound(4600));
   }
 
   @Test
@@ -226,7 +225,9 @@ class SourceReportsTest {
       ReadResult result = nodes.readKey(client, new KeyRead("cards", "c"));
 
       assertThat(result.stalenessBoundMillis().orElseThrow())
-          .isBetween(readMillis - (occurrenceMillis + 50), index < 10 ? Long.MAX_VALUE : 5500);
+          .isBetween(
+              readMillis - (occurrenceMillis + 50),
+              index < 10 ? Long.MAX_VALUE : computeLowestBound(5500));
     }
   }
 
@@ -285,10 +286,10 @@ class SourceReportsTest {
     Barrier barrier = fetchBarrier(1);
     stepAllClocks(-60_000);
     nodes.timeline.runFor(5 * SECOND);
-    assertThat(readBoundMillis()).isBetween(35_000L, 35_500L);
+    assertThat(readBoundMillis()).isBetween(35_000L, 30_000 + computeLowestBound(5500));
 
     sendPart(1, SourcePart.WHOLE, barrier);
-    assertThat(readBoundMillis()).isBetween(5000L, 7000L);
+    assertThat(readBoundMillis()).isBetween(5000L, computeLowestBound(7000));
     sendPart(2, SourcePart.WHOLE, fetchBarrier(2));
     assertThat(readStatus()).isEqualTo(ReadStatus.FRESH);
   }
@@ -301,12 +302,12 @@ class SourceReportsTest {
     Barrier barrier = fetchBarrier(2);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       sendPart(2, SourcePart.WHOLE, barrier);
-      suspendNodes(List.of(nodeId), 5000);
+      nodes.suspendNodes(List.of(nodeId), 5000);
       nodes.timeline.runFor(5 * SECOND);
     }
 
     long ageMillis = nodes.timeline.getWallMillis() - issueMillis;
-    assertThat(readBoundMillis()).isBetween(ageMillis, ageMillis + 500);
+    assertThat(readBoundMillis()).isBetween(ageMillis, computeLowestBound(ageMillis - 4000));
   }
 
   /** Every clock loses the same time, so no comparison of clocks shows a loss. */
@@ -327,9 +328,6 @@ class SourceReportsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "equal losses within gaps of under 300 ms look like clocks that all run slowly",
-      withExceptions = InvariantViolation.class)
   void shortSuspensionsOfIsolatedNodesInTurnLowerNoAge() {
     startCluster(3);
     Barrier barrier = fetchBarrier(2);
@@ -385,12 +383,17 @@ class SourceReportsTest {
           getMachine(nodeId).killProcess();
           getMachine(nodeId).startProcess();
         }
-        default -> suspendNodes(List.of(nodeId - 1, nodeId), random.nextLong(200, 5000));
+        default -> nodes.suspendNodes(List.of(nodeId - 1, nodeId), random.nextLong(200, 5000));
       }
       nodes.timeline.runFor(random.nextLong(SECOND, 6 * SECOND));
     }
 
     assertThat(Collections.min(boundsMillis)).isBetween(3000L, 3300L);
+  }
+
+  /** Returns the most true time in which each of three machines counts {@code elapsedMillis}. */
+  private static long computeLowestBound(long elapsedMillis) {
+    return elapsedMillis * 3 / 2;
   }
 
   private void startCluster(int nodeCount) {
@@ -433,7 +436,7 @@ class SourceReportsTest {
     List<Integer> nodeIds = nodes.listNodesExcept(List.of());
     nodes.cutLinks(nodeIds, nodeIds);
     nodes.timeline.runFor(10 * MILLISECOND);
-    nodeIds.forEach(nodeId -> suspendNodes(List.of(nodeId), durationMillis));
+    nodeIds.forEach(nodeId -> nodes.suspendNodes(List.of(nodeId), durationMillis));
     nodes.restoreLinks();
     nodes.timeline.runFor(100 * MILLISECOND);
   }
@@ -448,17 +451,6 @@ class SourceReportsTest {
       }
       nodes.timeline.runFor(50 * MILLISECOND);
     }
-  }
-
-  /** Stops the nodes, and both of their clocks. */
-  private void suspendNodes(List<Integer> nodeIds, long durationMillis) {
-    List<SimulatedProcess> processes = nodeIds.stream().map(nodes.cluster::findProcess).toList();
-    long startNanos = nodes.timeline.getNowNanos();
-    processes.forEach(SimulatedProcess::pause);
-    nodes.timeline.runFor(durationMillis * MILLISECOND);
-    processes.forEach(process -> process.getClock().omitTimeSince(startNanos));
-    nodeIds.forEach(nodeId -> stepClock(nodeId, -durationMillis));
-    processes.forEach(SimulatedProcess::resume);
   }
 
   private SimulatedMachine getMachine(int nodeId) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.raft.FrameStamp;
 import org.junit.jupiter.api.Test;
 
 class ClockHistoryTest {
@@ -9,24 +10,37 @@ class ClockHistoryTest {
 
   @Test
   void readingThatArrivedAtTheInstantMayFollowIt() {
-    history.addReading(10, 110);
-    history.addReading(20, 5000);
+    history.addReading(new FrameStamp(2, 110, 5, 10));
+    history.addReading(new FrameStamp(2, 5000, 5, 20));
 
-    assertThat(history.findReadingBefore(10)).isEmpty();
-    assertThat(history.findReadingBefore(20)).hasValue(110);
-    assertThat(history.findReadingBefore(21)).hasValue(5000);
+    assertThat(history.findReadingBefore(10)).isNull();
+    assertThat(history.findReadingBefore(20).peerNanos()).isEqualTo(110);
+    assertThat(history.findReadingBefore(21).peerNanos()).isEqualTo(5000);
+  }
+
+  @Test
+  void elapsedTimeRunsFromAnEarlierReceiptToTheFirstLaterEcho() {
+    history.addReading(new FrameStamp(2, 110, 5, 10));
+    history.addReading(new FrameStamp(2, 120, 15, 20));
+    history.addReading(new FrameStamp(2, 130, 25, 30));
+    history.addReading(new FrameStamp(2, 140, 25, 40));
+
+    assertThat(history.findElapsedNanos(20, 20)).isEqualTo(20);
+    assertThat(history.findElapsedNanos(21, 25)).isEqualTo(10);
+    assertThat(history.findElapsedNanos(10, 25)).isEqualTo(ClockHistory.UNKNOWN_NANOS);
+    assertThat(history.findElapsedNanos(21, 26)).isEqualTo(ClockHistory.UNKNOWN_NANOS);
   }
 
   @Test
   void gapsAreASmallPartOfTheirAge() {
     long nowNanos = 1_000_000;
     for (long nanos = 0; nanos < nowNanos; nanos++) {
-      history.addReading(nanos, nanos);
+      history.addReading(new FrameStamp(2, nanos, 0, nanos));
     }
 
     for (long ageNanos = 1; ageNanos < nowNanos; ageNanos *= 2) {
       long instant = nowNanos - ageNanos;
-      assertThat(instant - history.findReadingBefore(instant).orElseThrow())
+      assertThat(instant - history.findReadingBefore(instant).peerNanos())
           .isBetween(1L, 1 + ageNanos / 16);
     }
   }

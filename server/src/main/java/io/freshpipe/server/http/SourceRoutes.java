@@ -116,7 +116,7 @@ final class SourceRoutes {
           if (isReport && !answer.isBarrierAccepted()) {
             json.writeStringProperty(
                 "warning",
-                "the report may have had no effect: the node that issued its barrier did not answer, has restarted, was suspended or is of another cluster; continue with the new barrier");
+                "the report may have had no effect: the node that issued its barrier did not answer, has restarted or is of another cluster; continue with the new barrier");
           }
         });
   }

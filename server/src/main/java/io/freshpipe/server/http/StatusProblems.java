@@ -203,7 +203,7 @@ final class StatusProblems {
     Long ageMillis = source.ageMillis();
     if (ageMillis == null) {
       addProblem(Severity.CRITICAL, subject + " has not reported, so its stream's views are stale");
-    } else if (ageMillis > BUDGET_MILLIS) {
+    } else if (source.isLagging()) {
       addProblem(
           Severity.CRITICAL,
           subject
