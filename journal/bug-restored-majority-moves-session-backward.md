@@ -1,6 +1,6 @@
 # A restored majority moves a session backward
 
-**Open. Found by** an independent tester (a model), on three processes.
+**Found by** an independent tester (a model), on three processes.
 
 **Symptom.** After a cold backup and a restart, node 3 dies. Events 4 to 6 are acknowledged and read. Nodes 1 and 2 get the backup, nobody runs
 `restore`, and all three start. The session reads `FRESH` without those events, and gets no `CLUSTER_RESTORED`. Two replicas lost data, so the
@@ -11,26 +11,24 @@ Its metadata has the session's id, and its partition log has the recorded `LogSt
 The evidence is on nodes 1 and 2: a committed start is on a majority of the voters, and both lack it. Nothing compares their logs with it, and
 catching up erases the evidence. If node 3 stops with the others, its log is complete and nothing is lost.
 
-**Workaround.** Run `restore` on every copy. The marked nodes then refuse node 3.
+**A second symptom.** One node stopped 3 s before the backup, so the backup has pairs. A restored pair needs no report from the third replica, and
+reused its terms. That replica halted with exit code 70. With equal terms at equal indexes, it could have kept other entries unnoticed.
 
-**Proposed fix**, not built:
+**Fix.** Record each start. Between the restart rule's two sets of reports, a replica syncs a new random id, and its second request makes the peers
+store it. A cold copy lacks that id. Reports carry all stored ids, so `RollbackCheck` knows exactly which replicas are rolled back. One catches up, and
+then adopts its ids. Two take no part, which keeps the evidence through any restart. A replica whose two peers restarted without asking it repeats the rule.
 
-1. Add a replica's last start, and whether it knows that start to be committed, to the reports that `RestartRule` collects from all voters.
-2. If the voters that have a committed start are no majority, the group may have lost entries. Each replica that sees this stores the fact
-   before it votes or accepts entries, since a crash after catching up would otherwise hide the loss again. It includes the fact in its reports,
-   for a third replica that was only disconnected and never restarted.
-3. The partition serves nothing until the metadata has recorded the loss, through `LocalHistory.reportLoss`. That refuses every session once,
-   and reloads the index copies.
-
-One emptied voter beside one that has yet to receive the start looks the same, although nothing is lost. That is inside the fault model, where no
-session may be reset. So an empty log must not count as lacking the start. One old disk beside such a lagging voter remains ambiguous.
-
-| smaller option, none tried | why not |
+| option | why not |
 | --- | --- |
-| Any replica that starts without the recorded start reports a loss | One old disk, or a node that was down, would reset all sessions and fail a running `backfill`. The restored nodes' own metadata also has the earlier start. |
-| The leader counts the followers that lack the start, in memory | A restart or a change of leader after they catch up loses the count. |
+| A session carries the log's identity at each offset | Only this covers copies of running disks. But a token has room for few partitions, and would protect no omitted one. Index copies and the third replica would still diverge. |
+| Count the voters that lack the committed `LogStart` | One old disk beside a lagging voter looks the same, and that is inside the fault model. The metadata group has no such entry. |
+| Continue, and refuse sessions without an operator | The fact must then survive crashes until the metadata has it. Waiting needs no such state, and lets the operator put a later disk back. |
+| A counter instead of random ids | A restored pair reaches the same count again. |
 
-The fix changes Raft's restart reports and stored state, so it needs random simulation with old disks, and a mutation for each step.
+**Costs.** A start waits for one more sync. Two emptied or restored replicas need `recover` even if the third log is complete, since no disk shows that.
 
-**Test.** `MajorityRestoreTest.sessionIsRefusedOnceIfTheUnrestoredNodeLacksItsEvents` is `@ExpectedToFail`: it reads 13 of 16 events as `FRESH`.
-The class's other tests cover the workaround and the complete log.
+**Wrong guess.** At first, every peer synced an id before it reported. One full disk would then have blocked every start after a full stop.
+
+**Limits.** A copy of a running node has its current id. A restored pair that restarts 16 times before the third replica returns has evicted the evidence.
+
+**Tests.** `MajorityRestoreTest`, `PairRestoreTest`; `scripts/mutate rollback`.

@@ -33,7 +33,7 @@ That is outside the fault model, and now needs `restore`.
 **Wrong guesses.** Rule 4 first allowed any peer with the same id. `PartialRestoreTest` failed, because its copies have no restart after them.
 An earlier attempt's tests had failed with "one leader in a term". The simulator's observer must forget the terms of every restored group, as `RestoreFixture` makes it do.
 
-Rule 2 assumes that a group's replicas are restored together. It [misses a restored majority](bug-restored-majority-moves-session-backward.md).
+Rule 2 assumes that a group's replicas are restored together. [Start ids](bug-restored-majority-moves-session-backward.md) cover a restored majority.
 
 **Released data.** Each stored version gap is read as a history id, so a node that was refused for one stays refused. Marker files are ignored.
 

@@ -2,6 +2,8 @@ package io.freshpipe.core.raft;
 
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -12,6 +14,7 @@ public final class GroupStorage {
   private final int groupId;
   private final SharedWal wal;
   private final RaftLog log;
+  private final Map<Integer, StartIds> startIds = new TreeMap<>();
   private long term;
   private int votedFor = NodeAddress.NO_NODE;
   private long storedCommitIndex;
@@ -38,6 +41,10 @@ public final class GroupStorage {
 
   void recoverCommitIndex(long commitIndex) {
     storedCommitIndex = Math.max(storedCommitIndex, commitIndex);
+  }
+
+  void recoverStartIds(Map<Integer, StartIds> recoveredIds) {
+    startIds.putAll(recoveredIds);
   }
 
   /** Counts the present state as durable. */
@@ -100,6 +107,22 @@ public final class GroupStorage {
       wal.writeCommit(this);
       wal.runWhenDurable(() -> durableCommitIndex = commitIndex);
     }
+  }
+
+  /** Returns the start ids of this replica and its peers, by node id. */
+  Map<Integer, StartIds> getStartIds() {
+    return startIds;
+  }
+
+  /** Adds start ids by node id, and returns whether any is new. */
+  boolean mergeStartIds(Map<Integer, StartIds> addedIds) {
+    Map<Integer, StartIds> previousIds = Map.copyOf(startIds);
+    addedIds.forEach((nodeId, ids) -> startIds.merge(nodeId, ids, StartIds::mergeWith));
+    boolean isChanged = !startIds.equals(previousIds);
+    if (isChanged) {
+      wal.writeStartIds(this);
+    }
+    return isChanged;
   }
 
   void setVote(long newTerm, int newVotedFor) {

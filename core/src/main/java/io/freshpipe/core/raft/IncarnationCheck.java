@@ -38,13 +38,14 @@ final class IncarnationCheck {
       incarnationsByReporter.clear();
     }
     List<Integer> unverifiedIds = findUnverifiedVoters(next.voters());
-    unverifiedIds.forEach(id -> host.sendMessage(id, groupId, new ReportRequest(requestId)));
+    unverifiedIds.forEach(
+        id -> host.sendMessage(id, groupId, new ReportRequest(requestId, StartIds.NONE)));
     return unverifiedIds.isEmpty();
   }
 
   /** Returns whether the report answers this check. */
   boolean addReport(int peerId, Report report) {
-    boolean isRequested = report.startId() == requestId;
+    boolean isRequested = report.requestId() == requestId;
     if (isRequested) {
       incarnationsByReporter.put(peerId, report.incarnations());
     }

@@ -268,7 +268,7 @@ public final class RaftGroup {
    * whether it was blocked.
    */
   public boolean trustDisk() {
-    boolean wasBlocked = recovery.trustDisk();
+    boolean wasBlocked = recovery.trustDisk(hostPeerIds);
     if (wasBlocked) {
       election.resetTimer();
     }
@@ -348,7 +348,7 @@ public final class RaftGroup {
     if (followership != null && followership.getLeaderId() == peerId) {
       clearRole();
     }
-    recovery.onPeerRestarted();
+    recovery.onPeerRestarted(peerId);
   }
 
   /** Treats the replica as restarted, since another process of its node may have acted for it. */
@@ -359,12 +359,15 @@ public final class RaftGroup {
 
   public void onMessage(RaftMessage message, FrameStamp stamp) {
     int peerId = stamp.senderId();
+    boolean isRestartMessage = message instanceof ReportRequest || message instanceof Report;
+    if (!isRestartMessage && recovery.isParticipating() && recovery.isInUnverifiedPair(peerId)) {
+      repeatRestartRule();
+    }
     if (isFromUnknownVoter(message, peerId)) {
       repeatRestartRule();
     }
 
-    if (!recovery.isParticipating()
-        && !(message instanceof ReportRequest || message instanceof Report)) {
+    if (!recovery.isParticipating() && !isRestartMessage) {
       return;
     }
     switch (message) {
@@ -387,7 +390,7 @@ public final class RaftGroup {
         if (leadership != null) {
           leadership.resetFollower(peerId);
         }
-        recovery.sendReport(request, peerId, hostPeerIds);
+        recovery.onReportRequest(request, peerId, hostPeerIds);
       }
       case Report report -> {
         if (incarnationCheck.addReport(peerId, report)) {

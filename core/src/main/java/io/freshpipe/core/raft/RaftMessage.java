@@ -87,19 +87,27 @@ public sealed interface RaftMessage {
   /** Tells a caught-up follower to take over the leadership. */
   record TimeoutNow(long term) implements RaftMessage {}
 
-  /** A starting replica's request for a {@link Report}. */
-  record ReportRequest(long startId) implements RaftMessage {}
+  /**
+   * A request for a {@link Report}.
+   *
+   * @param startIds the sender's, for the receiver to store; none until its process has added one
+   */
+  record ReportRequest(long requestId, StartIds startIds) implements RaftMessage {}
 
   /**
    * A replica's state, as the restart rule needs it.
    *
    * @param incarnations by node id, the sender's own and those that it has adopted for the members
+   * @param startIds by node id, the sender's own and those that it has stored for its peers
+   * @param hasStarted whether the sender's own include one of its current process
    */
   record Report(
-      long startId,
+      long requestId,
       long term,
       LogPosition position,
       Membership membership,
-      Map<Integer, Long> incarnations)
+      Map<Integer, Long> incarnations,
+      Map<Integer, StartIds> startIds,
+      boolean hasStarted)
       implements RaftMessage {}
 }

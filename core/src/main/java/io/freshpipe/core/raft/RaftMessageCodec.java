@@ -26,7 +26,6 @@ public final class RaftMessageCodec {
   private static final int REPORT_REQUEST = 7;
   private static final int REPORT = 8;
   private static final int DETACH = 9;
-  private static final int INCARNATIONS_TAG = 1;
   private static final int REMOVED_VOTER_TAG = 1;
   private static final int REACHES_ALL_FOLLOWERS_TAG = 1;
   private static final int RECENT_PRE_VOTE_TAG = 1;
@@ -69,18 +68,18 @@ public final class RaftMessageCodec {
       }
       case ReportRequest request -> {
         writer.writeByte(REPORT_REQUEST);
-        writer.writeLong(request.startId());
+        writer.writeLong(request.requestId());
+        request.startIds().writeTo(writer);
       }
       case Report report -> {
         writer.writeByte(REPORT);
-        writer.writeLong(report.startId());
+        writer.writeLong(report.requestId());
         writer.writeVarLong(report.term());
         report.position().writeTo(writer);
         report.membership().writeTo(writer);
-        if (!report.incarnations().isEmpty()) {
-          writer.writeField(
-              INCARNATIONS_TAG, () -> writeIncarnations(report.incarnations(), writer));
-        }
+        writeIncarnations(report.incarnations(), writer);
+        StartIds.writeMap(report.startIds(), writer);
+        writer.writeBoolean(report.hasStarted());
       }
     }
   }
@@ -126,14 +125,16 @@ public final class RaftMessageCodec {
           new VoteReply(reader.readVarLong(), reader.readBoolean(), reader.readBoolean());
       case DETACH -> new RaftMessage.Detach();
       case TIMEOUT_NOW -> new TimeoutNow(reader.readVarLong());
-      case REPORT_REQUEST -> new ReportRequest(reader.readLong());
+      case REPORT_REQUEST -> new ReportRequest(reader.readLong(), StartIds.readFrom(reader));
       case REPORT ->
           new Report(
               reader.readLong(),
               reader.readVarLong(),
               LogPosition.readFrom(reader),
               Membership.readFrom(reader),
-              readIncarnations(reader));
+              readIncarnations(reader),
+              StartIds.readMap(reader),
+              reader.readBoolean());
       default -> throw new MalformedDataException("unknown replication message type " + type);
     };
   }
@@ -159,9 +160,7 @@ public final class RaftMessageCodec {
 
   private static Map<Integer, Long> readIncarnations(ByteReader reader) {
     Map<Integer, Long> incarnations = new TreeMap<>();
-    for (int count = reader.seekField(INCARNATIONS_TAG) ? reader.readVarInt() : 0;
-        count > 0;
-        count--) {
+    for (int count = reader.readVarInt(); count > 0; count--) {
       incarnations.put(reader.readVarInt(), reader.readLong());
     }
     return incarnations;

@@ -18,6 +18,7 @@ final class RestartRecovery {
   private final RaftHost host;
   private final GroupStorage storage;
   private final RaftLog log;
+  private final RollbackCheck rollbackCheck;
   // The peers that have exchanged a report with this replica, or that its reports have named.
   private final Set<Integer> contactedPeerIds = new HashSet<>();
   // Null once the recovery is complete.
@@ -27,12 +28,13 @@ final class RestartRecovery {
     this.host = host;
     this.storage = storage;
     this.log = storage.getLog();
+    rollbackCheck = new RollbackCheck(host, storage);
     startRule();
   }
 
   /** Blocks the replica until it has new reports. */
   void startRule() {
-    rule = new RestartRule(host.getNodeId(), host.getRandom().nextLong());
+    rule = new RestartRule(host.getNodeId(), host.getRandom().nextLong(), rollbackCheck);
   }
 
   /**
@@ -45,6 +47,11 @@ final class RestartRecovery {
         rule == null ? storage.getReportedMembership() : rule.findNewestMembership(storage);
     return log.getMembership().voters().containsAll(List.of(peerId, host.getNodeId()))
         || (membership.getMembers().contains(peerId) && contactedPeerIds.contains(peerId));
+  }
+
+  /** Returns whether a peer takes part in a quorum that may have started from old disks. */
+  boolean isInUnverifiedPair(int peerId) {
+    return rollbackCheck.isInUnverifiedPair(peerId);
   }
 
   void recordContact(int peerId) {
@@ -80,24 +87,37 @@ final class RestartRecovery {
    * Completes the recovery, or requests reports unless a leader is supplying the missing entries.
    */
   void onTick(List<Integer> hostPeerIds, boolean hasLeader, long nowNanos) {
-    if (rule == null || isVoteFloorReachedBy(log.getLastPosition())) {
+    if (rule == null) {
+      return;
+    }
+    if (isVoteFloorReachedBy(log.getLastPosition())) {
+      if (rollbackCheck.isRolledBack(rule.getReports())) {
+        recordRepair(rule, hostPeerIds);
+      }
       rule = null;
     } else if (hasLeader && isParticipating()) {
       rule.resetUnansweredRounds();
     } else if (rule.isRoundDue(nowNanos)) {
-      for (int peerId : rule.startRound(storage, hostPeerIds, nowNanos)) {
-        host.sendMessage(peerId, storage.getGroupId(), new ReportRequest(rule.getStartId()));
-      }
+      requestReports(rule.startRound(storage, hostPeerIds, nowNanos), rule.getRequestId());
     }
   }
 
-  void onPeerRestarted() {
+  void onPeerRestarted(int peerId) {
+    rollbackCheck.onPeerRestarted(peerId);
     if (rule != null) {
       rule.expireRound();
     }
   }
 
-  void sendReport(ReportRequest request, int peerId, List<Integer> hostPeerIds) {
+  void onReportRequest(ReportRequest request, int peerId, List<Integer> hostPeerIds) {
+    rollbackCheck.storeAnnouncedIds(
+        peerId,
+        request.startIds(),
+        isParticipating(),
+        () -> sendReport(request, peerId, hostPeerIds));
+  }
+
+  private void sendReport(ReportRequest request, int peerId, List<Integer> hostPeerIds) {
     // A learner's log may have no membership yet.
     Set<Integer> memberIds = new TreeSet<>(hostPeerIds);
     memberIds.addAll(storage.getReportedMembership().getMembers());
@@ -116,11 +136,13 @@ final class RestartRecovery {
         peerId,
         storage.getGroupId(),
         new Report(
-            request.startId(),
+            request.requestId(),
             storage.getTerm(),
             log.getLastPosition(),
             storage.getReportedMembership(),
-            incarnations));
+            incarnations,
+            rollbackCheck.getReportedIds(),
+            rollbackCheck.hasStarted()));
   }
 
   /** Records a peer's report, and returns whether it unblocked the replica. */
@@ -142,9 +164,10 @@ final class RestartRecovery {
   }
 
   /** Stops waiting for unresponsive peers, and returns whether that unblocked the replica. */
-  boolean trustDisk() {
+  boolean trustDisk(List<Integer> hostPeerIds) {
     if (rule == null
         || getBlockedReason() == null
+        || rule.hasUnrecoverableConflict(storage)
         || rule.findNewestMembership(storage).voters().isEmpty()) {
       return false;
     }
@@ -152,8 +175,23 @@ final class RestartRecovery {
       adoptHighestTerm(rule);
     }
     rule.trustDisk(storage);
+    recordRepair(rule, hostPeerIds);
     contactedPeerIds.addAll(rule.findNewestMembership(storage).getMembers());
     return true;
+  }
+
+  /** Ends the replica's rolled-back state, and announces its new start id. */
+  private void recordRepair(RestartRule satisfiedRule, List<Integer> hostPeerIds) {
+    rollbackCheck.addStart(
+        satisfiedRule.getReports(),
+        () ->
+            requestReports(
+                satisfiedRule.listPeers(storage, hostPeerIds), satisfiedRule.getRequestId()));
+  }
+
+  private void requestReports(Set<Integer> peerIds, long requestId) {
+    ReportRequest request = new ReportRequest(requestId, rollbackCheck.getAnnouncedIds());
+    peerIds.forEach(peerId -> host.sendMessage(peerId, storage.getGroupId(), request));
   }
 
   private void adoptHighestTerm(RestartRule satisfiedRule) {

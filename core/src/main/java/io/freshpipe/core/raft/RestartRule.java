@@ -1,6 +1,7 @@
 package io.freshpipe.core.raft;
 
 import io.freshpipe.core.raft.RaftMessage.Report;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,30 +28,33 @@ import org.jspecify.annotations.Nullable;
  * <p>A node can have two live processes, which must never both have a quorum. So the reports must
  * agree on each voter's incarnation, and a second set is requested once the first is complete. A
  * peer never returns to a replaced incarnation, so all had adopted this one between the two sets.
+ * The second request also carries the new start id of the {@link RollbackCheck}.
  */
 final class RestartRule {
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_UNANSWERED_ROUND_COUNT = 20;
 
   private final int nodeId;
+  private final RollbackCheck rollbackCheck;
 
   private final Map<Integer, Report> reports = new TreeMap<>();
   private final Map<Integer, Integer> unansweredRoundCounts = new TreeMap<>();
   private final Set<Integer> confirmedPeerIds = new TreeSet<>();
-  // The peers that had reported when startId last changed.
+  // The peers that had reported when requestId last changed.
   private Set<Integer> earlierPeerIds = Set.of();
-  private long startId;
+  private long requestId;
   private @Nullable LogPosition voteFloor;
   private long roundDeadlineNanos;
   private boolean isDiskTrusted;
 
-  RestartRule(int nodeId, long startId) {
+  RestartRule(int nodeId, long requestId, RollbackCheck rollbackCheck) {
+    this.rollbackCheck = rollbackCheck;
     this.nodeId = nodeId;
-    this.startId = startId;
+    this.requestId = requestId;
   }
 
-  long getStartId() {
-    return startId;
+  long getRequestId() {
+    return requestId;
   }
 
   /** Returns the vote floor, or null while the replica must stay out of the group. */
@@ -59,7 +63,7 @@ final class RestartRule {
   }
 
   boolean isRoundDue(long nowNanos) {
-    return nowNanos >= roundDeadlineNanos;
+    return nowNanos >= roundDeadlineNanos && !rollbackCheck.isSyncingStart();
   }
 
   /** Makes the next round of report requests due at once. */
@@ -71,6 +75,14 @@ final class RestartRule {
   Set<Integer> startRound(GroupStorage storage, List<Integer> hostPeerIds, long nowNanos) {
     roundDeadlineNanos = nowNanos + ROUND_INTERVAL_NANOS;
     unansweredRoundCounts.replaceAll((_, roundCount) -> roundCount + 1);
+    return listPeers(storage, hostPeerIds);
+  }
+
+  Collection<Report> getReports() {
+    return reports.values();
+  }
+
+  Set<Integer> listPeers(GroupStorage storage, List<Integer> hostPeerIds) {
     Set<Integer> peerIds = new TreeSet<>(findNewestMembership(storage).getMembers());
     peerIds.addAll(hostPeerIds);
     peerIds.remove(nodeId);
@@ -82,6 +94,13 @@ final class RestartRule {
     Membership membership = findNewestMembership(storage);
     if (membership.voters().isEmpty()) {
       return "the replica is empty, and no peer has reported the group's members";
+    }
+    RollbackCheck.Conflict conflict = rollbackCheck.findConflict(reports, membership);
+    if (conflict != null) {
+      return conflict.reason();
+    }
+    if (rollbackCheck.isSyncingStart()) {
+      return "the replica restarted, and waits for its write-ahead log; the disk is slow or full";
     }
     List<Integer> disputedIds = findDisputedPeers(membership);
     if (!disputedIds.isEmpty()) {
@@ -95,7 +114,7 @@ final class RestartRule {
   }
 
   void addReport(int peerId, Report report, GroupStorage storage) {
-    if (report.startId() != startId) {
+    if (report.requestId() != requestId) {
       return;
     }
     reports.put(peerId, report);
@@ -107,13 +126,22 @@ final class RestartRule {
     if (!isDiskTrusted && !hasEnoughReports(membership, reports.keySet())) {
       return;
     }
-    if (voteFloor != null || isConfirmed(membership)) {
+    if (voteFloor != null) {
+      setFloorFromReports(storage);
+    } else if (rollbackCheck.findConflict(reports, membership) != null) {
+      earlierPeerIds = Set.of();
+      confirmedPeerIds.clear();
+    } else if (isConfirmed(membership)) {
+      rollbackCheck.storePeerIds(reports);
       setFloorFromReports(storage);
     } else if (!earlierPeerIds.containsAll(listRequiredReporters(membership))) {
       earlierPeerIds = Set.copyOf(reports.keySet());
       confirmedPeerIds.clear();
-      startId++;
+      requestId++;
       expireRound();
+      if (!membership.isVoter(nodeId) || !rollbackCheck.isRolledBack(getReports())) {
+        rollbackCheck.addStart(getReports(), () -> {});
+      }
     }
   }
 
@@ -143,6 +171,15 @@ final class RestartRule {
             .allMatch(report -> report.position().compareTo(floor) < 0);
   }
 
+  /** Returns whether the responsive peers show a conflict that no trust in this disk resolves. */
+  boolean hasUnrecoverableConflict(GroupStorage storage) {
+    Map<Integer, Report> currentReports = new TreeMap<>(reports);
+    listUnresponsiveReporters().forEach(currentReports::remove);
+    RollbackCheck.Conflict conflict =
+        rollbackCheck.findConflict(currentReports, findNewestMembership(storage));
+    return voteFloor == null && conflict != null && !conflict.isRecoverable();
+  }
+
   /** Takes the floor from the responsive peers alone, which only an operator may decide. */
   void trustDisk(GroupStorage storage) {
     for (Integer peerId : listUnresponsiveReporters()) {
@@ -150,6 +187,7 @@ final class RestartRule {
       unansweredRoundCounts.remove(peerId);
     }
     isDiskTrusted = true;
+    rollbackCheck.storePeerIds(reports);
     setFloorFromReports(storage);
   }
 

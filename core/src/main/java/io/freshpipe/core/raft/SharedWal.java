@@ -22,14 +22,15 @@ import java.util.TreeMap;
  * group that holds an old file back is simply written again.
  */
 public final class SharedWal {
-  private static final int FORMAT_VERSION = 2;
-  // Version 1 has no COMMIT records.
+  private static final int FORMAT_VERSION = 3;
+  // Version 1 has no COMMIT records, and versions 1 and 2 have no START_IDS records.
   private static final int MIN_FORMAT_VERSION = 1;
   private static final int GROUP = 1;
   private static final int VOTE = 2;
   private static final int ENTRY = 3;
   private static final int REMOVAL = 4;
   private static final int COMMIT = 5;
+  private static final int START_IDS = 6;
 
   /**
    * No election has this term. A vote in it, between a pair's {@code GROUP} record and its real
@@ -203,6 +204,11 @@ public final class SharedWal {
     batch.writeVarLong(storage.getStoredCommitIndex());
   }
 
+  void writeStartIds(GroupStorage storage) {
+    beginRecord(START_IDS, storage.getGroupId());
+    StartIds.writeMap(storage.getStartIds(), batch);
+  }
+
   void writeEntry(int groupId, LogEntry entry) {
     flushIfFull();
     beginRecord(ENTRY, groupId);
@@ -223,6 +229,7 @@ public final class SharedWal {
       entry.writeTo(batch);
     }
     writeCommit(storage);
+    writeStartIds(storage);
     Pin pin = Objects.requireNonNull(pins.get(storage.getGroupId()));
     pin.rewrittenAtBytes = submittedBytes;
     batchPins.add(pin);
@@ -282,6 +289,12 @@ public final class SharedWal {
             log.truncateAfter(entry.index() - 1);
           }
           log.appendEntry(entry);
+        }
+      }
+      case START_IDS -> {
+        Map<Integer, StartIds> startIds = StartIds.readMap(reader);
+        if (pin != null) {
+          pin.storage.recoverStartIds(startIds);
         }
       }
       case REMOVAL -> pins.remove(groupId);

@@ -5,30 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
+import io.freshpipe.core.raft.RaftGroup;
 import java.io.IOException;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two of three nodes start from a cold backup, and the third keeps its later disk. */
 class MajorityRestoreTest {
   private static final List<Integer> RESTORED_IDS = List.of(1, 2);
-  private static final int UNRESTORED_ID = 3;
+  private static final List<Integer> UNRESTORED_IDS = List.of(3);
   private static final String KEY = "c-1";
+  private static final String CONFLICT = "nodes [1, 2] started from old or empty disks";
 
   private final RestoreFixture fixture = new RestoreFixture(3, 0, 1);
   private final Session session = new Session();
   private RestoreFixture.Backup backup;
 
   @BeforeEach
-  void writeEventsBeforeAndAfterABackup() {
+  void writeEventsBeforeTheBackup() {
     fixture.writeEvents(session, KEY, 2);
-    backup = fixture.takeBackup();
-    fixture.startNodes(fixture.listNodeIds());
-    fixture.writeEvents(session, KEY, 1);
-    fixture.test.timeline.runFor(2 * Timeline.SECOND);
   }
 
   @AfterEach
@@ -37,15 +37,120 @@ class MajorityRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the unrestored log has the recorded start, so no loss is recorded",
-      withExceptions = AssertionError.class)
-  void sessionIsRefusedOnceIfTheUnrestoredNodeLacksItsEvents() {
+  void groupWaitsThroughRestartsUntilRecoverRefusesTheSessionOnce() {
     restoreMajorityBesideOutdatedNode();
     fixture.startNodes(fixture.listNodeIds());
+    fixture.restartAllNodes();
+
+    assertBlocked(fixture.listNodeIds(), "recover --trust-disk on one of nodes [1, 2]");
+    assertThat(readKey(new Session()).status()).isEqualTo(ReadStatus.REFUSED);
+
+    fixture.recoverNode(1);
     fixture.writeEvents(new Session(), KEY, 10);
 
-    fixture.assertRefusedOnce(fixture.test.connectClient(), session, KEY);
+    assertRefusedOnce(13);
+  }
+
+  @Test
+  void groupContinuesOnceTheUnrestoredNodeIsEmptied() {
+    restoreMajorityBesideOutdatedNode();
+    fixture.startNodes(fixture.listNodeIds());
+
+    fixture.stopNodes(UNRESTORED_IDS);
+    fixture.restoreDisks(backup, List.of());
+    emptyNodes(UNRESTORED_IDS);
+    fixture.writeEvents(new Session(), KEY, 10);
+
+    assertRefusedOnce(12);
+  }
+
+  @Test
+  void sessionContinuesOnceALaterDiskIsPutBack() {
+    takeBackupAndWriteEvent();
+    fixture.stopNodes(UNRESTORED_IDS);
+    writeAndReadLastEvents();
+    RestoreFixture.Backup laterState = fixture.takeBackup(RESTORED_IDS);
+    restoreMajority(laterState);
+    fixture.startNodes(fixture.listNodeIds());
+
+    fixture.stopNodes(List.of(1));
+    fixture.restoreDisks(laterState, List.of(1));
+    fixture.startNodes(List.of(1));
+    fixture.writeEvents(new Session(), KEY, 10);
+
+    assertThat(readKey(session).features().getValue("total")).isEqualTo(16L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void sessionIsRefusedOnceWheneverTheThirdNodeLosesPower(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    backup = fixture.takeBackup();
+    fixture.listNodeIds().forEach(nodeId -> fixture.getMachine(nodeId).startProcess());
+    fixture.test.waitUntil(
+        () -> RESTORED_IDS.stream().allMatch(id -> getGroup(id).isLogRecovered()));
+    fixture.test.timeline.runFor(random.nextLong(seed * 200L * Timeline.MILLISECOND));
+    fixture.getMachine(3).killProcess();
+    fixture.getMachine(3).getDisk().loseUnsyncedBatches(random);
+    List<Runnable> rollbacks = fixture.prepareRollbacks();
+    fixture.writeEvents(session, KEY, 4);
+    fixture.stopNodes(RESTORED_IDS);
+    fixture.restoreDisks(new RestoreFixture.Backup(backup.disks(), rollbacks), RESTORED_IDS);
+    fixture.startNodes(fixture.listNodeIds());
+
+    assertBlocked(fixture.listNodeIds(), "recover --trust-disk");
+
+    fixture.recoverNode(RESTORED_IDS.get(random.nextInt(2)));
+    fixture.writeEvents(new Session(), KEY, 10);
+
+    assertRefusedOnce(12);
+  }
+
+  @Test
+  void twoEmptiedNodesWait() {
+    takeBackupAndWriteEvent();
+    fixture.stopNodes(RESTORED_IDS);
+    RESTORED_IDS.forEach(id -> fixture.getMachine(id).getDisk().restoreWal(new SimulatedDisk()));
+    fixture.startNodes(RESTORED_IDS);
+
+    assertBlocked(RESTORED_IDS, "recover --trust-disk");
+
+    fixture.recoverNode(2);
+
+    assertRefusedOnce(3);
+  }
+
+  @Test
+  void oldDisksInTurnNeedNoOperator() {
+    takeBackupAndWriteEvent();
+    for (int nodeId : fixture.listNodeIds()) {
+      fixture.stopNodes(List.of(nodeId));
+      fixture.getMachine(nodeId).replaceDisk(backup.disks().get(nodeId - 1).copy());
+      fixture.startNodes(List.of(nodeId));
+    }
+    for (int nodeId : fixture.listNodeIds()) {
+      // The node returns before its removal, so it starts as a voter.
+      fixture.getMachine(nodeId).killProcess();
+      fixture.getMachine(nodeId).replaceDisk(backup.disks().get(nodeId - 1).copy());
+      fixture.startNodes(List.of(nodeId));
+      assertThat(getGroup(nodeId).isLogRecovered()).isTrue();
+    }
+
+    writeAndReadLastEvents();
+  }
+
+  @Test
+  void lateStarterWaitsUntilItsStartIsDurableOnBothPeers() {
+    backup = fixture.takeBackup();
+    fixture.listNodeIds().forEach(nodeId -> fixture.getMachine(nodeId).startProcess());
+    fixture.getMachine(2).getProcess().setWalStalled(true);
+    fixture.writeEvents(session, KEY, 1);
+
+    fixture.getMachine(3).getProcess().setWalStalled(true);
+    fixture.getMachine(2).getProcess().setWalStalled(false);
+    fixture.test.timeline.runFor(Timeline.SECOND);
+
+    assertThat(getGroup(2).getBlockedReason()).contains("waits for reports from nodes [3]");
   }
 
   @Test
@@ -56,27 +161,24 @@ class MajorityRestoreTest {
 
     assertThat(readKey(new Session()).status()).isEqualTo(ReadStatus.REFUSED);
 
-    List<Integer> remainingIds = List.of(UNRESTORED_ID);
-    fixture.stopNodes(remainingIds);
-    fixture.restoreDisks(backup, remainingIds);
-    fixture.markRestored(remainingIds, 0);
-    fixture.startNodes(remainingIds);
+    fixture.stopNodes(UNRESTORED_IDS);
+    fixture.restoreDisks(backup, UNRESTORED_IDS);
+    fixture.markRestored(UNRESTORED_IDS, 0);
+    fixture.startNodes(UNRESTORED_IDS);
 
-    fixture.assertRefusedOnce(fixture.test.connectClient(), session, KEY);
+    assertRefusedOnce(2);
   }
 
-  @Test
-  void sessionContinuesIfTheUnrestoredNodeHasItsEvents() {
-    writeAndReadLastEvents();
-    restoreMajority(fixture.takeBackup());
+  private void takeBackupAndWriteEvent() {
+    backup = fixture.takeBackup();
     fixture.startNodes(fixture.listNodeIds());
-    fixture.writeEvents(new Session(), KEY, 10);
-
-    assertThat(readKey(session).features().getValue("total")).isEqualTo(16L);
+    fixture.writeEvents(session, KEY, 1);
+    fixture.test.timeline.runFor(2 * Timeline.SECOND);
   }
 
   private void restoreMajorityBesideOutdatedNode() {
-    RestoreFixture.Backup survivingState = fixture.takeBackup(List.of(UNRESTORED_ID));
+    takeBackupAndWriteEvent();
+    RestoreFixture.Backup survivingState = fixture.takeBackup(UNRESTORED_IDS);
     writeAndReadLastEvents();
     fixture.stopNodes(RESTORED_IDS);
     restoreMajority(survivingState);
@@ -91,10 +193,28 @@ class MajorityRestoreTest {
         RESTORED_IDS);
   }
 
+  private void emptyNodes(List<Integer> stoppedIds) {
+    stoppedIds.forEach(nodeId -> fixture.getMachine(nodeId).replaceDisk(new SimulatedDisk()));
+    fixture.startNodes(stoppedIds);
+  }
+
   private void writeAndReadLastEvents() {
     fixture.writeEvents(session, KEY, 3);
     fixture.test.timeline.runFor(Timeline.SECOND);
     assertThat(readKey(session).features().getValue("total")).isEqualTo(6L);
+  }
+
+  private void assertBlocked(List<Integer> nodeIds, String remedy) {
+    nodeIds.forEach(id -> assertThat(getGroup(id).getBlockedReason()).contains(CONFLICT, remedy));
+  }
+
+  private void assertRefusedOnce(long expectedTotal) {
+    ReadResult answer = fixture.assertRefusedOnce(fixture.test.connectClient(), session, KEY);
+    assertThat(answer.features().getValue("total")).isEqualTo(expectedTotal);
+  }
+
+  private RaftGroup getGroup(int nodeId) {
+    return fixture.getGroup(nodeId, 0);
   }
 
   private ReadResult readKey(Session readSession) {

@@ -12,7 +12,9 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.raft.RaftGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -79,6 +81,18 @@ final class RestoreFixture implements AutoCloseable {
     test.timeline.runFor(3 * Timeline.SECOND);
   }
 
+  RaftGroup getGroup(int nodeId, int groupId) {
+    return NodeInspector.getGroups(getMachine(nodeId).getProcess().getNode()).stream()
+        .filter(group -> group.getGroupId() == groupId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void recoverNode(int nodeId) {
+    test.cluster.getObserver().trustDisk(getMachine(nodeId).getProcess());
+    test.timeline.runFor(3 * Timeline.SECOND);
+  }
+
   void restartAllNodes() {
     stopNodes(listNodeIds());
     startNodes(listNodeIds());
@@ -93,11 +107,15 @@ final class RestoreFixture implements AutoCloseable {
     stopNodes(stoppedIds);
     return new Backup(
         test.cluster.getMachines().stream().map(machine -> machine.getDisk().copy()).toList(),
-        IntStream.range(
-                ClusterMetadata.METADATA_GROUP,
-                test.cluster.getNewestMetadata().getPartitionCount())
-            .mapToObj(test.cluster.getObserver()::prepareRollback)
-            .toList());
+        prepareRollbacks());
+  }
+
+  /** Returns, by group, the actions that make the observer forget all later entries. */
+  List<Runnable> prepareRollbacks() {
+    return IntStream.range(
+            ClusterMetadata.METADATA_GROUP, test.cluster.getNewestMetadata().getPartitionCount())
+        .mapToObj(test.cluster.getObserver()::prepareRollback)
+        .toList();
   }
 
   /** Replaces the disks of stopped nodes, and forgets what any group has committed since. */
