@@ -126,16 +126,19 @@ final class Endpoint {
   /**
    * Returns how long the node has been unreachable, or -1 if it may only be slow. A ping tells them
    * apart, which this method sends after {@code SUSPECT_TIMEOUT_NANOS} of silence.
+   *
+   * @param comparedAt the send time of a request that another node has answered. A pause of this
+   *     process after that time makes no ping overdue.
    */
-  long measureUnreachableNanos(long now) {
+  long measureUnreachableNanos(long comparedAt) {
     if (!isConnected) {
-      return failure == null ? getUnansweredNanos() : now - failingSince;
+      return failure == null ? getUnansweredNanos() : scheduler.getNow() - failingSince;
     }
     if (getUnansweredNanos() <= SUSPECT_TIMEOUT_NANOS) {
       return -1;
     }
     sendPing();
-    return now >= pingOverdueAt ? getUnansweredNanos() : -1;
+    return comparedAt >= pingOverdueAt ? getUnansweredNanos() : -1;
   }
 
   void flush() {

@@ -275,11 +275,11 @@ final class PartitionWriter {
    * slow gets no second copy. There may be no batch yet, if the attempts that wait for the
    * connection fill the leader's queue.
    */
-  private void forwardIfUnreachable(int followerId) {
+  private void forwardIfUnreachable(int followerId, long probedAt) {
     long now = context.scheduler().getNow();
     int targetId = leaderId;
     Endpoint leader = context.pool().getEndpoint(targetId, profile.isBackfill());
-    long unreachableNanos = leader.measureUnreachableNanos(now);
+    long unreachableNanos = leader.measureUnreachableNanos(probedAt);
     Set<Integer> pendingForwarders = batch == null ? Set.of() : batch.pendingForwarders;
     // A follower may not reach the leader either, so the next one gets a copy after another delay.
     int delayCount = pendingForwarders.size() + (route.forwarderId == NodeAddress.NO_NODE ? 1 : 0);
@@ -309,7 +309,7 @@ final class PartitionWriter {
           onResponse(sentBatch, targetId, response);
           if (response instanceof Response.Written
               && leader.isConnected()
-              && leader.measureUnreachableNanos(context.scheduler().getNow()) >= 0) {
+              && leader.measureUnreachableNanos(now) >= 0) {
             leader.disconnect("the node answers only through node " + followerId);
           }
         });
@@ -317,7 +317,7 @@ final class PartitionWriter {
 
   private void reuseForwarder() {
     if (isActive && context.routing().getReplicas(partition).contains(route.forwarderId)) {
-      forwardIfUnreachable(route.forwarderId);
+      forwardIfUnreachable(route.forwarderId, Scheduler.DISTANT_PAST);
     }
   }
 
@@ -578,6 +578,7 @@ final class PartitionWriter {
 
   private void probeReplicas() {
     Batch probedBatch = batch;
+    long probedAt = context.scheduler().getNow();
     for (int nodeId : context.routing().getReplicas(partition)) {
       boolean awaitsWrite =
           probedBatch == null ? nodeId == leaderId : probedBatch.pendingNodes.contains(nodeId);
@@ -587,13 +588,14 @@ final class PartitionWriter {
             .getEndpoint(nodeId)
             .send(
                 id -> new Request.Inspect(id, partition),
-                response -> onProbeResponse(probedBatch, nodeId, response));
+                response -> onProbeResponse(probedBatch, probedAt, nodeId, response));
       }
     }
     scheduleProbe(1);
   }
 
-  private void onProbeResponse(@Nullable Batch probedBatch, int nodeId, Response response) {
+  private void onProbeResponse(
+      @Nullable Batch probedBatch, long probedAt, int nodeId, Response response) {
     probedNodes.remove(nodeId);
     if (probedBatch != null) {
       probedBatch.termsByNode.remove(nodeId);
@@ -617,7 +619,7 @@ final class PartitionWriter {
         }
       }
       queueFor(status.leaderId());
-      forwardIfUnreachable(nodeId);
+      forwardIfUnreachable(nodeId, probedAt);
     }
   }
 }
