@@ -43,3 +43,12 @@ the last. Sending and answering polls takes 0.035 core a node, apart from the wa
 A released read first needed only the offset. A stalled index that had every record then answered with a bound of 6 s, and the
 read was refused, where it used to wait for the stall's end. The bound was true, so no checker objected; an integration test did.
 A released read now also needs a proof instant at most 100 ms before its arrival.
+
+## A suspension before a poll
+
+A polled answer had no second clock, since it has every acknowledged event. But its bound also covers events that are accepted and commit later. A review found that, and the
+simulator showed a bound of 48 ms without an event that was over 250 ms old. The node now adds the time that it [can have lost](bug-suspensions-hide-a-sources-age.md), unless the leader has no later entry.
+
+## Polls without a leader
+
+Reports also carry the last index. If a majority has no entry beyond the replica's commits, nothing else can have committed. That releases reads during an election, and beside a dead voter.

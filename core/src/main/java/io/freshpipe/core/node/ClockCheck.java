@@ -15,22 +15,38 @@ import org.jspecify.annotations.Nullable;
  * Selects the clocks whose elapsed time the client adds to one read's bound. This node's clock may
  * have stopped since the proof instant, and the client's with it. If at most one machine is
  * suspended at a time, another machine's clock ran meanwhile. See journal/sum-of-two-clocks.md.
+ *
+ * @param isProvenByPoll whether a poll has shown that the answer has all accepted records
  */
-record ClockCheck(ShardContext context, Read request, long arrivalNanos) {
+record ClockCheck(ShardContext context, Read request, long arrivalNanos, boolean isProvenByPoll) {
+  ClockCheck(ShardContext context, Read request, long arrivalNanos) {
+    this(context, request, arrivalNanos, false);
+  }
+
   static Response readClock(ShardContext context, long requestId) {
     return new Response.Clock(
         requestId, context.getNetwork().getIncarnation(), context.getNowNanos());
   }
 
-  /** Returns the instant from which the bound of an answer at {@code watermark} needs clocks. */
+  /** Returns the instant until which this node covers suspensions. The client covers the rest. */
   long findCoveredNanos(Watermark watermark, boolean hasSources) {
-    long coveredNanos =
-        request.latest() && !request.isBeforeEvent()
-            ? arrivalNanos
-            : Math.min(watermark.proofNanos(), arrivalNanos);
+    long proofNanos = getProofNanos(watermark);
+    if (proofNanos < arrivalNanos && request.latest() && !request.isBeforeEvent()) {
+      return Math.min(arrivalNanos, context.getSuspensionBound().findConfirmedNanos());
+    }
     return hasSources
-        ? Math.min(coveredNanos, context.getSuspensionBound().findConfirmedNanos())
-        : coveredNanos;
+        ? Math.min(proofNanos, context.getSuspensionBound().findConfirmedNanos())
+        : proofNanos;
+  }
+
+  /** Returns the age of the proof, with the suspensions until {@code coveredNanos}. */
+  long computeBoundNanos(Watermark watermark, long coveredNanos, long nowNanos) {
+    return watermark.computeBoundNanos(nowNanos)
+        + context.getSuspensionBound().computeMaxLossNanos(getProofNanos(watermark), coveredNanos);
+  }
+
+  private long getProofNanos(Watermark watermark) {
+    return isProvenByPoll ? arrivalNanos : Math.min(watermark.proofNanos(), arrivalNanos);
   }
 
   /** Returns whether an answer would need a second clock only for the ages of its sources. */

@@ -11,12 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * Releases {@code latest} reads after one round trip, by asking the other voters for their commit
- * indexes. Its messages wait for no flush and no disk. A read whose poll fails still gets its proof
- * instant, two or three flushes later. See journal/latest-reads.md.
+ * and last indexes. Its messages wait for no flush and no disk. A read whose poll fails still gets
+ * its proof instant, two or three flushes later. See journal/latest-reads.md.
  */
 final class CommitPoller {
   /** A poll that this many later ones have followed is slower than a proof. */
@@ -31,11 +30,16 @@ final class CommitPoller {
   private long pollCount;
   private long pollAllowedNanos;
 
-  /** {@code readReleaser} takes the offset that the reads from before the poll must reach. */
+  /** Releases the reads from before a poll. */
+  interface ReadReleaser {
+    /** {@code offset} covers all committed records and, with {@code isProof}, all accepted ones. */
+    void releaseReads(long offset, boolean isProof);
+  }
+
   private record PartitionPoll(
       Replica replica,
       long startNanos,
-      LongConsumer readReleaser,
+      ReadReleaser readReleaser,
       Map<Integer, CommitReport> reportsByNode) {}
 
   CommitPoller(ShardContext context, ReplicaSet replicas, CyclePacer pacer) {
@@ -137,11 +141,21 @@ final class CommitPoller {
       // The catalog may be outdated, so the reads wait for a proof.
       return;
     }
+    long ownIndex = replica.getLog().getMark().index();
     OptionalLong index = CommitReport.findCoveringIndex(poll.reportsByNode());
-    if (index.isPresent() && replica.getLog().getMark().index() >= index.getAsLong()) {
+    boolean hasAllCommits =
+        ownIndex >= index.orElse(Long.MAX_VALUE)
+            || (ownIndex >= ownReport.lastIndex()
+                && CommitReport.isCoveredByMajority(
+                    ownIndex, replica.getGroup().getMembership(), poll.reportsByNode()));
+    boolean isProof = CommitReport.provesWatermark(ownIndex, poll.reportsByNode());
+    // The bound of an older proof needs the clock of a second machine.
+    if (isProof
+        || (hasAllCommits
+            && context.getSuspensionBound().findConfirmedNanos() >= poll.startNanos())) {
       polls.remove(report.groupId());
       replica.refreshWatermarks(context.getNowNanos());
-      poll.readReleaser().accept(replica.getLog().getMark().getOffset());
+      poll.readReleaser().releaseReads(replica.getLog().getMark().getOffset(), isProof);
     }
   }
 }

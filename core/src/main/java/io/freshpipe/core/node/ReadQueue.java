@@ -32,7 +32,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a replica's reads from its index, and holds those that must wait for it to advance. */
@@ -185,9 +184,9 @@ final class ReadQueue implements ReadHandler {
    * Returns an action for the {@code latest} reads that wait now. It takes an offset that covers
    * all that they must include, and lets them wait for that instead of a new proof.
    */
-  LongConsumer captureLatestReads() {
+  CommitPoller.ReadReleaser captureLatestReads() {
     List<PendingRead> reads = new ArrayList<>(waitingReads);
-    return offset -> {
+    return (offset, isProof) -> {
       for (PendingRead read : reads) {
         if (read.request().latest() && !hasUnprovenSourceClaim(read) && waitingReads.remove(read)) {
           largeReads.remove(read);
@@ -195,9 +194,9 @@ final class ReadQueue implements ReadHandler {
               new PendingRead(
                   read.request().toSessionRead(offset),
                   read.reply(),
-                  read.minProofNanos() - MAX_POLLED_PROOF_AGE_NANOS,
+                  computeMinPolledProofNanos(read.minProofNanos()),
                   read.deadlineNanos(),
-                  read.clockCheck(),
+                  new ClockCheck(context, read.request(), read.minProofNanos(), isProof),
                   null);
           if (!tryAnswer(released, context.getNowNanos())) {
             waitingReads.add(released);
@@ -205,6 +204,14 @@ final class ReadQueue implements ReadHandler {
         }
       }
     };
+  }
+
+  /** While the log has no leader, its last proof suffices for as long as an answer is fresh. */
+  private long computeMinPolledProofNanos(long arrivalNanos) {
+    return Math.clamp(
+        stages.getLogWatermark().proofNanos() - 1,
+        arrivalNanos - FreshnessBudget.MAX_PROOF_AGE_NANOS + MAX_POLLED_PROOF_AGE_NANOS,
+        arrivalNanos - MAX_POLLED_PROOF_AGE_NANOS);
   }
 
   /** Returns whether only a proof would let the answer reflect a source's earlier report. */
@@ -571,10 +578,11 @@ final class ReadQueue implements ReadHandler {
       long evaluatedAt,
       ByteWriter features,
       long nowNanos) {
-    long boundNanos = watermark.computeBoundNanos(nowNanos);
+
     SourceWatermarks.OldestSource oldestSource = findOldestSource(view, watermark.proofNanos());
 
     long coveredNanos = read.clockCheck().findCoveredNanos(watermark, oldestSource != null);
+    long boundNanos = read.clockCheck().computeBoundNanos(watermark, coveredNanos, nowNanos);
     long sourceAgeNanos =
         oldestSource == null
             ? 0

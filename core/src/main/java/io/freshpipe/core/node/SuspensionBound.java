@@ -107,11 +107,21 @@ final class SuspensionBound {
     if (startNanos >= endNanos) {
       return instant;
     }
+    long lossNanos = computeMaxLossNanos(startNanos, endNanos);
+    return lossNanos == UNKNOWN_NANOS
+        ? SourceInstant.NONE
+        : instant.addOffset(-lossNanos, endNanos);
+  }
+
+  /** Returns the most time that the local clock can have lost, or {@link #UNKNOWN_NANOS}. */
+  long computeMaxLossNanos(long startNanos, long endNanos) {
+    if (startNanos >= endNanos) {
+      return 0;
+    }
     long maxElapsedNanos = computeMaxElapsedNanos(startNanos, endNanos);
     return maxElapsedNanos >= UNKNOWN_NANOS
-        ? SourceInstant.NONE
-        : instant.addOffset(
-            endNanos - startNanos - Watermark.addDriftAllowance(maxElapsedNanos), endNanos);
+        ? UNKNOWN_NANOS
+        : Watermark.addDriftAllowance(maxElapsedNanos) - (endNanos - startNanos);
   }
 
   private long computeMaxElapsedNanos(long startNanos, long endNanos) {

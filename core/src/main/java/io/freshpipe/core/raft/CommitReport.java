@@ -11,7 +11,8 @@ import java.util.OptionalLong;
  *
  * @param voters the group's voters if the replica leads {@code term}; otherwise empty
  */
-public record CommitReport(int groupId, long term, long commitIndex, List<Integer> voters) {
+public record CommitReport(
+    int groupId, long term, long commitIndex, long lastIndex, List<Integer> voters) {
   /**
    * Returns an index that covers all that any replica acknowledged or served before the first
    * report, or empty unless a leader and all of its voters have reported in one term. A majority is
@@ -34,16 +35,52 @@ public record CommitReport(int groupId, long term, long commitIndex, List<Intege
     return OptionalLong.empty();
   }
 
+  /**
+   * Returns whether no entry above {@code index} was committed before the first report, since a
+   * majority of the voters has none. It needs no leader.
+   *
+   * @param membership the one that is committed at {@code index}
+   */
+  public static boolean isCoveredByMajority(
+      long index, Membership membership, Map<Integer, CommitReport> reportsByNode) {
+    int voterCount = 0;
+    for (int voter : membership.voters()) {
+      CommitReport report = reportsByNode.get(voter);
+      voterCount += report != null && report.lastIndex <= index ? 1 : 0;
+    }
+    return voterCount >= membership.getQuorumSize();
+  }
+
+  /**
+   * Returns whether {@code index} covers all that was accepted before the first report: a leader
+   * has no later entry, and a majority of its voters is in its term.
+   */
+  public static boolean provesWatermark(long index, Map<Integer, CommitReport> reportsByNode) {
+    for (CommitReport leader : reportsByNode.values()) {
+      int voterCount = 0;
+      for (int voter : leader.voters) {
+        CommitReport report = reportsByNode.get(voter);
+        voterCount += report != null && report.term == leader.term ? 1 : 0;
+      }
+      if (voterCount > leader.voters.size() / 2 && leader.lastIndex <= index) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(groupId);
     writer.writeVarLong(term);
     writer.writeVarLong(commitIndex);
+    writer.writeVarLong(lastIndex);
     writer.writeList(voters, voter -> writer.writeVarLong(voter));
   }
 
   public static CommitReport readFrom(ByteReader reader) {
     return new CommitReport(
         reader.readVarInt(),
+        reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readList(reader::readVarInt));

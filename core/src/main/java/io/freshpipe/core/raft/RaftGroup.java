@@ -320,11 +320,12 @@ public final class RaftGroup {
       return null;
     }
     if (leadership == null) {
-      return new CommitReport(getGroupId(), getTerm(), commitIndex, List.of());
+      return new CommitReport(getGroupId(), getTerm(), commitIndex, log.getLastIndex(), List.of());
     }
     return commitIndex < Math.max(leadership.getFirstIndex(), log.getMembershipIndex())
         ? null
-        : new CommitReport(getGroupId(), getTerm(), commitIndex, getMembership().voters());
+        : new CommitReport(
+            getGroupId(), getTerm(), commitIndex, log.getLastIndex(), getMembership().voters());
   }
 
   /** Commits what another replica of this term has committed, a flush before it would say so. */

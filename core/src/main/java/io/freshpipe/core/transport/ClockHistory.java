@@ -1,6 +1,7 @@
 package io.freshpipe.core.transport;
 
 import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.protocol.message.Response;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClockHistory {
   /** Exceeds every elapsed time, and a sum of two does not overflow. */
-  public static final long UNKNOWN_NANOS = Long.MAX_VALUE / 4;
+  public static final long UNKNOWN_NANOS = Response.Context.UNPROVEN_BOUND_NANOS;
 
   /** A removed reading leaves a gap of at most its age divided by this. */
   private static final int GAP_DIVISOR = 16;

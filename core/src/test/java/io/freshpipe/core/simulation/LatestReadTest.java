@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.raft.CommitReport;
+import io.freshpipe.core.raft.Membership;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.message.Request;
@@ -45,6 +46,62 @@ class LatestReadTest {
     for (int nodeId : List.of(leaderId, firstId, secondId)) {
       assertThat(readOffset(nodeId, true)).isZero();
     }
+  }
+
+  @Test
+  void boundCoversAnUncommittedWriteFromBeforeASuspension() {
+    List<Integer> nodeIds = List.of(leaderId, firstId, secondId);
+    nodeIds.forEach(nodeId -> getMachine(nodeId).setExtraDiskNanos(SECOND));
+    startWrite();
+    nodes.suspendNodes(List.of(firstId), 250);
+
+    Response.Context answer = readKey(firstId, true);
+
+    assertThat(answer.offset()).isZero();
+    assertThat(answer.boundNanos()).isBetween(250 * MILLISECOND, 400 * MILLISECOND);
+  }
+
+  @Test
+  void followersWithNoUncommittedEntryNeedNoLeader() {
+    startWrite();
+    nodes.cutLinks(List.of(leaderId), List.of(firstId, secondId));
+
+    for (int index = 0; index < 10; index++) {
+      long startNanos = nodes.timeline.getNowNanos();
+      assertThat(readOffset(index % 2 == 0 ? firstId : secondId, true)).isEqualTo(1);
+      assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(10 * MILLISECOND);
+      nodes.timeline.runFor(20 * MILLISECOND);
+    }
+  }
+
+  @Test
+  void followerThatLacksItsPeersEntryReleasesNoRead() {
+    nodes.cutLinks(List.of(secondId), List.of(leaderId));
+    startWrite();
+    Request read = new Request.Read(1, 0, "card", 1, "c-1".getBytes(UTF_8), 0, true, 50);
+
+    assertThat(nodes.sendRequest(secondId, read)).isInstanceOf(Response.Failure.class);
+  }
+
+  @Test
+  void deposedLeaderProvesNothing() {
+    CommitReport leader = new CommitReport(0, 4, 10, 10, List.of(1, 2, 3));
+    CommitReport follower = new CommitReport(0, 4, 9, 9, List.of());
+    CommitReport laterFollower = new CommitReport(0, 5, 10, 10, List.of());
+
+    assertThat(CommitReport.provesWatermark(10, Map.of(1, leader, 2, follower))).isTrue();
+    assertThat(CommitReport.provesWatermark(10, Map.of(1, leader, 2, laterFollower))).isFalse();
+  }
+
+  @Test
+  void lastIndexesOfAMinorityCoverNothing() {
+    CommitReport report = new CommitReport(0, 4, 10, 10, List.of());
+    Membership membership = new Membership(List.of(1, 2, 3), List.of(4), 0);
+
+    assertThat(CommitReport.isCoveredByMajority(10, membership, Map.of(1, report, 4, report)))
+        .isFalse();
+    assertThat(CommitReport.isCoveredByMajority(10, membership, Map.of(1, report, 2, report)))
+        .isTrue();
   }
 
   @Test
@@ -101,15 +158,15 @@ class LatestReadTest {
 
   @Test
   void voterInAnotherTermVoidsThePoll() {
-    CommitReport leader = new CommitReport(0, 4, 10, List.of(1, 2));
+    CommitReport leader = new CommitReport(0, 4, 10, 11, List.of(1, 2));
 
     assertThat(
             CommitReport.findCoveringIndex(
-                Map.of(1, leader, 2, new CommitReport(0, 4, 11, List.of()))))
+                Map.of(1, leader, 2, new CommitReport(0, 4, 11, 11, List.of()))))
         .hasValue(11);
     assertThat(
             CommitReport.findCoveringIndex(
-                Map.of(1, leader, 2, new CommitReport(0, 5, 11, List.of()))))
+                Map.of(1, leader, 2, new CommitReport(0, 5, 11, 11, List.of()))))
         .isEmpty();
   }
 
@@ -137,8 +194,12 @@ class LatestReadTest {
   }
 
   private long readOffset(int nodeId, boolean isLatest) {
+    return readKey(nodeId, isLatest).offset();
+  }
+
+  private Response.Context readKey(int nodeId, boolean isLatest) {
     Request read = new Request.Read(1, 0, "card", 1, "c-1".getBytes(UTF_8), 0, isLatest, 1000);
-    return ((Response.Context) nodes.sendRequest(nodeId, read)).offset();
+    return (Response.Context) nodes.sendRequest(nodeId, read);
   }
 
   private SimulatedMachine getMachine(int nodeId) {

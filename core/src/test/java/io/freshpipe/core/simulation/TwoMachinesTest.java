@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 1 and 2 share a machine, and node 3 has another. */
 class TwoMachinesTest {
@@ -22,9 +21,6 @@ class TwoMachinesTest {
       new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, nodeId -> nodeId == 3 ? 2 : 1);
 
   @Test
-  @ExpectedToFail(
-      value = "for about 1 s after the crash, a latest read takes 23 ms instead of 4 ms",
-      withExceptions = AssertionError.class)
   void readsStayFreshAfterTheOtherMachineCrashes() {
     nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
     nodes.waitUntilReady("card", 1);
