@@ -209,7 +209,12 @@ final class RoutingCache {
             || !newTable.history().containsId(table.history().getCurrentId()));
   }
 
-  /** Replaces a response with a failure if the client must not follow its history. */
+  private static Response expandDelta(Response response, @Nullable RoutingTable base) {
+return response instanceof Response.Routing routing && routing.delta() != null && base != null
+? new Response.Routing(routing.requestId(), routing.clusterTimeMillis(), routing.delta().applyTo(base), routing.confirmed()) : response;
+}
+
+/** Replaces a response with a failure if the client must not follow its history. */
   private Response checkHistory(Endpoint source, Response response) {
     selector.recordResponse(source.getAddress(), response);
     String refusal =
@@ -242,11 +247,12 @@ final class RoutingCache {
       Endpoint source = sources.get(Math.floorMod(queryCount++, sources.size()));
       if (pendingSources.add(source)) {
         long sentAt = scheduler.getNow();
-        long knownVersion = table == null ? -1 : table.metadataVersion();
+        RoutingTable knownTable = table;
+long knownVersion = table == null ? -1 : table.metadataVersion();
         HistoryId knownId = table == null ? null : table.history().getCurrentId();
         source.send(
             id -> new Request.GetRouting(id, knownVersion, knownId),
-            response -> onResponse(source, sentAt, checkHistory(source, response)));
+            response -> onResponse(source, sentAt, checkHistory(source, expandDelta(response, knownTable))));
       }
       queryTimer.scheduleAfter(NEXT_SOURCE_DELAY_NANOS);
     }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.catalog.CatalogDelta;
 import io.freshpipe.core.control.AdminCommand.Apply;
 import io.freshpipe.core.control.AdminCommand.Cancel;
 import io.freshpipe.core.control.AdminCommand.Drain;
@@ -95,19 +96,15 @@ record CommandEffect(
     };
   }
 
-  MetadataDelta toDelta(long commandId, long version, long timeMillis) {
+  MetadataDelta toDelta(long commandId, ClusterMetadata base, long timeMillis) { long version = base.version() + 1;
     return new MetadataDelta(
         version,
         nodes,
-        Map.of(),
-        catalog,
-        Map.of(),
+        Map.of(), null, Map.of(),
         new CommandOutcome(commandId, version, result),
         featureLevel,
         0,
-        featureLevel == 0 ? 0 : timeMillis,
-        null,
-        Map.of());
+        featureLevel == 0 ? 0 : timeMillis, null, Map.of(), catalog == null ? null : CatalogDelta.between(base.catalog(), catalog));
   }
 
   /** Returns a catalog in which {@code view} has another state. */

@@ -103,11 +103,11 @@ final class CommandQueue {
         CommandEffect effect = evaluateCommand(command, metadata, timeMillis);
         return effect == null
             ? null
-            : effect.toDelta(commandId, metadata.version() + 1, timeMillis);
+            : effect.toDelta(commandId, metadata, timeMillis);
       }
       if (nowNanos - command.receivedNanos > CATCH_UP_TIMEOUT_NANOS) {
         return CommandEffect.changeNothing(Status.CONFLICT, lag)
-            .toDelta(commandId, metadata.version() + 1, timeMillis);
+            .toDelta(commandId, metadata, timeMillis);
       }
     }
     return null;

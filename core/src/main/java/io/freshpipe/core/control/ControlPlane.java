@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.control.ControlMessage.AdminReply;
 import io.freshpipe.core.control.ControlMessage.AdminRequest;
@@ -256,7 +257,12 @@ public final class ControlPlane {
     return store.getMetadata();
   }
 
-  /**
+  /** Returns an earlier version, or null unless it is recent and has {@code historyId}. */
+public @Nullable ClusterMetadata findEarlierMetadata(long version, @Nullable HistoryId historyId) {
+return store.findEarlierVersion(version, historyId);
+}
+
+/**
    * Returns whether this node has, since it started, reached a version that a metadata leader
    * announced. Until then its metadata may come from an outdated cache.
    */

@@ -208,7 +208,7 @@ final class Controller {
       Catalog catalog =
           CatalogMigration.migrateCatalog(metadata.catalog(), metadata.secondLevelTimeMillis());
       delta =
-          new MetadataDelta(metadata.version() + 1, List.of(), Map.of(), catalog, Map.of(), null);
+          MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
     }
     // Horizons precede commands, so that an apply after an upgrade finds one.
     if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {
@@ -218,7 +218,7 @@ final class Controller {
       }
       if (catalog != null) {
         delta =
-            new MetadataDelta(metadata.version() + 1, List.of(), Map.of(), catalog, Map.of(), null);
+            MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
       }
     }
     return delta == null ? commands.createDelta(metadata, timeMillis, nowNanos) : delta;
@@ -235,6 +235,6 @@ final class Controller {
   }
 
   private Heartbeat createHeartbeat() {
-    return new Heartbeat(term, round, progress.copyCounts(), progress.collectCompleteTotals());
+    return new Heartbeat(term, round, progress.collectUnstoredCounts(Objects.requireNonNull(store.getMetadata())), progress.collectCompleteTotals());
   }
 }

@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.catalog.CatalogDelta;
+import java.util.Objects;
 import io.freshpipe.core.restore.RecordedStart;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ClusterHistory;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes added and changed nodes
  * @param placements changed placements, by group id
- * @param catalog the new catalog, or null if it is unchanged
+ * @param catalog the whole new catalog, in a delta from before release 0.3.0
  * @param featureLevel the new feature level, or 0 if it is unchanged
  * @param skippedVersionCount how far the resulting version is above {@code version}, in a delta
  *     from before release 0.3.0
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     corrected {@link ClusterMetadata#secondLevelTimeMillis}; or 0
  * @param history the new history, or null if it is unchanged
  * @param recordedStarts changed starts, by partition
+ * @param catalogDelta null if the catalog is unchanged
  */
 record MetadataDelta(
     long version,
@@ -37,45 +40,25 @@ record MetadataDelta(
     long skippedVersionCount,
     long featureLevelTimeMillis,
     @Nullable ClusterHistory history,
-    Map<Integer, RecordedStart> recordedStarts) {
+    Map<Integer, RecordedStart> recordedStarts, @Nullable CatalogDelta catalogDelta) {
   static final int MAX_RECENT_COMMAND_COUNT = 64;
 
-  MetadataDelta(
-      long version,
-      List<NodeEntry> nodes,
-      Map<Integer, Placement> placements,
-      @Nullable Catalog catalog,
-      Map<Integer, Long> replayedEventCounts,
-      @Nullable CommandOutcome outcome,
-      int featureLevel) {
-    this(
-        version,
-        nodes,
-        placements,
-        catalog,
-        replayedEventCounts,
-        outcome,
-        featureLevel,
-        0,
-        0,
-        null,
-        Map.of());
-  }
+  MetadataDelta(long version, List<NodeEntry> nodes, Map<Integer, Placement> placements, @Nullable CatalogDelta catalogDelta, Map<Integer, Long> replayedEventCounts, @Nullable CommandOutcome outcome, int featureLevel) {
+this(version, nodes, placements, null, replayedEventCounts, outcome, featureLevel, 0, 0, null, Map.of(), catalogDelta);
+}
 
-  MetadataDelta(
-      long version,
-      List<NodeEntry> nodes,
-      Map<Integer, Placement> placements,
-      @Nullable Catalog catalog,
-      Map<Integer, Long> replayedEventCounts,
-      @Nullable CommandOutcome outcome) {
-    this(version, nodes, placements, catalog, replayedEventCounts, outcome, 0);
-  }
+MetadataDelta(long version, List<NodeEntry> nodes, Map<Integer, Placement> placements, @Nullable CatalogDelta catalogDelta, Map<Integer, Long> replayedEventCounts, @Nullable CommandOutcome outcome) {
+this(version, nodes, placements, catalogDelta, replayedEventCounts, outcome, 0);
+}
+
+static MetadataDelta createCatalogDelta(ClusterMetadata base, Catalog catalog, Map<Integer, Long> replayedEventCounts) {
+return new MetadataDelta(base.version() + 1, List.of(), Map.of(), CatalogDelta.between(base.catalog(), catalog), replayedEventCounts, null);
+}
 
   static MetadataDelta createHistoryDelta(
       long version, @Nullable ClusterHistory history, Map<Integer, RecordedStart> starts) {
     return new MetadataDelta(
-        version, List.of(), Map.of(), null, Map.of(), null, 0, 0, 0, history, starts);
+        version, List.of(), Map.of(), null, Map.of(), null, 0, 0, 0, history, starts, null);
   }
 
   /** Ignores the restore epoch, since a restored log holds deltas from before the restore. */
@@ -88,7 +71,7 @@ record MetadataDelta(
       throw new IllegalArgumentException(
           "delta version " + version + " does not follow metadata version " + base.version());
     }
-    Catalog newCatalog = catalog == null ? base.catalog() : catalog;
+    Catalog newCatalog = catalogDelta == null ? Objects.requireNonNullElse(catalog, base.catalog()) : catalogDelta.applyTo(base.catalog());
     Map<Integer, Long> newCounts = new TreeMap<>(base.replayedEventCounts());
     newCounts.putAll(replayedEventCounts);
     newCounts.keySet().removeIf(viewId -> newCatalog.findView(viewId) == null);

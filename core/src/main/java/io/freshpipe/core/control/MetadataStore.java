@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.core.control.ControlMessage.Deltas;
 import io.freshpipe.core.control.ControlMessage.Snapshot;
 import io.freshpipe.core.raft.LogEntry;
@@ -21,7 +22,9 @@ final class MetadataStore {
   private static final int COMPACTION_ENTRY_COUNT = 128;
 
   private final ArrayDeque<MetadataDelta> recentDeltas = new ArrayDeque<>();
-  private @Nullable ClusterMetadata metadata;
+  // The version to which each of those was applied. They share all unchanged objects.
+private final ArrayDeque<ClusterMetadata> recentBases = new ArrayDeque<>();
+private @Nullable ClusterMetadata metadata;
   private @Nullable RaftGroup appliedGroup;
   private long appliedIndex;
   private int storedEpoch;
@@ -55,10 +58,11 @@ final class MetadataStore {
   /** Applies a committed delta if it has the next version. */
   void applyDelta(MetadataDelta delta) {
     if (metadata != null && delta.followsVersion(metadata.version())) {
-      metadata = delta.applyTo(metadata);
+      recentBases.addLast(metadata);
+metadata = delta.applyTo(metadata);
       recentDeltas.addLast(delta);
       if (recentDeltas.size() > MAX_RETAINED_DELTA_COUNT) {
-        recentDeltas.removeFirst();
+        recentDeltas.removeFirst(); recentBases.removeFirst();
       }
     }
   }
@@ -72,22 +76,23 @@ final class MetadataStore {
       metadata =
           snapshot.withRestoreEpoch(
               Math.max(ownEpoch, MetadataVersions.getRestoreEpoch(snapshot.version())));
-      recentDeltas.clear();
+      recentDeltas.clear(); recentBases.clear();
     }
   }
 
-  /** Returns what a node at {@code peerVersion} lacks, or null if it lacks nothing. */
+  /** Returns an earlier version, or null unless it is recent and has {@code historyId}. */
+@Nullable ClusterMetadata findEarlierVersion(long version, @Nullable HistoryId historyId) {
+return recentBases.stream().filter(base -> base.version() == version && base.history().getCurrentId().equals(historyId)).findFirst().orElse(null);
+}
+
+/** Returns what a node at {@code peerVersion} lacks, or null if it lacks nothing. */
   @Nullable ControlMessage createUpdate(long peerVersion) {
     if (metadata == null || peerVersion >= metadata.version()) {
       return null;
     }
     List<MetadataDelta> deltas =
         recentDeltas.stream().dropWhile(delta -> !delta.followsVersion(peerVersion)).toList();
-    if (deltas.isEmpty()) {
-      return new Snapshot(metadata);
-    }
-    // Each change of the catalog holds all of it, and the event loop encodes the message.
-    return deltas.stream().filter(delta -> delta.catalog() != null).count() > 1
+    return deltas.isEmpty()
         ? new Snapshot(metadata)
         : new Deltas(deltas, metadata.history());
   }

@@ -81,7 +81,7 @@ final class ReadinessTracker {
                         ? view.withState(ViewState.READY, null)
                         : view)
             .toList();
-    return createDelta(metadata, catalog.withViews(views), eventCounts);
+    return MetadataDelta.createCatalogDelta(metadata, catalog.withViews(views), eventCounts);
   }
 
   /** Returns a delta that fails an unfinished version that a node cannot build, or null. */
@@ -95,18 +95,14 @@ final class ReadinessTracker {
           Catalog catalog =
               CommandEffect.changeViewState(metadata.catalog(), view, ViewState.FAILED, failure);
           int viewId = report.viewId();
-          return createDelta(metadata, catalog, Map.of(viewId, progress.raiseCount(viewId, 0)));
+          return MetadataDelta.createCatalogDelta(metadata, catalog, Map.of(viewId, progress.raiseCount(viewId, 0)));
         }
       }
     }
     return null;
   }
 
-  private static MetadataDelta createDelta(
-      ClusterMetadata metadata, Catalog catalog, Map<Integer, Long> eventCounts) {
-    return new MetadataDelta(
-        metadata.version() + 1, List.of(), Map.of(), catalog, eventCounts, null);
-  }
+  
 
   /** Returns whether fresh reports show that every partition serves the group {@code viewId}. */
   boolean isConfirmed(int viewId, ClusterMetadata metadata, long nowNanos) {

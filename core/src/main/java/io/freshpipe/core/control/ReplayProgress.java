@@ -41,10 +41,12 @@ final class ReplayProgress {
     }
   }
 
-  /** Returns a copy of the counts, by view id. */
-  Map<Integer, Long> copyCounts() {
-    return new TreeMap<>(replayedEventCounts);
-  }
+  /** Returns, by view id, the counts that {@code metadata} does not hold. */
+Map<Integer, Long> collectUnstoredCounts(ClusterMetadata metadata) {
+Map<Integer, Long> counts = new TreeMap<>(replayedEventCounts);
+counts.entrySet().removeIf(count -> count.getValue() <= metadata.replayedEventCounts().getOrDefault(count.getKey(), 0L));
+return counts;
+}
 
   /** Returns, by view id, the total event counts to which every partition has contributed. */
   Map<Integer, Long> collectCompleteTotals() {

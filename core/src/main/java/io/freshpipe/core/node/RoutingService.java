@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.control.RoutingUpdates;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -30,7 +31,8 @@ final class RoutingService {
   private final ShardContext context;
   private final ControlPlane control;
   private final ReplicaSet replicaSet;
-  private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
+  private final RoutingUpdates updates = new RoutingUpdates();
+private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
   private final Queue<Confirmation> confirmations = new ArrayDeque<>();
 
   private record Confirmation(Consumer<Boolean> reply, long arrivalNanos) {}
@@ -134,11 +136,9 @@ final class RoutingService {
         metadata.version() > request.knownMetadataVersion()
             || (request.knownHistoryId() != null
                 && !metadata.history().getCurrentId().equals(request.knownHistoryId()));
-    return new Response.Routing(
-        request.requestId(),
-        context.getClusterClock().getTimeMillis(),
-        isTableOutdated ? metadata.toRoutingTable() : null,
-        isConfirmed());
+    ClusterMetadata base = isTableOutdated ? control.findEarlierMetadata(request.knownMetadataVersion(), request.knownHistoryId()) : null;
+return new Response.Routing(request.requestId(), context.getClusterClock().getTimeMillis(),
+isTableOutdated && base == null ? updates.getTable(metadata) : null, isConfirmed(), base == null ? null : updates.getDelta(base, metadata));
   }
 
   private Response createRefusal(GetRouting request, String problem) {

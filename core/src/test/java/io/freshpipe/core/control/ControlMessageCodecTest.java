@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.catalog.CatalogDelta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,7 +30,7 @@ class ControlMessageCodecTest {
             2,
             List.of(new NodeEntry(TestNodes.createNode(9, 2, 2), NodeState.DRAINING)),
             Map.of(ClusterMetadata.METADATA_GROUP, moving, 0, moving),
-            effect.catalog(),
+            CatalogDelta.between(initial.catalog(), effect.catalog()),
             Map.of(1, 7L),
             new CommandOutcome(-5, 2, effect.result()));
     ClusterMetadata metadata = delta.applyTo(initial);

@@ -1,25 +1,59 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
-
-import io.freshpipe.protocol.catalog.Catalog;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.protocol.message.Response;
+import java.util.Map;
+import io.freshpipe.protocol.message.RoutingTable;
+import java.util.List;
 class MetadataUpdateTest {
   @Test
-  void updateHoldsAtMostOneCatalog() {
-    MetadataStore store = new MetadataStore(new TestCluster(3, 3, 1).initialMetadata);
-    for (int change = 0; change < 2; change++) {
-      store.applyDelta(
-          new MetadataDelta(
-              store.getVersion() + 1, List.of(), Map.of(), Catalog.EMPTY, Map.of(), null));
-    }
+  void oneMoveSendsAClientFewBytesAtAnyClusterSize() {
+    ClusterMetadata base = TestNodes.createMetadata(1000, 20_000, 1000, 3);
+    Placement moved = base.getPlacement(7).withTarget(List.of(8, 9, 500), 2);
+    ClusterMetadata target = new MetadataDelta(2, List.of(), Map.of(7, moved), null, Map.of(), null).applyTo(base);
 
-    assertThat(store.createUpdate(store.getVersion() - 1))
-        .isInstanceOf(ControlMessage.Deltas.class);
-    assertThat(store.createUpdate(store.getVersion() - 2))
-        .isEqualTo(new ControlMessage.Snapshot(store.getMetadata()));
+    assertThat(encodeDelta(base, target)).hasSizeLessThan(100);
+    assertDeltaGivesTable(base, target);
+  }
+
+  @Test
+  void deltaBetweenAnyTwoVersionsGivesTheFullTable() {
+    TestCluster cluster = new TestCluster(4, 8, 1);
+    cluster.runCommand(cluster.getLeader(), AdminCommandTest.createApply(1));
+    cluster.runCommand(cluster.getLeader(), AdminCommandTest.createApply(2));
+    cluster.startEmptyNode(TestNodes.createNode(5, "machine-5", "zone-5"), TestNodes.CLUSTER_ID);
+    cluster.runCommand(cluster.getLeader(), new AdminCommand.Drain(cluster.getNonMember().getNodeId() - 1));
+    String viewName = cluster.getMetadata().catalog().views().getFirst().definition().name();
+    cluster.runCommand(cluster.getLeader(), new AdminCommand.Drop(viewName, 2));
+    cluster.runFor(5000);
+
+    assertThat(cluster.getMetadata().catalog().views()).hasSize(1);
+    assertThat(cluster.getMetadata().getAddresses()).hasSize(4);
+    for (ClusterMetadata base : cluster.metadataByVersion.values()) {
+      cluster.metadataByVersion.values().stream()
+          .filter(target -> target.version() > base.version())
+          .forEach(target -> assertDeltaGivesTable(base, target));
+    }
+  }
+
+  private static void assertDeltaGivesTable(ClusterMetadata base, ClusterMetadata target) {
+    var routing = (Response.Routing) WireCodec.readResponse(new ByteReader(encodeDelta(base, target)));
+    assertThat(routing.delta().applyTo(transmitTable(base))).isEqualTo(transmitTable(target));
+  }
+
+  private static byte[] encodeDelta(ClusterMetadata base, ClusterMetadata target) {
+    ByteWriter writer = new ByteWriter();
+    WireCodec.writeResponse(new Response.Routing(1, 0, null, true, new RoutingUpdates().getDelta(base, target)), writer);
+    return writer.toByteArray();
+  }
+
+  private static RoutingTable transmitTable(ClusterMetadata metadata) {
+    ByteWriter writer = new ByteWriter();
+    WireCodec.writeRoutingTable(metadata.toRoutingTable(), writer);
+    return WireCodec.readRoutingTable(new ByteReader(writer.toByteArray()));
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.AdminResult.Status;
@@ -346,7 +347,7 @@ final class VersionRulesTest {
 
   private void setCatalog(Catalog catalog) {
     metadata =
-        new MetadataDelta(metadata.version() + 1, List.of(), Map.of(), catalog, Map.of(), null)
+        MetadataDelta.createCatalogDelta(metadata, Objects.requireNonNullElse(catalog, metadata.catalog()), Map.of())
             .applyTo(metadata);
   }
 }

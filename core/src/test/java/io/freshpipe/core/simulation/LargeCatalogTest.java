@@ -90,9 +90,7 @@ class LargeCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each change of the catalog sends all of it to every node's event loop",
-      withExceptions = CatalogResentException.class)
+  
   void changeOfOneViewDoesNotSendTheOthers() {
     long smallCatalogBytes = measureApplyBytes("first");
     test.applyPipeline(
@@ -101,9 +99,7 @@ class LargeCatalogTest {
 
     long largeCatalogBytes = measureApplyBytes("last");
 
-    if (largeCatalogBytes > 3 * smallCatalogBytes) {
-      throw new CatalogResentException(largeCatalogBytes + " bytes, after " + smallCatalogBytes);
-    }
+    assertThat(largeCatalogBytes).isLessThanOrEqualTo(3 * smallCatalogBytes);
   }
 
   @Test
@@ -136,13 +132,7 @@ class LargeCatalogTest {
     assertThat(compiler.runSlice()).isNotNull();
   }
 
-  private static final class CatalogResentException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    CatalogResentException(String message) {
-      super(message);
-    }
-  }
+  
 
   /** Returns what all nodes send until a new view is {@code READY}. */
   private long measureApplyBytes(String view) {

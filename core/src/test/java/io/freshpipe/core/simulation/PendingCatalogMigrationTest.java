@@ -53,7 +53,8 @@ class PendingCatalogMigrationTest {
       Request read = new Request.Read(1, 0, "card", 2, new byte[] {'c'}, 0, false, 0);
       assertThat(directed.sendRequest(nodeId, read)).isNotInstanceOf(Response.Context.class);
 
-      applyVersion(directed, 3);
+      // Like the migration, a new field sends the stream to every node.
+directed.applyPipeline(1, PIPELINE.replace("VERSION", "3").replace("card: string", "card: string, fee: long"));
 
       directed.waitUntil(() -> node.findUnreadyReason() == null);
       assertThat(directed.sendRequest(nodeId, read)).isInstanceOf(Response.Context.class);

@@ -17,10 +17,13 @@ public sealed interface Response {
    * @param table null unless it is newer than the client's, or has another history id
    * @param confirmed whether the node is in contact with a metadata leader; if not, a name that its
    *     catalog lacks may still exist
+   * @param delta replaces {@code table} if the node still has the version that the request names
    */
-  record Routing(
-      long requestId, long clusterTimeMillis, @Nullable RoutingTable table, boolean confirmed)
-      implements Response {
+record Routing(long requestId, long clusterTimeMillis, @Nullable RoutingTable table, boolean confirmed, @Nullable RoutingDelta delta) implements Response {
+public Routing(long requestId, long clusterTimeMillis, @Nullable RoutingTable table, boolean confirmed) {
+this(requestId, clusterTimeMillis, table, confirmed, null);
+}
+
     public Routing(long requestId, long clusterTimeMillis, @Nullable RoutingTable table) {
       this(requestId, clusterTimeMillis, table, true);
     }

@@ -286,8 +286,9 @@ public final class WireCodec {
   private static Response readRouting(long requestId, ByteReader reader) {
     long clusterTimeMillis = reader.readVarLong();
     RoutingTable table = reader.readBoolean() ? readRoutingTable(reader) : null;
-    boolean isConfirmed = !reader.seekField(ROUTING_UNCONFIRMED_TAG);
-    return new Response.Routing(requestId, clusterTimeMillis, table, isConfirmed);
+    RoutingDelta delta = reader.readBoolean() ? RoutingDelta.readFrom(reader) : null;
+boolean isConfirmed = !reader.seekField(ROUTING_UNCONFIRMED_TAG);
+    return new Response.Routing(requestId, clusterTimeMillis, table, isConfirmed, delta);
   }
 
   private static void writeRequiredFields(Response response, ByteWriter writer) {
@@ -331,6 +332,9 @@ public final class WireCodec {
       if (table != null) {
         writeRoutingTable(table, writer);
       }
+RoutingDelta delta = routing.delta();
+writer.writeBoolean(delta != null);
+if (delta != null) { delta.writeTo(writer); }
     }
   }
 

@@ -1,0 +1,59 @@
+package io.freshpipe.protocol.catalog;
+
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.function.Function;
+/**
+ * The difference between two catalogs.
+ *
+ * @param streams the added and changed ones, as are {@code views} and {@code groups}
+ * @param droppedVersions the added ones
+ * @param mergedVersionIndexes the indexes of the dropped versions that only the old catalog has
+ * @param regrouping that of the new catalog
+ */
+public record CatalogDelta(
+    List<StreamSchema> streams,
+    List<Integer> removedStreamIds,
+    List<ViewEntry> views,
+    List<Integer> removedViewIds,
+    List<FeatureGroup> groups,
+    List<Catalog.DroppedVersion> droppedVersions,
+    List<Integer> mergedVersionIndexes,
+    int nextViewId,
+    int nextStreamId,
+    @Nullable Regrouping regrouping) {
+
+  public static CatalogDelta between(Catalog base, Catalog target) { Set<Catalog.DroppedVersion> keptVersions = new HashSet<>(target.droppedVersions());
+    return new CatalogDelta(
+        KeyedLists.findChanged(base.streams(), target.streams(), StreamSchema::id),
+        KeyedLists.findRemovedKeys(base.streams(), target.streams(), StreamSchema::id),
+        KeyedLists.findChanged(base.views(), target.views(), CatalogDelta::getViewId),
+        KeyedLists.findRemovedKeys(base.views(), target.views(), CatalogDelta::getViewId),
+        KeyedLists.findChanged(base.groups(), target.groups(), CatalogDelta::getGroupId),
+        KeyedLists.findChanged(base.droppedVersions(), target.droppedVersions(), Function.identity()),
+        IntStream.range(0, base.droppedVersions().size()).filter(index -> !keptVersions.contains(base.droppedVersions().get(index))).boxed().toList(),
+        target.nextViewId(),
+        target.nextStreamId(),
+        target.regrouping());
+  }
+
+  public Catalog applyTo(Catalog base) {
+    return new Catalog(
+        KeyedLists.merge(base.streams(), streams, removedStreamIds, StreamSchema::id),
+        KeyedLists.merge(base.views(), views, removedViewIds, CatalogDelta::getViewId),
+        nextViewId,
+        nextStreamId,
+        KeyedLists.merge(base.groups(), groups, List.of(), CatalogDelta::getGroupId),
+        // Ranges replace the oldest reservations, so they come first.
+KeyedLists.merge(base.droppedVersions(), droppedVersions, mergedVersionIndexes.stream().map(base.droppedVersions()::get).toList(), Function.identity()).stream().sorted(Comparator.comparing(dropped -> dropped.firstVersion() == null)).toList(),
+        regrouping);
+  }
+
+  private static int getViewId(ViewEntry view) { return view.definition().id(); }
+
+  private static int getGroupId(FeatureGroup group) { return group.definition().id(); }
+}
