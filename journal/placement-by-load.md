@@ -37,3 +37,11 @@ The effect on read latency was not measured on real machines.
 - The limit of 8 moves a node made most of a dead node's partitions wait on two voters for other partitions' old history.
   Those replacements are now exempt.
 - The cost of the 10-minute delay is 9 more minutes on two replicas after a real loss. `drain` skips it.
+
+## Reads, and a faster reaction
+
+On 100 machines, the busiest partition caused 29,641 late decisions. Its weight omitted its 4,800 reads a second, and first changed after 15 minutes.
+Replicas now report their read rates. A read took about 45 µs on one replica, and a record 3.7 µs on each of three, so a read counts as 4 records.
+
+One short period for all changes would move history for every wave of traffic. So only a large change takes 80 s. Each partition keeps the length and the
+smallest value of its current deviation; a window of 45 samples would take 7 MB for 20,000 partitions.

@@ -210,11 +210,16 @@ final class RoutingCache {
   }
 
   private static Response expandDelta(Response response, @Nullable RoutingTable base) {
-return response instanceof Response.Routing routing && routing.delta() != null && base != null
-? new Response.Routing(routing.requestId(), routing.clusterTimeMillis(), routing.delta().applyTo(base), routing.confirmed()) : response;
-}
+    return response instanceof Response.Routing routing && routing.delta() != null && base != null
+        ? new Response.Routing(
+            routing.requestId(),
+            routing.clusterTimeMillis(),
+            routing.delta().applyTo(base),
+            routing.confirmed())
+        : response;
+  }
 
-/** Replaces a response with a failure if the client must not follow its history. */
+  /** Replaces a response with a failure if the client must not follow its history. */
   private Response checkHistory(Endpoint source, Response response) {
     selector.recordResponse(source.getAddress(), response);
     String refusal =
@@ -248,11 +253,13 @@ return response instanceof Response.Routing routing && routing.delta() != null &
       if (pendingSources.add(source)) {
         long sentAt = scheduler.getNow();
         RoutingTable knownTable = table;
-long knownVersion = table == null ? -1 : table.metadataVersion();
+        long knownVersion = table == null ? -1 : table.metadataVersion();
         HistoryId knownId = table == null ? null : table.history().getCurrentId();
         source.send(
             id -> new Request.GetRouting(id, knownVersion, knownId),
-            response -> onResponse(source, sentAt, checkHistory(source, expandDelta(response, knownTable))));
+            response ->
+                onResponse(
+                    source, sentAt, checkHistory(source, expandDelta(response, knownTable))));
       }
       queryTimer.scheduleAfter(NEXT_SOURCE_DELAY_NANOS);
     }

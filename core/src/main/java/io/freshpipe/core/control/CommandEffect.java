@@ -1,6 +1,5 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.catalog.CatalogDelta;
 import io.freshpipe.core.control.AdminCommand.Apply;
 import io.freshpipe.core.control.AdminCommand.Cancel;
 import io.freshpipe.core.control.AdminCommand.Drain;
@@ -24,6 +23,7 @@ import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
+import io.freshpipe.protocol.catalog.CatalogDelta;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -96,15 +96,21 @@ record CommandEffect(
     };
   }
 
-  MetadataDelta toDelta(long commandId, ClusterMetadata base, long timeMillis) { long version = base.version() + 1;
+  MetadataDelta toDelta(long commandId, ClusterMetadata base, long timeMillis) {
+    long version = base.version() + 1;
     return new MetadataDelta(
         version,
         nodes,
-        Map.of(), null, Map.of(),
+        Map.of(),
+        null,
+        Map.of(),
         new CommandOutcome(commandId, version, result),
         featureLevel,
         0,
-        featureLevel == 0 ? 0 : timeMillis, null, Map.of(), catalog == null ? null : CatalogDelta.between(base.catalog(), catalog));
+        featureLevel == 0 ? 0 : timeMillis,
+        null,
+        Map.of(),
+        catalog == null ? null : CatalogDelta.between(base.catalog(), catalog));
   }
 
   /** Returns a catalog in which {@code view} has another state. */

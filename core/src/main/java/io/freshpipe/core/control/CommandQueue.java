@@ -101,9 +101,7 @@ final class CommandQueue {
       }
       if (lag == null) {
         CommandEffect effect = evaluateCommand(command, metadata, timeMillis);
-        return effect == null
-            ? null
-            : effect.toDelta(commandId, metadata, timeMillis);
+        return effect == null ? null : effect.toDelta(commandId, metadata, timeMillis);
       }
       if (nowNanos - command.receivedNanos > CATCH_UP_TIMEOUT_NANOS) {
         return CommandEffect.changeNothing(Status.CONFLICT, lag)

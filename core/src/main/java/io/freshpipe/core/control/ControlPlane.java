@@ -1,6 +1,5 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.control.ControlMessage.AdminReply;
 import io.freshpipe.core.control.ControlMessage.AdminRequest;
@@ -25,6 +24,7 @@ import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
@@ -258,11 +258,12 @@ public final class ControlPlane {
   }
 
   /** Returns an earlier version, or null unless it is recent and has {@code historyId}. */
-public @Nullable ClusterMetadata findEarlierMetadata(long version, @Nullable HistoryId historyId) {
-return store.findEarlierVersion(version, historyId);
-}
+  public @Nullable ClusterMetadata findEarlierMetadata(
+      long version, @Nullable HistoryId historyId) {
+    return store.findEarlierVersion(version, historyId);
+  }
 
-/**
+  /**
    * Returns whether this node has, since it started, reached a version that a metadata leader
    * announced. Until then its metadata may come from an outdated cache.
    */

@@ -207,8 +207,7 @@ final class Controller {
     if (delta == null && CatalogMigration.isPending(metadata.catalog())) {
       Catalog catalog =
           CatalogMigration.migrateCatalog(metadata.catalog(), metadata.secondLevelTimeMillis());
-      delta =
-          MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
+      delta = MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
     }
     // Horizons precede commands, so that an apply after an upgrade finds one.
     if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {
@@ -217,8 +216,7 @@ final class Controller {
         catalog = regrouper.advanceRegrouping(metadata, timeMillis, nowNanos);
       }
       if (catalog != null) {
-        delta =
-            MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
+        delta = MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
       }
     }
     return delta == null ? commands.createDelta(metadata, timeMillis, nowNanos) : delta;
@@ -235,6 +233,10 @@ final class Controller {
   }
 
   private Heartbeat createHeartbeat() {
-    return new Heartbeat(term, round, progress.collectUnstoredCounts(Objects.requireNonNull(store.getMetadata())), progress.collectCompleteTotals());
+    return new Heartbeat(
+        term,
+        round,
+        progress.collectUnstoredCounts(Objects.requireNonNull(store.getMetadata())),
+        progress.collectCompleteTotals());
   }
 }

@@ -1,14 +1,14 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.catalog.CatalogDelta;
-import java.util.Objects;
 import io.freshpipe.core.restore.RecordedStart;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.CatalogDelta;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,20 +40,53 @@ record MetadataDelta(
     long skippedVersionCount,
     long featureLevelTimeMillis,
     @Nullable ClusterHistory history,
-    Map<Integer, RecordedStart> recordedStarts, @Nullable CatalogDelta catalogDelta) {
+    Map<Integer, RecordedStart> recordedStarts,
+    @Nullable CatalogDelta catalogDelta) {
   static final int MAX_RECENT_COMMAND_COUNT = 64;
 
-  MetadataDelta(long version, List<NodeEntry> nodes, Map<Integer, Placement> placements, @Nullable CatalogDelta catalogDelta, Map<Integer, Long> replayedEventCounts, @Nullable CommandOutcome outcome, int featureLevel) {
-this(version, nodes, placements, null, replayedEventCounts, outcome, featureLevel, 0, 0, null, Map.of(), catalogDelta);
-}
+  MetadataDelta(
+      long version,
+      List<NodeEntry> nodes,
+      Map<Integer, Placement> placements,
+      @Nullable CatalogDelta catalogDelta,
+      Map<Integer, Long> replayedEventCounts,
+      @Nullable CommandOutcome outcome,
+      int featureLevel) {
+    this(
+        version,
+        nodes,
+        placements,
+        null,
+        replayedEventCounts,
+        outcome,
+        featureLevel,
+        0,
+        0,
+        null,
+        Map.of(),
+        catalogDelta);
+  }
 
-MetadataDelta(long version, List<NodeEntry> nodes, Map<Integer, Placement> placements, @Nullable CatalogDelta catalogDelta, Map<Integer, Long> replayedEventCounts, @Nullable CommandOutcome outcome) {
-this(version, nodes, placements, catalogDelta, replayedEventCounts, outcome, 0);
-}
+  MetadataDelta(
+      long version,
+      List<NodeEntry> nodes,
+      Map<Integer, Placement> placements,
+      @Nullable CatalogDelta catalogDelta,
+      Map<Integer, Long> replayedEventCounts,
+      @Nullable CommandOutcome outcome) {
+    this(version, nodes, placements, catalogDelta, replayedEventCounts, outcome, 0);
+  }
 
-static MetadataDelta createCatalogDelta(ClusterMetadata base, Catalog catalog, Map<Integer, Long> replayedEventCounts) {
-return new MetadataDelta(base.version() + 1, List.of(), Map.of(), CatalogDelta.between(base.catalog(), catalog), replayedEventCounts, null);
-}
+  static MetadataDelta createCatalogDelta(
+      ClusterMetadata base, Catalog catalog, Map<Integer, Long> replayedEventCounts) {
+    return new MetadataDelta(
+        base.version() + 1,
+        List.of(),
+        Map.of(),
+        CatalogDelta.between(base.catalog(), catalog),
+        replayedEventCounts,
+        null);
+  }
 
   static MetadataDelta createHistoryDelta(
       long version, @Nullable ClusterHistory history, Map<Integer, RecordedStart> starts) {
@@ -71,7 +104,10 @@ return new MetadataDelta(base.version() + 1, List.of(), Map.of(), CatalogDelta.b
       throw new IllegalArgumentException(
           "delta version " + version + " does not follow metadata version " + base.version());
     }
-    Catalog newCatalog = catalogDelta == null ? Objects.requireNonNullElse(catalog, base.catalog()) : catalogDelta.applyTo(base.catalog());
+    Catalog newCatalog =
+        catalogDelta == null
+            ? Objects.requireNonNullElse(catalog, base.catalog())
+            : catalogDelta.applyTo(base.catalog());
     Map<Integer, Long> newCounts = new TreeMap<>(base.replayedEventCounts());
     newCounts.putAll(replayedEventCounts);
     newCounts.keySet().removeIf(viewId -> newCatalog.findView(viewId) == null);

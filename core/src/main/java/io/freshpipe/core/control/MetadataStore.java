@@ -1,6 +1,5 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.core.control.ControlMessage.Deltas;
 import io.freshpipe.core.control.ControlMessage.Snapshot;
 import io.freshpipe.core.raft.LogEntry;
@@ -8,6 +7,7 @@ import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,8 +23,8 @@ final class MetadataStore {
 
   private final ArrayDeque<MetadataDelta> recentDeltas = new ArrayDeque<>();
   // The version to which each of those was applied. They share all unchanged objects.
-private final ArrayDeque<ClusterMetadata> recentBases = new ArrayDeque<>();
-private @Nullable ClusterMetadata metadata;
+  private final ArrayDeque<ClusterMetadata> recentBases = new ArrayDeque<>();
+  private @Nullable ClusterMetadata metadata;
   private @Nullable RaftGroup appliedGroup;
   private long appliedIndex;
   private int storedEpoch;
@@ -59,10 +59,11 @@ private @Nullable ClusterMetadata metadata;
   void applyDelta(MetadataDelta delta) {
     if (metadata != null && delta.followsVersion(metadata.version())) {
       recentBases.addLast(metadata);
-metadata = delta.applyTo(metadata);
+      metadata = delta.applyTo(metadata);
       recentDeltas.addLast(delta);
       if (recentDeltas.size() > MAX_RETAINED_DELTA_COUNT) {
-        recentDeltas.removeFirst(); recentBases.removeFirst();
+        recentDeltas.removeFirst();
+        recentBases.removeFirst();
       }
     }
   }
@@ -76,25 +77,28 @@ metadata = delta.applyTo(metadata);
       metadata =
           snapshot.withRestoreEpoch(
               Math.max(ownEpoch, MetadataVersions.getRestoreEpoch(snapshot.version())));
-      recentDeltas.clear(); recentBases.clear();
+      recentDeltas.clear();
+      recentBases.clear();
     }
   }
 
   /** Returns an earlier version, or null unless it is recent and has {@code historyId}. */
-@Nullable ClusterMetadata findEarlierVersion(long version, @Nullable HistoryId historyId) {
-return recentBases.stream().filter(base -> base.version() == version && base.history().getCurrentId().equals(historyId)).findFirst().orElse(null);
-}
+  @Nullable ClusterMetadata findEarlierVersion(long version, @Nullable HistoryId historyId) {
+    return recentBases.stream()
+        .filter(
+            base -> base.version() == version && base.history().getCurrentId().equals(historyId))
+        .findFirst()
+        .orElse(null);
+  }
 
-/** Returns what a node at {@code peerVersion} lacks, or null if it lacks nothing. */
+  /** Returns what a node at {@code peerVersion} lacks, or null if it lacks nothing. */
   @Nullable ControlMessage createUpdate(long peerVersion) {
     if (metadata == null || peerVersion >= metadata.version()) {
       return null;
     }
     List<MetadataDelta> deltas =
         recentDeltas.stream().dropWhile(delta -> !delta.followsVersion(peerVersion)).toList();
-    return deltas.isEmpty()
-        ? new Snapshot(metadata)
-        : new Deltas(deltas, metadata.history());
+    return deltas.isEmpty() ? new Snapshot(metadata) : new Deltas(deltas, metadata.history());
   }
 
   /** Applies the group's newly committed entries, and compacts its log. */

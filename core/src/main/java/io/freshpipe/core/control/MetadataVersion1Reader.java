@@ -40,7 +40,13 @@ final class MetadataVersion1Reader {
         readMap(this::readPlacement),
         input.readBoolean() ? CatalogCodec.read(input) : null,
         readMap(input::readVarLong),
-        input.readBoolean() ? readOutcome() : null, 0, 0, 0, null, Map.of(), null);
+        input.readBoolean() ? readOutcome() : null,
+        0,
+        0,
+        0,
+        null,
+        Map.of(),
+        null);
   }
 
   private NodeEntry readNode() {

@@ -95,14 +95,13 @@ final class ReadinessTracker {
           Catalog catalog =
               CommandEffect.changeViewState(metadata.catalog(), view, ViewState.FAILED, failure);
           int viewId = report.viewId();
-          return MetadataDelta.createCatalogDelta(metadata, catalog, Map.of(viewId, progress.raiseCount(viewId, 0)));
+          return MetadataDelta.createCatalogDelta(
+              metadata, catalog, Map.of(viewId, progress.raiseCount(viewId, 0)));
         }
       }
     }
     return null;
   }
-
-  
 
   /** Returns whether fresh reports show that every partition serves the group {@code viewId}. */
   boolean isConfirmed(int viewId, ClusterMetadata metadata, long nowNanos) {

@@ -42,11 +42,16 @@ final class ReplayProgress {
   }
 
   /** Returns, by view id, the counts that {@code metadata} does not hold. */
-Map<Integer, Long> collectUnstoredCounts(ClusterMetadata metadata) {
-Map<Integer, Long> counts = new TreeMap<>(replayedEventCounts);
-counts.entrySet().removeIf(count -> count.getValue() <= metadata.replayedEventCounts().getOrDefault(count.getKey(), 0L));
-return counts;
-}
+  Map<Integer, Long> collectUnstoredCounts(ClusterMetadata metadata) {
+    Map<Integer, Long> counts = new TreeMap<>(replayedEventCounts);
+    counts
+        .entrySet()
+        .removeIf(
+            count ->
+                count.getValue()
+                    <= metadata.replayedEventCounts().getOrDefault(count.getKey(), 0L));
+    return counts;
+  }
 
   /** Returns, by view id, the total event counts to which every partition has contributed. */
   Map<Integer, Long> collectCompleteTotals() {

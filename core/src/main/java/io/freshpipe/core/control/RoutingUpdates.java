@@ -1,14 +1,15 @@
 package io.freshpipe.core.control;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import io.freshpipe.protocol.catalog.CatalogDelta;
+import io.freshpipe.protocol.catalog.KeyedLists;
 import io.freshpipe.protocol.message.RoutingDelta;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.util.ArrayList;
-import io.freshpipe.protocol.catalog.CatalogDelta;
-import java.util.List;
-import io.freshpipe.protocol.catalog.KeyedLists;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Builds a version's routing table, and its delta from each earlier one, once for all clients. */
 public final class RoutingUpdates {
   private final Map<Long, RoutingDelta> deltasByBaseVersion = new HashMap<>();
@@ -30,8 +31,11 @@ public final class RoutingUpdates {
     List<RoutingDelta.Partition> partitions = new ArrayList<>();
     for (int partition = 0; partition < target.getPartitionCount(); partition++) {
       Placement placement = target.getPlacement(partition);
-      if (partition >= base.getPartitionCount() || !placement.equals(base.getPlacement(partition))) {
-        partitions.add(new RoutingDelta.Partition(partition, placement.hosts(), placement.indexCopies().getHosts()));
+      if (partition >= base.getPartitionCount()
+          || !placement.equals(base.getPlacement(partition))) {
+        partitions.add(
+            new RoutingDelta.Partition(
+                partition, placement.hosts(), placement.indexCopies().getHosts()));
       }
     }
     List<RoutingDelta.Node> baseNodes = listNodes(base);
@@ -46,7 +50,9 @@ public final class RoutingUpdates {
   }
 
   private static List<RoutingDelta.Node> listNodes(ClusterMetadata metadata) {
-    return metadata.nodes().stream().filter(node -> node.state() != NodeState.REMOVED)
-        .map(node -> new RoutingDelta.Node(node.info().address(), node.info().zone())).toList();
+    return metadata.nodes().stream()
+        .filter(node -> node.state() != NodeState.REMOVED)
+        .map(node -> new RoutingDelta.Node(node.info().address(), node.info().zone()))
+        .toList();
   }
 }

@@ -139,6 +139,7 @@ public final class IndexCopy implements ReadSource {
         reads.findSlowestStage(nowNanos),
         0,
         0,
+        0,
         Map.of(),
         host.getCatalog().groups().stream()
             .filter(group -> group.state() == ViewState.READY && !group.active())

@@ -47,6 +47,7 @@ final class Replica implements PartitionLog.Downstream {
   private final Index index;
   private final PartitionStages stages;
   private final ReadQueue reads;
+  private final RateMeter readRate;
   private final RejectedRecordReader rejectedRecords;
   private final PositionFinder positions;
   private @Nullable IndexBatch processed;
@@ -91,6 +92,7 @@ final class Replica implements PartitionLog.Downstream {
                     liveScheduler
                         .getDeferredScheduler()
                         .scheduleReplica(this, context.getNowNanos())));
+    readRate = new RateMeter(context.getNowNanos());
     reads = new ReadQueue(context, stages);
     rejectedRecords = new RejectedRecordReader(context, log);
     positions = new PositionFinder(context, log, reads, this::onPositionFound);
@@ -320,6 +322,7 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   void submitRead(Request.Read read, Consumer<Response> reply) {
+    readRate.incrementCount();
     if (read.isBeforeEvent()) {
       positions.submitRead(read, reply);
       needsTicks = true;
@@ -415,6 +418,7 @@ final class Replica implements PartitionLog.Downstream {
         watermark.equals(log.getMark().watermark()) ? Stage.LOG : reads.findSlowestStage(nowNanos),
         log.getHistory().getDiskBytes(),
         watermark.offset(),
+        readRate.measureRatePerSecond(nowNanos),
         getLiveGroups().collectFailedEventCounts(),
         views.listLaggingGroupIds(partition),
         startTimesByViewId.entrySet().stream()

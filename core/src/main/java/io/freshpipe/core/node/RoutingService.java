@@ -1,8 +1,8 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.RoutingUpdates;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.RoutingUpdates;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.GetRouting;
 import io.freshpipe.protocol.message.Response;
@@ -32,7 +32,7 @@ final class RoutingService {
   private final ControlPlane control;
   private final ReplicaSet replicaSet;
   private final RoutingUpdates updates = new RoutingUpdates();
-private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
+  private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
   private final Queue<Confirmation> confirmations = new ArrayDeque<>();
 
   private record Confirmation(Consumer<Boolean> reply, long arrivalNanos) {}
@@ -136,9 +136,16 @@ private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
         metadata.version() > request.knownMetadataVersion()
             || (request.knownHistoryId() != null
                 && !metadata.history().getCurrentId().equals(request.knownHistoryId()));
-    ClusterMetadata base = isTableOutdated ? control.findEarlierMetadata(request.knownMetadataVersion(), request.knownHistoryId()) : null;
-return new Response.Routing(request.requestId(), context.getClusterClock().getTimeMillis(),
-isTableOutdated && base == null ? updates.getTable(metadata) : null, isConfirmed(), base == null ? null : updates.getDelta(base, metadata));
+    ClusterMetadata base =
+        isTableOutdated
+            ? control.findEarlierMetadata(request.knownMetadataVersion(), request.knownHistoryId())
+            : null;
+    return new Response.Routing(
+        request.requestId(),
+        context.getClusterClock().getTimeMillis(),
+        isTableOutdated && base == null ? updates.getTable(metadata) : null,
+        isConfirmed(),
+        base == null ? null : updates.getDelta(base, metadata));
   }
 
   private Response createRefusal(GetRouting request, String problem) {

@@ -1,6 +1,5 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.catalog.CatalogDelta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.freshpipe.core.control.ControlMessage.Envelope;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.CatalogDelta;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Stage;

@@ -32,8 +32,7 @@ class DroppedVersionGrowthTest {
     Catalog merged = createCatalog(version -> new Catalog.DroppedVersion("cards", version, 1));
     byte[] encoding =
         MetadataCodec.encodeMetadata(
-            MetadataDelta.createCatalogDelta(metadata, merged, Map.of())
-                .applyTo(metadata));
+            MetadataDelta.createCatalogDelta(metadata, merged, Map.of()).applyTo(metadata));
     Catalog catalog =
         VersionReservations.mergeOldest(MetadataCodec.decodeMetadata(encoding).catalog());
 
@@ -83,13 +82,15 @@ class DroppedVersionGrowthTest {
                     .mapToObj(
                         version -> new Catalog.DroppedVersion("card_activity", version, version))
                     .toList());
-    ClusterMetadata base = MetadataDelta.createCatalogDelta(metadata, catalog, Map.of()).applyTo(metadata);
-MetadataDelta delta =
+    ClusterMetadata base =
+        MetadataDelta.createCatalogDelta(metadata, catalog, Map.of()).applyTo(metadata);
+    MetadataDelta delta =
         CommandEffect.evaluateCommand(
                 new AdminCommand.Apply(
                     "streams: {payments: {retention: 30d, fields: {card: string}, keys: {card: card}}}",
                     0),
-                base, 1)
+                base,
+                1)
             .toDelta(1, base, 0);
     return ControlMessageCodec.encodeEnvelope(
             new ControlMessage.Envelope(

@@ -1,20 +1,23 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import io.freshpipe.protocol.ByteReader;
-import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Response;
-import java.util.Map;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.WireCodec;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 class MetadataUpdateTest {
   @Test
   void oneMoveSendsAClientFewBytesAtAnyClusterSize() {
     ClusterMetadata base = TestNodes.createMetadata(1000, 20_000, 1000, 3);
     Placement moved = base.getPlacement(7).withTarget(List.of(8, 9, 500), 2);
-    ClusterMetadata target = new MetadataDelta(2, List.of(), Map.of(7, moved), null, Map.of(), null).applyTo(base);
+    ClusterMetadata target =
+        new MetadataDelta(2, List.of(), Map.of(7, moved), null, Map.of(), null).applyTo(base);
 
     assertThat(encodeDelta(base, target)).hasSizeLessThan(100);
     assertDeltaGivesTable(base, target);
@@ -26,7 +29,8 @@ class MetadataUpdateTest {
     cluster.runCommand(cluster.getLeader(), AdminCommandTest.createApply(1));
     cluster.runCommand(cluster.getLeader(), AdminCommandTest.createApply(2));
     cluster.startEmptyNode(TestNodes.createNode(5, "machine-5", "zone-5"), TestNodes.CLUSTER_ID);
-    cluster.runCommand(cluster.getLeader(), new AdminCommand.Drain(cluster.getNonMember().getNodeId() - 1));
+    cluster.runCommand(
+        cluster.getLeader(), new AdminCommand.Drain(cluster.getNonMember().getNodeId() - 1));
     String viewName = cluster.getMetadata().catalog().views().getFirst().definition().name();
     cluster.runCommand(cluster.getLeader(), new AdminCommand.Drop(viewName, 2));
     cluster.runFor(5000);
@@ -41,13 +45,16 @@ class MetadataUpdateTest {
   }
 
   private static void assertDeltaGivesTable(ClusterMetadata base, ClusterMetadata target) {
-    var routing = (Response.Routing) WireCodec.readResponse(new ByteReader(encodeDelta(base, target)));
+    var routing =
+        (Response.Routing) WireCodec.readResponse(new ByteReader(encodeDelta(base, target)));
     assertThat(routing.delta().applyTo(transmitTable(base))).isEqualTo(transmitTable(target));
   }
 
   private static byte[] encodeDelta(ClusterMetadata base, ClusterMetadata target) {
     ByteWriter writer = new ByteWriter();
-    WireCodec.writeResponse(new Response.Routing(1, 0, null, true, new RoutingUpdates().getDelta(base, target)), writer);
+    WireCodec.writeResponse(
+        new Response.Routing(1, 0, null, true, new RoutingUpdates().getDelta(base, target)),
+        writer);
     return writer.toByteArray();
   }
 

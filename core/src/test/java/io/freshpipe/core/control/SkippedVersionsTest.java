@@ -24,7 +24,8 @@ class SkippedVersionsTest {
   @Test
   void storedRangeAndItsLoggedDeltaGiveTheSameHistory() {
     MetadataDelta delta =
-        new MetadataDelta(2, List.of(), Map.of(), null, Map.of(), null, 0, 98, 0, null, Map.of(), null);
+        new MetadataDelta(
+            2, List.of(), Map.of(), null, Map.of(), null, 0, 98, 0, null, Map.of(), null);
 
     assertThat(delta.applyTo(initial).history())
         .isEqualTo(decodeMetadata(100).history())

@@ -9,6 +9,11 @@ final class TestReports {
   private TestReports() {}
 
   static NodeReport.Replica createReplica(int partition, long historyBytes, long offset) {
+    return createReplica(partition, historyBytes, offset, 0);
+  }
+
+  static NodeReport.Replica createReplica(
+      int partition, long historyBytes, long offset, long readsPerSecond) {
     return new NodeReport.Replica(
         partition,
         1,
@@ -21,6 +26,7 @@ final class TestReports {
         Stage.LOG,
         historyBytes,
         offset,
+        readsPerSecond,
         Map.of(),
         List.of(),
         List.of(),

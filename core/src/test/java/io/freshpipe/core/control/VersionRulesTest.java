@@ -1,6 +1,5 @@
 package io.freshpipe.core.control;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.AdminResult.Status;
@@ -12,8 +11,8 @@ import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -347,7 +346,8 @@ final class VersionRulesTest {
 
   private void setCatalog(Catalog catalog) {
     metadata =
-        MetadataDelta.createCatalogDelta(metadata, Objects.requireNonNullElse(catalog, metadata.catalog()), Map.of())
+        MetadataDelta.createCatalogDelta(
+                metadata, Objects.requireNonNullElse(catalog, metadata.catalog()), Map.of())
             .applyTo(metadata);
   }
 }

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many views or expressions cause no long step, and are readable once they are {@code READY}. */
 class LargeCatalogTest {
@@ -90,7 +89,6 @@ class LargeCatalogTest {
   }
 
   @Test
-  
   void changeOfOneViewDoesNotSendTheOthers() {
     long smallCatalogBytes = measureApplyBytes("first");
     test.applyPipeline(
@@ -131,8 +129,6 @@ class LargeCatalogTest {
     }
     assertThat(compiler.runSlice()).isNotNull();
   }
-
-  
 
   /** Returns what all nodes send until a new view is {@code READY}. */
   private long measureApplyBytes(String view) {

@@ -54,7 +54,8 @@ class PendingCatalogMigrationTest {
       assertThat(directed.sendRequest(nodeId, read)).isNotInstanceOf(Response.Context.class);
 
       // Like the migration, a new field sends the stream to every node.
-directed.applyPipeline(1, PIPELINE.replace("VERSION", "3").replace("card: string", "card: string, fee: long"));
+      directed.applyPipeline(
+          1, PIPELINE.replace("VERSION", "3").replace("card: string", "card: string, fee: long"));
 
       directed.waitUntil(() -> node.findUnreadyReason() == null);
       assertThat(directed.sendRequest(nodeId, read)).isInstanceOf(Response.Context.class);

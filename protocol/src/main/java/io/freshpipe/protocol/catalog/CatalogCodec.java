@@ -69,20 +69,29 @@ public final class CatalogCodec {
   }
 
   public static void writeDelta(CatalogDelta delta, ByteWriter output) {
-output.writeList(delta.streams(), stream -> writeStream(stream, output));
-output.writeList(delta.removedStreamIds(), id -> output.writeVarLong(id));
-output.writeList(delta.views(), view -> writeView(view, output));
-output.writeList(delta.removedViewIds(), id -> output.writeVarLong(id));
-output.writeVarLong(delta.nextViewId());
-output.writeVarLong(delta.nextStreamId());
-}
+    output.writeList(delta.streams(), stream -> writeStream(stream, output));
+    output.writeList(delta.removedStreamIds(), id -> output.writeVarLong(id));
+    output.writeList(delta.views(), view -> writeView(view, output));
+    output.writeList(delta.removedViewIds(), id -> output.writeVarLong(id));
+    output.writeVarLong(delta.nextViewId());
+    output.writeVarLong(delta.nextStreamId());
+  }
 
-public static CatalogDelta readDelta(ByteReader input) {
-return new CatalogDelta(input.readList(() -> readStream(input, true)), input.readList(input::readVarInt),
-input.readList(() -> readView(input, true)), input.readList(input::readVarInt), List.of(), List.of(), List.of(), input.readVarInt(), input.readVarInt(), null);
-}
+  public static CatalogDelta readDelta(ByteReader input) {
+    return new CatalogDelta(
+        input.readList(() -> readStream(input, true)),
+        input.readList(input::readVarInt),
+        input.readList(() -> readView(input, true)),
+        input.readList(input::readVarInt),
+        List.of(),
+        List.of(),
+        List.of(),
+        input.readVarInt(),
+        input.readVarInt(),
+        null);
+  }
 
-private static void writeStream(StreamSchema stream, ByteWriter output) {
+  private static void writeStream(StreamSchema stream, ByteWriter output) {
     output.writeVarLong(stream.id());
     output.writeString(stream.name());
     output.writeVarLong(stream.retentionMillis());

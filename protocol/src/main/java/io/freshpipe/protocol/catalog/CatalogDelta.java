@@ -1,12 +1,13 @@
 package io.freshpipe.protocol.catalog;
 
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.Set;
 import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The difference between two catalogs.
  *
@@ -27,15 +28,20 @@ public record CatalogDelta(
     int nextStreamId,
     @Nullable Regrouping regrouping) {
 
-  public static CatalogDelta between(Catalog base, Catalog target) { Set<Catalog.DroppedVersion> keptVersions = new HashSet<>(target.droppedVersions());
+  public static CatalogDelta between(Catalog base, Catalog target) {
+    Set<Catalog.DroppedVersion> keptVersions = new HashSet<>(target.droppedVersions());
     return new CatalogDelta(
         KeyedLists.findChanged(base.streams(), target.streams(), StreamSchema::id),
         KeyedLists.findRemovedKeys(base.streams(), target.streams(), StreamSchema::id),
         KeyedLists.findChanged(base.views(), target.views(), CatalogDelta::getViewId),
         KeyedLists.findRemovedKeys(base.views(), target.views(), CatalogDelta::getViewId),
         KeyedLists.findChanged(base.groups(), target.groups(), CatalogDelta::getGroupId),
-        KeyedLists.findChanged(base.droppedVersions(), target.droppedVersions(), Function.identity()),
-        IntStream.range(0, base.droppedVersions().size()).filter(index -> !keptVersions.contains(base.droppedVersions().get(index))).boxed().toList(),
+        KeyedLists.findChanged(
+            base.droppedVersions(), target.droppedVersions(), Function.identity()),
+        IntStream.range(0, base.droppedVersions().size())
+            .filter(index -> !keptVersions.contains(base.droppedVersions().get(index)))
+            .boxed()
+            .toList(),
         target.nextViewId(),
         target.nextStreamId(),
         target.regrouping());
@@ -49,11 +55,22 @@ public record CatalogDelta(
         nextStreamId,
         KeyedLists.merge(base.groups(), groups, List.of(), CatalogDelta::getGroupId),
         // Ranges replace the oldest reservations, so they come first.
-KeyedLists.merge(base.droppedVersions(), droppedVersions, mergedVersionIndexes.stream().map(base.droppedVersions()::get).toList(), Function.identity()).stream().sorted(Comparator.comparing(dropped -> dropped.firstVersion() == null)).toList(),
+        KeyedLists.merge(
+                base.droppedVersions(),
+                droppedVersions,
+                mergedVersionIndexes.stream().map(base.droppedVersions()::get).toList(),
+                Function.identity())
+            .stream()
+            .sorted(Comparator.comparing(dropped -> dropped.firstVersion() == null))
+            .toList(),
         regrouping);
   }
 
-  private static int getViewId(ViewEntry view) { return view.definition().id(); }
+  private static int getViewId(ViewEntry view) {
+    return view.definition().id();
+  }
 
-  private static int getGroupId(FeatureGroup group) { return group.definition().id(); }
+  private static int getGroupId(FeatureGroup group) {
+    return group.definition().id();
+  }
 }

@@ -19,10 +19,17 @@ public sealed interface Response {
    *     catalog lacks may still exist
    * @param delta replaces {@code table} if the node still has the version that the request names
    */
-record Routing(long requestId, long clusterTimeMillis, @Nullable RoutingTable table, boolean confirmed, @Nullable RoutingDelta delta) implements Response {
-public Routing(long requestId, long clusterTimeMillis, @Nullable RoutingTable table, boolean confirmed) {
-this(requestId, clusterTimeMillis, table, confirmed, null);
-}
+  record Routing(
+      long requestId,
+      long clusterTimeMillis,
+      @Nullable RoutingTable table,
+      boolean confirmed,
+      @Nullable RoutingDelta delta)
+      implements Response {
+    public Routing(
+        long requestId, long clusterTimeMillis, @Nullable RoutingTable table, boolean confirmed) {
+      this(requestId, clusterTimeMillis, table, confirmed, null);
+    }
 
     public Routing(long requestId, long clusterTimeMillis, @Nullable RoutingTable table) {
       this(requestId, clusterTimeMillis, table, true);

@@ -1,15 +1,16 @@
 package io.freshpipe.protocol.message;
 
-import io.freshpipe.protocol.catalog.CatalogDelta;
-import io.freshpipe.protocol.ByteWriter;
-import java.util.ArrayList;
-import io.freshpipe.protocol.catalog.CatalogCodec;
-import io.freshpipe.protocol.catalog.KeyedLists;
-import java.util.Comparator;
 import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.CatalogCodec;
+import io.freshpipe.protocol.catalog.CatalogDelta;
+import io.freshpipe.protocol.catalog.KeyedLists;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.List;
+
 /**
  * The difference between a client's {@link RoutingTable} and that of {@code metadataVersion}.
  *
@@ -25,17 +26,23 @@ public record RoutingDelta(
     ClusterHistory history) {
   /** A node of the table. */
   public record Node(NodeAddress address, String zone) {
-    public int id() { return address.id(); }
+    public int id() {
+      return address.id();
+    }
   }
 
   /** A partition's hosts. */
   public record Partition(int id, List<Integer> replicas, List<Integer> indexNodes) {}
 
   public RoutingTable applyTo(RoutingTable base) {
-    List<Node> baseNodes = IntStream.range(0, base.nodes().size())
-        .mapToObj(index -> new Node(base.nodes().get(index), base.zones().get(index))).toList();
-    List<Node> newNodes = KeyedLists.merge(baseNodes, nodes, removedNodeIds, Node::id).stream()
-        .sorted(Comparator.comparingInt(Node::id)).toList();
+    List<Node> baseNodes =
+        IntStream.range(0, base.nodes().size())
+            .mapToObj(index -> new Node(base.nodes().get(index), base.zones().get(index)))
+            .toList();
+    List<Node> newNodes =
+        KeyedLists.merge(baseNodes, nodes, removedNodeIds, Node::id).stream()
+            .sorted(Comparator.comparingInt(Node::id))
+            .toList();
     return new RoutingTable(
         metadataVersion,
         newNodes.stream().map(Node::address).toList(),
@@ -48,13 +55,20 @@ public record RoutingDelta(
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(metadataVersion);
-    writer.writeList(nodes, node -> { WireCodec.writeNodeAddress(node.address(), writer); writer.writeString(node.zone()); });
+    writer.writeList(
+        nodes,
+        node -> {
+          WireCodec.writeNodeAddress(node.address(), writer);
+          writer.writeString(node.zone());
+        });
     writeIds(removedNodeIds, writer);
-    writer.writeList(partitions, partition -> {
-      writer.writeVarLong(partition.id());
-      writeIds(partition.replicas(), writer);
-      writeIds(partition.indexNodes(), writer);
-    });
+    writer.writeList(
+        partitions,
+        partition -> {
+          writer.writeVarLong(partition.id());
+          writeIds(partition.replicas(), writer);
+          writeIds(partition.indexNodes(), writer);
+        });
     CatalogCodec.writeDelta(catalog, writer);
     history.writeTo(writer);
   }
@@ -64,12 +78,18 @@ public record RoutingDelta(
         reader.readVarLong(),
         reader.readList(() -> new Node(WireCodec.readNodeAddress(reader), reader.readString())),
         reader.readList(reader::readVarInt),
-        reader.readList(() -> new Partition(reader.readVarInt(), reader.readList(reader::readVarInt), reader.readList(reader::readVarInt))),
+        reader.readList(
+            () ->
+                new Partition(
+                    reader.readVarInt(),
+                    reader.readList(reader::readVarInt),
+                    reader.readList(reader::readVarInt))),
         CatalogCodec.readDelta(reader),
         ClusterHistory.readFrom(reader));
   }
 
-  private List<List<Integer>> mergeHosts(List<List<Integer>> base, Function<Partition, List<Integer>> getHosts) {
+  private List<List<Integer>> mergeHosts(
+      List<List<Integer>> base, Function<Partition, List<Integer>> getHosts) {
     List<List<Integer>> hosts = new ArrayList<>(base);
     for (Partition partition : partitions) {
       if (partition.id() < hosts.size()) {

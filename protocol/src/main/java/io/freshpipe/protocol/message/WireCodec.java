@@ -287,7 +287,7 @@ public final class WireCodec {
     long clusterTimeMillis = reader.readVarLong();
     RoutingTable table = reader.readBoolean() ? readRoutingTable(reader) : null;
     RoutingDelta delta = reader.readBoolean() ? RoutingDelta.readFrom(reader) : null;
-boolean isConfirmed = !reader.seekField(ROUTING_UNCONFIRMED_TAG);
+    boolean isConfirmed = !reader.seekField(ROUTING_UNCONFIRMED_TAG);
     return new Response.Routing(requestId, clusterTimeMillis, table, isConfirmed, delta);
   }
 
@@ -332,9 +332,11 @@ boolean isConfirmed = !reader.seekField(ROUTING_UNCONFIRMED_TAG);
       if (table != null) {
         writeRoutingTable(table, writer);
       }
-RoutingDelta delta = routing.delta();
-writer.writeBoolean(delta != null);
-if (delta != null) { delta.writeTo(writer); }
+      RoutingDelta delta = routing.delta();
+      writer.writeBoolean(delta != null);
+      if (delta != null) {
+        delta.writeTo(writer);
+      }
     }
   }
 
