@@ -3,80 +3,121 @@ package io.freshpipe.client.routing;
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * The keys of one partition whose records a leader has deferred for a slow history lookup. Those
- * records are sent apart from the partition's others, and the keys' later records wait here, which
- * keeps their order. See journal/cold-cluster.md.
+ * The keys of one partition that have a backlog, or whose records a leader has deferred for a slow
+ * history lookup. Those records are sent apart from the partition's others, and the keys' later
+ * records wait here, which keeps their order. See journal/cold-cluster.md.
  */
 final class DeferredKeys {
   /** About the age from which a leader needs a lookup. An error here costs only latency. */
   private static final long MIN_LATE_AGE_MILLIS = 120_000;
 
-  private final Map<ByteBuffer, KeyState> statesByKey = new LinkedHashMap<>();
-  private final RecordCursor cursor = new RecordCursor();
+  private final Consumer<PendingRecord> deferredSink;
+  private final Map<ByteBuffer, KeyState> statesByKey = new HashMap<>();
 
-  private record KeyState(List<PendingRecord> deferredRecords, List<PendingRecord> heldRecords) {}
+  // In the order in which they are sent.
+  private final Deque<DeferredRecord> deferredRecords = new ArrayDeque<>();
 
-  void addDeferredRecord(PendingRecord record) {
-    statesByKey
-        .computeIfAbsent(readKey(record), key -> new KeyState(new ArrayList<>(), new ArrayList<>()))
-        .deferredRecords()
-        .add(record);
+  private record DeferredRecord(PendingRecord record, KeyState state) {}
+
+  private static final class KeyState {
+    final ByteBuffer key;
+    final List<PendingRecord> heldRecords = new ArrayList<>();
+    int deferredCount;
+
+    KeyState(ByteBuffer key) {
+      this.key = key;
+    }
+  }
+
+  /** The keys of a growing list of records, which are decoded only on demand. */
+  static final class BatchKeys {
+    private final List<PendingRecord> records;
+    private final Set<ByteBuffer> keys = new HashSet<>();
+    private int decodedCount;
+
+    BatchKeys(List<PendingRecord> records) {
+      this.records = records;
+    }
+
+    boolean containsKeyOf(PendingRecord record) {
+      while (decodedCount < records.size()) {
+        keys.add(readKey(records.get(decodedCount++)));
+      }
+      return !keys.isEmpty() && keys.contains(readKey(record));
+    }
+  }
+
+  DeferredKeys(Consumer<PendingRecord> deferredSink) {
+    this.deferredSink = deferredSink;
+  }
+
+  /** Sends {@code record} apart. No earlier record of its key may wait in the main writer. */
+  void deferRecord(PendingRecord record) {
+    deferRecord(record, statesByKey.computeIfAbsent(readKey(record), KeyState::new));
+  }
+
+  private void deferRecord(PendingRecord record, KeyState state) {
+    state.deferredCount++;
+    deferredRecords.add(new DeferredRecord(record, state));
+    deferredSink.accept(record);
   }
 
   /** Takes {@code record} if its key is deferred. */
-  boolean tryHoldRecord(PendingRecord record) {
+  boolean tryTakeRecord(PendingRecord record) {
     KeyState state = statesByKey.isEmpty() ? null : statesByKey.get(readKey(record));
-    return state != null && state.heldRecords().add(record);
+    if (state == null) {
+      return false;
+    }
+    if (record.isBacklog) {
+      deferHeldRecords(state);
+      deferRecord(record, state);
+    } else {
+      state.heldRecords.add(record);
+    }
+    return true;
   }
 
   /**
-   * Passes on the records that waited for keys whose deferred records are all settled. If a key's
+   * Returns the records that waited for keys whose deferred records are all settled. If a key's
    * records include a late one, they are deferred at once: the leader would return them after a
    * round trip and a lookup, which would halve a busy key's throughput.
    */
-  void releaseRecords(
-      long clusterTimeMillis,
-      Consumer<PendingRecord> mainSink,
-      Consumer<PendingRecord> deferredSink) {
-    List<List<PendingRecord>> released = new ArrayList<>();
-    for (Iterator<KeyState> states = statesByKey.values().iterator(); states.hasNext(); ) {
-      KeyState state = states.next();
-      if (state.deferredRecords().stream().allMatch(PendingRecord::isSettled)) {
-        released.add(state.heldRecords());
-        states.remove();
+  List<PendingRecord> releaseRecords(long clusterTimeMillis) {
+    List<PendingRecord> released = new ArrayList<>();
+    long minPunctualTime = clusterTimeMillis - MIN_LATE_AGE_MILLIS;
+    while (!deferredRecords.isEmpty() && deferredRecords.element().record().isSettled()) {
+      KeyState state = deferredRecords.remove().state();
+      if (--state.deferredCount > 0) {
+        continue;
       }
-    }
-
-    for (List<PendingRecord> records : released) {
-      if (records.stream().anyMatch(record -> isLate(record, clusterTimeMillis))) {
-        statesByKey.put(readKey(records.get(0)), new KeyState(records, new ArrayList<>()));
-        records.forEach(deferredSink);
+      if (state.heldRecords.stream().anyMatch(record -> record.getEvent().getEventTime() < minPunctualTime)) {
+        deferHeldRecords(state);
       } else {
-        records.forEach(mainSink);
+        released.addAll(state.heldRecords);
+        statesByKey.remove(state.key);
       }
     }
+    return released;
   }
 
-  private boolean isLate(PendingRecord record, long clusterTimeMillis) {
-    selectRecord(record);
-    return cursor.getTimeMillis() < clusterTimeMillis - MIN_LATE_AGE_MILLIS;
+  private void deferHeldRecords(KeyState state) {
+    state.heldRecords.forEach(record -> deferRecord(record, state));
+    state.heldRecords.clear();
   }
 
-  private ByteBuffer readKey(PendingRecord record) {
-    selectRecord(record);
+  private static ByteBuffer readKey(PendingRecord record) {
+    RecordCursor cursor = RecordCursor.openRecord(record.getBytes());
     return ByteBuffer.wrap(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength());
-  }
-
-  private void selectRecord(PendingRecord record) {
-    cursor.reset(record.getBytes(), 0, record.getBytes().length);
-    cursor.next();
   }
 }

@@ -34,9 +34,18 @@ import org.jspecify.annotations.Nullable;
  * <p>While a batch is unacknowledged, the writer probes the replicas for the leader. It never waits
  * for a silent node to fail. If only its link to the leader has failed, a follower forwards the
  * batch.
+ *
+ * <p>A second writer sends a backlog and other {@link DeferredKeys}, so that they delay no other key.
  */
 final class PartitionWriter {
   private static final int MAX_UNPROBED_REDIRECTS = 2;
+
+  // A backlog record joins the batch that has an earlier record of its key, up to this many.
+  private static final int MAX_UNPACED_BACKLOG_RECORDS = 32;
+
+  // A leader takes part of a backlog's batch, and each batch is then twice that part.
+  private static final int INITIAL_BACKLOG_BATCH_RECORDS = 64;
+
   private static final long MIN_BACKOFF_NANOS = 10 * MILLISECOND;
   private static final long MAX_BACKOFF_NANOS = 200 * MILLISECOND;
   // Longer than an election takes to begin, so that a failed leader causes no forwarding.
@@ -57,20 +66,19 @@ final class PartitionWriter {
   private final Scheduler.Timer forwardingTimer;
   private final BatchSizer sizer;
   private final DrainRate drainRate = new DrainRate();
-  private final DeferredKeys deferredKeys = new DeferredKeys();
+  private final DeferredKeys deferredKeys = new DeferredKeys(this::sendDeferredRecord);
   private final Scheduler.Timer releaseTimer;
   // The writer whose deferred records this one sends, and the one that sends this one's.
   private final @Nullable PartitionWriter mainWriter;
   private @Nullable PartitionWriter deferredWriter;
   // Since when records have waited with no acknowledgment.
   private long waitingSince;
-  private long lastSourceTime;
   private int leaderId;
   private long backoff;
   private boolean isActive;
 
   // Halved while the leader refuses batches as invalid, until the invalid record is alone.
-  private int maxBatchRecords = Integer.MAX_VALUE;
+  private int maxBatchRecords;
   private @Nullable Batch batch;
   private String lastError = NO_RESPONSE;
 
@@ -149,6 +157,7 @@ final class PartitionWriter {
     backoffTimer = context.scheduler().createTimer(this::endBackoff);
     forwardingTimer = context.scheduler().createTimer(this::reuseForwarder);
     releaseTimer = context.scheduler().createTimer(this::releaseHeldRecords);
+    resetBatchLimit();
   }
 
   Route getRoute() {
@@ -174,10 +183,16 @@ final class PartitionWriter {
   }
 
   void addRecord(PendingRecord record) {
-    if (deferredKeys.tryHoldRecord(record)) {
-      return;
-    }
     queuedRecords.add(record);
+    activateWriter();
+  }
+
+  /** Returns the writer whose stall would hold back {@code record}. */
+  PartitionWriter selectSender(PendingRecord record) {
+    return record.isBacklog && deferredWriter != null && deferredWriter.isActive ? deferredWriter : this;
+  }
+
+  private void activateWriter() {
     if (!isActive) {
       waitingSince = context.scheduler().getNow();
       drainRate.startBacklog(waitingSince);
@@ -195,8 +210,12 @@ final class PartitionWriter {
         false);
   }
 
-  void evictNewestRecords(BooleanSupplier needsSpace) {
-    while (!queuedRecords.isEmpty() && needsSpace.getAsBoolean()) {
+  /** Fails the newest records if they have waited since {@code stallStart}. */
+  void evictStalledRecords(long stallStart, BooleanSupplier needsSpace) {
+    if (deferredWriter != null) {
+      deferredWriter.evictStalledRecords(stallStart, needsSpace);
+    }
+    while (isStalledSince(stallStart) && !queuedRecords.isEmpty() && needsSpace.getAsBoolean()) {
       PendingRecord record = queuedRecords.removeLast();
       if (!record.isAbandoned()) {
         failStalledRecord(record);
@@ -326,6 +345,7 @@ final class PartitionWriter {
       context.counters().resentWriteCount.increment();
     }
     sentBatch.ambiguousAttemptCount++;
+    int minBacklogCount = computeMinBacklogCount(sentBatch.records);
     context
         .pool()
         .getEndpoint(nodeId, profile.isBackfill())
@@ -343,19 +363,48 @@ final class PartitionWriter {
                     sentBatch.streams,
                     targetId,
                     sentBatch.computeId(),
-                    profile.isDecision()),
+                    profile.isDecision(), minBacklogCount),
             handler);
+  }
+
+  /**
+   * Returns how many records of a backlog each turn must take, so that all are sent by their pacing
+   * deadlines; or 0 if {@code records} are no backlog, or cannot wait.
+   */
+  private int computeMinBacklogCount(List<PendingRecord> records) {
+    if (mainWriter == null || !records.get(0).isBacklog) {
+      return 0;
+    }
+    long count = queuedRecords.isEmpty() ? 0 : computeTurnCount(queuedRecords.getLast(), records.size() + queuedRecords.size());
+    for (int i = 0; i < records.size(); i++) {
+      count = Math.max(count, computeTurnCount(records.get(i), i + 1));
+    }
+    return count > records.size() ? 0 : (int) count;
+  }
+
+  private long computeTurnCount(PendingRecord lastRecord, int recordCount) {
+    long remainingNanos = lastRecord.getPacingDeadline() - context.scheduler().getNow();
+    return 1 + recordCount * Request.Write.MAX_BACKLOG_WAIT_NANOS / Math.max(1, remainingNanos);
   }
 
   private Batch formBatch(RoutingTable table) {
     List<PendingRecord> records = new ArrayList<>();
     int byteCount = 0;
     int targetBytes = sizer.computeTargetBytes(router.computeRelativeLoad(queuedRecords.size()));
+    int unpacedCount = 0;
+    DeferredKeys.BatchKeys batchKeys = new DeferredKeys.BatchKeys(records);
     while (!queuedRecords.isEmpty()
         && byteCount < targetBytes
-        && records.size() < maxBatchRecords) {
+        && records.size() < maxBatchRecords && unpacedCount < MAX_UNPACED_BACKLOG_RECORDS) {
       PendingRecord record = queuedRecords.remove();
-      if (!record.isAbandoned() && record.prepareAttempt(table)) {
+      if (record.isAbandoned() || deferredKeys.tryTakeRecord(record)) {
+        continue;
+      }
+      boolean isUnpaced = mainWriter == null && record.isBacklog;
+      if (isUnpaced && !batchKeys.containsKeyOf(record)) {
+        deferredKeys.deferRecord(record);
+      } else if (record.prepareAttempt(table)) {
+        unpacedCount += isUnpaced ? 1 : 0;
         records.add(record);
         byteCount += record.getBytes().length;
       }
@@ -385,9 +434,13 @@ final class PartitionWriter {
     if (isActive) {
       queueFor(leaderId);
     } else {
-      maxBatchRecords = Integer.MAX_VALUE;
+      resetBatchLimit();
       router.getNodeQueue(leaderId).removeWriter(this);
     }
+  }
+
+  private void resetBatchLimit() {
+    maxBatchRecords = mainWriter == null ? Integer.MAX_VALUE : INITIAL_BACKLOG_BATCH_RECORDS;
   }
 
   private void queueFor(int nodeId) {
@@ -437,7 +490,6 @@ final class PartitionWriter {
 
   private void acknowledgeBatch(Batch sentBatch, Response.Written written) {
     lastError = NO_RESPONSE;
-    lastSourceTime = written.sourceTime();
     maxBatchRecords = (int) Math.min(Integer.MAX_VALUE, 2L * maxBatchRecords);
     sizer.recordAcknowledgment(
         sentBatch.bytes.length, context.scheduler().getNow() - sentBatch.formedAt);
@@ -470,27 +522,37 @@ final class PartitionWriter {
   }
 
   private void deferRecords(Batch sentBatch, BitSet indexes) {
+    List<PendingRecord> records = indexes.stream().mapToObj(sentBatch.records::get).toList();
+    if (sentBatch.ambiguousAttemptCount > 1) {
+      records.forEach(PendingRecord::recordAmbiguousAttempt);
+    }
+    if (mainWriter == null) {
+      records.forEach(deferredKeys::deferRecord);
+    } else {
+      prependRecords(records);
+      maxBatchRecords = Math.max(INITIAL_BACKLOG_BATCH_RECORDS, 2 * indexes.nextSetBit(0));
+    }
+  }
+
+  private void sendDeferredRecord(PendingRecord record) {
     if (deferredWriter == null) {
-      deferredWriter =
-          new PartitionWriter(context, router, profile, partition, new Route(leaderId), this);
+      deferredWriter = new PartitionWriter(context, router, profile, partition, route, this);
     }
-    if (!deferredWriter.isActive) {
-      deferredWriter.setLeader(leaderId);
-    }
-    for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
-      PendingRecord record = sentBatch.records.get(i);
-      if (sentBatch.ambiguousAttemptCount > 1) {
-        record.recordAmbiguousAttempt();
-      }
-      deferredKeys.addDeferredRecord(record);
-      deferredWriter.addRecord(record);
-    }
-    queuedRecords.removeIf(deferredKeys::tryHoldRecord);
+    deferredWriter.addRecord(record);
   }
 
   private void releaseHeldRecords() {
-    PartitionWriter writer = Objects.requireNonNull(deferredWriter);
-    deferredKeys.releaseRecords(writer.lastSourceTime, this::addRecord, writer::addRecord);
+    List<PendingRecord> records = deferredKeys.releaseRecords(context.routing().getClusterTimeMillis());
+    if (!records.isEmpty()) {
+      prependRecords(records);
+      activateWriter();
+    }
+  }
+
+  private void prependRecords(List<PendingRecord> records) {
+    for (int i = records.size() - 1; i >= 0; i--) {
+      queuedRecords.addFirst(records.get(i));
+    }
   }
 
   private void onFailure(Batch sentBatch, int nodeId, Response.Failure failure) {
@@ -570,9 +632,7 @@ final class PartitionWriter {
     if (refusedBatch.ambiguousAttemptCount > 0) {
       refusedBatch.records.forEach(PendingRecord::recordAmbiguousAttempt);
     }
-    for (int i = refusedBatch.records.size() - 1; i >= 0; i--) {
-      queuedRecords.addFirst(refusedBatch.records.get(i));
-    }
+    prependRecords(refusedBatch.records);
     batch = null;
   }
 

@@ -45,6 +45,7 @@ final class WriteOperation {
   private final Map<EntityKey, PendingRecord> firstFailedRecords = new HashMap<>();
   private final RoutingCache routing;
   private @Nullable HistoryId lastAcknowledgedId;
+  private long pacingDeadline;
   private int unresolvedCount;
   private boolean isDispatched;
   private boolean isCatalogUnconfirmed;
@@ -57,6 +58,7 @@ final class WriteOperation {
     private final int eventIndex;
     // Set by the router.
     @Nullable PartitionWriter writer;
+    boolean isBacklog;
     private EncodedEvent.KeyRecord record;
     // The event that has the record, and the last metadata version that it was checked against.
     private EncodedEvent event;
@@ -166,6 +168,11 @@ final class WriteOperation {
       hasAmbiguousAttempt = true;
     }
 
+    /** Returns the time at which half of the operation's timeout has passed. */
+    long getPacingDeadline() {
+      return pacingDeadline;
+    }
+
     int getPartition() {
       return record.partition();
     }
@@ -243,6 +250,7 @@ final class WriteOperation {
   }
 
   void startTimeout(long startedAt) {
+    pacingDeadline = startedAt + options.timeout().toNanos() / 2;
     timeoutTimer.scheduleAt(startedAt + options.timeout().toNanos());
   }
 

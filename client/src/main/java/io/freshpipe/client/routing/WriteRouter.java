@@ -56,6 +56,7 @@ final class WriteRouter {
   private final Deque<QueuedOperation> queuedOperations = new ArrayDeque<>();
   private final Map<Integer, List<PartitionWriter>> writersByPartition = new HashMap<>();
   private final Map<Integer, NodeQueue> nodeQueues = new HashMap<>();
+  private final BacklogDetector backlogDetector = new BacklogDetector();
   private BooleanSupplier isBufferHalfFull = () -> false;
   // The records of the operations that have no result yet.
   private long pendingRecordCount;
@@ -169,8 +170,9 @@ final class WriteRouter {
       while (!readyWriters.isEmpty() && inFlightBytes < profile.targetNodeBytes()) {
         PartitionWriter writer = readyWriters.iterator().next();
         readyWriters.remove(writer);
-        inFlightBytes += writer.sendBatch(nodeId);
-        isFrameUnanswered = true;
+        int byteCount = writer.sendBatch(nodeId);
+        inFlightBytes += byteCount;
+        isFrameUnanswered |= byteCount > 0;
       }
     }
   }
@@ -262,9 +264,7 @@ final class WriteRouter {
     }
     for (PartitionWriter writer :
         writersByPartition.values().stream().flatMap(List::stream).toList()) {
-      if (writer.isStalledSince(stallStart)) {
-        writer.evictNewestRecords(isBufferHalfFull);
-      }
+      writer.evictStalledRecords(stallStart, isBufferHalfFull);
     }
   }
 
@@ -290,7 +290,12 @@ final class WriteRouter {
    * their keys. The same holds for the later events of those keys in the call.
    */
   private void dispatchEvent(List<PendingRecord> records, long maxDelayNanos, long stallStart) {
+    boolean isBacklog =
+        profile.equals(LIVE)
+            && !records.isEmpty()
+            && backlogDetector.classifyEvent(records.get(0).getEvent().getEventTime(), context.routing().getClusterTimeMillis());
     for (PendingRecord record : records) {
+      record.isBacklog = isBacklog;
       String error = findRefusal(record, maxDelayNanos, stallStart);
       if (error != null) {
         records.forEach(each -> each.fail(error, false));
@@ -299,8 +304,9 @@ final class WriteRouter {
     }
     for (PendingRecord record : records) {
       PartitionWriter writer = getWriter(record);
-      if (writer.isStalledSince(stallStart)) {
-        writer.failStalledRecord(record);
+      PartitionWriter sender = writer.selectSender(record);
+      if (sender.isStalledSince(stallStart)) {
+        sender.failStalledRecord(record);
       } else {
         writer.addRecord(record);
       }
@@ -316,7 +322,7 @@ final class WriteRouter {
           + " is overloaded, and its backlog would take over half of the timeout";
     }
     // A stalled partition takes no record of the call, and must not hold back other keys.
-    return writer.isStalledSince(stallStart) ? null : record.findOrderError();
+    return writer.selectSender(record).isStalledSince(stallStart) ? null : record.findOrderError();
   }
 
   private void dispatchQueuedOperations() {

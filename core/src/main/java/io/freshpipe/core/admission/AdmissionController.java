@@ -34,7 +34,7 @@ public final class AdmissionController {
   private static final long TRAFFIC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** One long pause of the event loop, such as a compilation's, counts for no longer. */
-  private static final double MAX_STEP_SECONDS = 0.02;
+  static final double MAX_STEP_SECONDS = 0.02;
 
   private final AdmissionPolicy policy;
   private final BackgroundScheduler scheduler;

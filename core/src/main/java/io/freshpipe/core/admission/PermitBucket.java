@@ -40,6 +40,11 @@ public final class PermitBucket {
     return balance >= 0 ? 0 : (long) Math.ceil(-balance / ratePerNano);
   }
 
+  double computeBalance(long nowNanos) {
+    refill(nowNanos);
+    return balance;
+  }
+
   private void refill(long nowNanos) {
     if (nowNanos > refilledNanos) {
       balance =

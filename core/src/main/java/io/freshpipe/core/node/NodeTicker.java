@@ -134,6 +134,7 @@ final class NodeTicker {
         nowNanos);
     node.deferredScheduler().setAllowedWorkers(admission.getAllowedWorkers(), nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
+    context.getBacklogScheduler().onTick(tick.latenessNanos(), nowNanos);
   }
 
   private void addHousekeepingSteps() {

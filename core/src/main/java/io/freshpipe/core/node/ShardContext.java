@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.partition.BacklogScheduler;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClockVoters;
@@ -47,6 +48,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private final NodeRuntime runtime;
   private final ShardReplication replication;
   private final BackfillScheduler backfillScheduler = new BackfillScheduler();
+  private final BacklogScheduler backlogScheduler;
   private final PeerNetwork network;
   private final SuspensionBound suspensionBound;
   private final HistoryResources historyResources;
@@ -75,6 +77,7 @@ final class ShardContext implements PartitionHost, ServingHost {
     network = new PeerNetwork(services.getNodeId(), runtime, services.getFaults()::isPeerBlocked);
     suspensionBound = new SuspensionBound(network);
     replication = new ShardReplication(services, runtime, network);
+    backlogScheduler = new BacklogScheduler(scheduler);
     projectionWorkers = new ProjectionWorkers(scheduler);
     HeapBudget.Account lookupCache = heapBudget.getAccount(HeapShare.LOOKUP_CACHE);
     historyResources =
@@ -120,6 +123,11 @@ final class ShardContext implements PartitionHost, ServingHost {
   @Override
   public BackfillScheduler getBackfillScheduler() {
     return backfillScheduler;
+  }
+
+  @Override
+  public BacklogScheduler getBacklogScheduler() {
+    return backlogScheduler;
   }
 
   @Override

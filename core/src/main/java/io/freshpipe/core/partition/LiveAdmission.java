@@ -1,5 +1,7 @@
 package io.freshpipe.core.partition;
 
+import java.util.Collections;
+import java.util.Comparator;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.function.Consumer;
@@ -8,8 +10,8 @@ import java.util.function.Consumer;
  * One partition's share of the node's memory for recent ids.
  *
  * <p>A write passes if the node's {@link RecentIdPacer} has an allowance for it, or else on the
- * partition's guaranteed rate. Only small writes wait for that rate, in order of arrival. A client
- * has one write in flight and halves one that is refused, so producers take turns, whatever their
+ * partition's guaranteed rate. Only small writes wait for that rate, in a fair queue. A client
+ * has one write in flight and halves one that is refused, so producers get equal rates, whatever their
  * batch sizes. The write of a decision always passes.
  */
 final class LiveAdmission {
@@ -19,12 +21,17 @@ final class LiveAdmission {
   /** Clients halve their batches down to 1 KiB, which holds fewer records than this. */
   private static final int MIN_TURN_RECORDS = 100;
 
+  private static final Comparator<PendingWrite> BY_VIRTUAL_FINISH = Comparator.comparingDouble(write -> write.virtualFinishCount);
+
   private final PartitionHost host;
   private final ResourceLimits limits;
   private final WriteGuard guard;
   private final Consumer<PendingWrite> nextStage;
   private final RecordCursor cursor = new RecordCursor();
   private final WriteDeque waiting = new WriteDeque();
+
+  // The records that each waiting producer would have had under exactly equal rates.
+  private double virtualCount;
   private double allowedCount;
   private long refilledNanos;
 
@@ -53,6 +60,7 @@ final class LiveAdmission {
       limits.getIdPacer().tryReserveIds(write.recordCount, host.getNowNanos());
       nextStage.accept(write);
     } else {
+      write.virtualFinishCount = virtualCount + write.recordCount;
       waiting.addLast(write);
       admitWrites();
     }
@@ -61,22 +69,29 @@ final class LiveAdmission {
   /** Passes on the writes that are admitted, and fails those that have waited too long. */
   void admitWrites() {
     while (!waiting.isEmpty()) {
-      PendingWrite write = waiting.getFirst();
+      PendingWrite write = Collections.min(waiting.getWrites(), BY_VIRTUAL_FINISH);
       long nowNanos = host.getNowNanos();
       Outcome outcome = checkWrite(write, nowNanos);
-      if (outcome == Outcome.WAIT && !write.hasTimedOut(nowNanos)) {
-        return;
-      }
-      waiting.removeFirst();
       if (outcome == Outcome.ADMIT) {
+        virtualCount += (double) write.recordCount / waiting.getWriteCount();
+        waiting.removeWrite(write);
         nextStage.accept(write);
+      } else if (outcome == Outcome.TOO_LARGE) {
+        refuseWrite(write);
+      } else if (waiting.getFirst().hasTimedOut(nowNanos)) {
+        refuseWrite(waiting.getFirst());
       } else {
-        guard.failWrite(write, ErrorCode.OVERLOADED, RecentIdPacer.REASON);
+        return;
       }
     }
   }
 
-  /** Checks the oldest waiting write, and charges it if it is admitted. */
+  private void refuseWrite(PendingWrite write) {
+    waiting.removeWrite(write);
+    guard.failWrite(write, ErrorCode.OVERLOADED, RecentIdPacer.REASON);
+  }
+
+  /** Checks the next write, and charges it if it is admitted. */
   private Outcome checkWrite(PendingWrite write, long nowNanos) {
     if (limits.getIdPacer().tryReserveIds(write.recordCount, nowNanos)) {
       return Outcome.ADMIT;

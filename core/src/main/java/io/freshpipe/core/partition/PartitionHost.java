@@ -16,6 +16,8 @@ public interface PartitionHost extends StageHost {
 
   BackfillScheduler getBackfillScheduler();
 
+  BacklogScheduler getBacklogScheduler();
+
   ClusterClock getClusterClock();
 
   IngestStatistics getIngestStatistics();

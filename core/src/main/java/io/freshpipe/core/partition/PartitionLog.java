@@ -186,18 +186,7 @@ public final class PartitionLog implements RaftListener {
   }
 
   public void submitWrite(Request.Write request, Consumer<Response> reply) {
-    String reason = group.isLeader() ? starts.findWriteBlockedReason() : null;
-    if (reason == null) {
-      writes.submitWrite(request, reply);
-    } else {
-      reply.accept(
-          new Response.Failure(
-              request.requestId(),
-              ErrorCode.UNAVAILABLE,
-              group.getLeaderId(),
-              host.getMetadataVersion(),
-              reason));
-    }
+    writes.submitWrite(request, reply);
   }
 
   /** Returns the records of an entry after the base, or null if it has none. */

@@ -28,6 +28,9 @@ final class PendingWrite {
   // The metadata version and the log's last index when the write arrived.
   long validatedVersion;
   long arrivalIndex;
+  // The write's rank in the fair queue of LiveAdmission.
+  double virtualFinishCount;
+
   // The log's end after the append.
   long index;
   long lastOffset;

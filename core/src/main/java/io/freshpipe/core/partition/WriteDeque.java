@@ -23,6 +23,11 @@ final class WriteDeque {
     return writes.removeFirst();
   }
 
+  void removeWrite(PendingWrite write) {
+    writes.remove(write);
+    byteCount -= write.getByteCount();
+  }
+
   boolean isEmpty() {
     return writes.isEmpty();
   }

@@ -63,7 +63,20 @@ final class WriteQueue {
   }
 
   void submitWrite(Write request, Consumer<Response> reply) {
+    if (request.minBacklogCount() > 0 && log.getGroup().canPropose()) {
+      host.getBacklogScheduler().submitWrite(request, reply, this::startWrite, host.getNowNanos());
+    } else {
+      startWrite(request, reply);
+    }
+  }
+
+  private void startWrite(Write request, Consumer<Response> reply) {
     PendingWrite write = new PendingWrite(request, reply, host.getNowNanos());
+    String blockedReason = log.getGroup().isLeader() ? log.getStarts().findWriteBlockedReason() : null;
+    if (blockedReason != null) {
+      guard.failWrite(write, ErrorCode.UNAVAILABLE, blockedReason);
+      return;
+    }
     if (!guard.checkWritable(write)) {
       return;
     }

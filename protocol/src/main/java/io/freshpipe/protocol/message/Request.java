@@ -40,6 +40,8 @@ public sealed interface Request {
    *     cannot reach it, or {@code NO_NODE}
    * @param batchId see {@link RecordBatch#batchId}
    * @param isDecision whether decisions wait for the records, which are then never paced
+   * @param minBacklogCount 0 unless the records are a backlog. The leader then takes a prefix of at
+   *     least this many within {@link #MAX_BACKLOG_WAIT_NANOS}, and defers the rest
    */
   record Write(
       long requestId,
@@ -53,8 +55,11 @@ public sealed interface Request {
       List<StreamFingerprint> streams,
       int targetNodeId,
       int batchId,
-      boolean isDecision)
+      boolean isDecision,
+      int minBacklogCount)
       implements Request {
+    public static final long MAX_BACKLOG_WAIT_NANOS = 100_000_000;
+
     public Write(
         long requestId,
         int partition,
@@ -78,7 +83,7 @@ public sealed interface Request {
           streams,
           targetNodeId,
           RecordBatch.NO_BATCH_ID,
-          false);
+          false, 0);
     }
 
     public Write(
@@ -125,19 +130,27 @@ public sealed interface Request {
     }
 
     public Write withTarget(long newRequestId, int newTargetNodeId) {
+      return createCopy(newRequestId, records, newTargetNodeId);
+    }
+
+    public Write withRecords(byte[] newRecords) {
+      return createCopy(requestId, newRecords, targetNodeId);
+    }
+
+    private Write createCopy(long newRequestId, byte[] newRecords, int newTargetNodeId) {
       return new Write(
           newRequestId,
           partition,
           metadataVersion,
           historyId,
           backfill,
-          records,
+          newRecords,
           dropsFields,
           allowsDeferral,
           streams,
           newTargetNodeId,
           batchId,
-          isDecision);
+          isDecision, minBacklogCount);
     }
   }
 

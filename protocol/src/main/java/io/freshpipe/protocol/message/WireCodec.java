@@ -64,6 +64,7 @@ public final class WireCodec {
   private static final int WRITE_TARGET_NODE_TAG = 4;
   private static final int WRITE_BATCH_ID_TAG = 5;
   private static final int WRITE_DECISION_TAG = 6;
+  private static final int WRITE_BACKLOG_TAG = 7;
   private static final int READ_EVENT_TAG = 4;
   private static final int CONTEXT_GROUP_TAG = 3;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
@@ -123,6 +124,9 @@ public final class WireCodec {
       }
       if (write.isDecision()) {
         writer.writeField(WRITE_DECISION_TAG, () -> {});
+      }
+      if (write.minBacklogCount() > 0) {
+        writer.writeField(WRITE_BACKLOG_TAG, () -> writer.writeVarLong(write.minBacklogCount()));
       }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
@@ -201,7 +205,7 @@ public final class WireCodec {
                   : List.of(),
               seekField.test(WRITE_TARGET_NODE_TAG) ? reader.readVarInt() : NodeAddress.NO_NODE,
               seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID,
-              reader.seekField(WRITE_DECISION_TAG));
+              seekField.test(WRITE_DECISION_TAG), seekField.test(WRITE_BACKLOG_TAG) ? reader.readVarInt() : 0);
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(

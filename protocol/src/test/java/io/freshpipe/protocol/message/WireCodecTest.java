@@ -46,7 +46,7 @@ class WireCodecTest {
                 List.of(),
                 6,
                 7,
-                true),
+                true, 8),
             new Request.GetRouting(1, 4, new HistoryId(3, -9)),
             new Request.Write(2, 3, 4, new HistoryId(3, -9), false, new byte[] {5}, true, true),
             new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11),

@@ -1,5 +1,6 @@
 package io.freshpipe.server.process;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.EnumMap;
@@ -24,7 +25,7 @@ import java.util.function.BooleanSupplier;
 public final class WorkerPool {
   private static final long MAX_YIELD_NANOS = 100_000_000;
   private static final long YIELD_POLL_NANOS = 1_000_000;
-  private static final int ROW_LOAD_THREAD_COUNT = 4;
+  private static final int RANDOM_READ_THREAD_COUNT = 4;
   private static final int REPAIR_THREAD_COUNT = 8;
   private static final int REPLAY_COPY_THREAD_COUNT = 3;
 
@@ -33,7 +34,7 @@ public final class WorkerPool {
 
   private final Map<WorkClass, List<Worker>> workers = new EnumMap<>(WorkClass.class);
   private final boolean usesPriorities;
-  private volatile boolean isLiveWorkerBusy;
+  private final AtomicInteger busyLiveWorkerCount = new AtomicInteger();
 
   private static final class Worker {
     final Thread thread = Thread.currentThread();
@@ -66,8 +67,7 @@ public final class WorkerPool {
     for (WorkClass workClass : WorkClass.values()) {
       int threadCount =
           switch (workClass) {
-            case LIVE -> 1;
-            case ROW_LOAD -> ROW_LOAD_THREAD_COUNT;
+            case LIVE, ROW_LOAD -> RANDOM_READ_THREAD_COUNT;
             case RECOVERY -> workerCount + PEER_READ_THREAD_COUNT;
             case REPAIR -> REPAIR_THREAD_COUNT;
             case REPLAY_COPY -> REPLAY_COPY_THREAD_COUNT;
@@ -101,15 +101,15 @@ public final class WorkerPool {
    */
   public void yieldToLiveLookups() {
     long startNanos = System.nanoTime();
-    while (isLiveWorkerBusy && System.nanoTime() - startNanos < MAX_YIELD_NANOS) {
+    while (busyLiveWorkerCount.get() > 0 && System.nanoTime() - startNanos < MAX_YIELD_NANOS) {
       LockSupport.parkNanos(YIELD_POLL_NANOS);
     }
   }
 
   /** Ends the current or next park of each needed worker of a class. Any thread may call this. */
   public void wakeWorkers(WorkClass workClass) {
-    // A row load is shorter than the wake-ups of its class's other workers.
-    if (workClass == WorkClass.ROW_LOAD) {
+    // A lookup or a row load is shorter than the wake-ups of its class's other workers.
+    if (workClass == WorkClass.LIVE || workClass == WorkClass.ROW_LOAD) {
       for (Worker worker : getWorkers(workClass)) {
         if (worker.isParked.getAndSet(false)) {
           LockSupport.unpark(worker.thread);
@@ -143,19 +143,24 @@ public final class WorkerPool {
       priority.applyToCurrentThread();
     }
     while (true) {
-      if (workClass == WorkClass.LIVE) {
-        isLiveWorkerBusy = true;
-      }
-      long waitNanos = scheduler.runNextSlice(workClass);
-      if (workClass == WorkClass.LIVE && waitNanos > 0) {
-        isLiveWorkerBusy = false;
-      }
+      long waitNanos = workClass == WorkClass.LIVE ? runLiveSlices(scheduler) : scheduler.runNextSlice(workClass);
       if (waitNanos > 0 || priority != ThreadPriority.LIVE) {
         worker.isParked.set(waitNanos > 0);
         releaseCpu(waitNanos);
         worker.isParked.set(false);
       }
     }
+  }
+
+  /** Runs lookups until none is left, and returns how long the worker may sleep. */
+  private long runLiveSlices(BackgroundScheduler scheduler) {
+    busyLiveWorkerCount.incrementAndGet();
+    long waitNanos;
+    do {
+      waitNanos = scheduler.runNextSlice(WorkClass.LIVE);
+    } while (waitNanos == 0);
+    busyLiveWorkerCount.decrementAndGet();
+    return waitNanos;
   }
 
   private void runIdleWorker(

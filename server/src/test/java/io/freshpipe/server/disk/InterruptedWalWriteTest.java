@@ -36,9 +36,6 @@ class InterruptedWalWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "half of a header and half of a terminator look like damage",
-      withExceptions = AssertionError.class)
   void killWithinAHeaderThatCrossesAPageLeavesAnUndamagedPrefix() throws Exception {
     // The third fragment starts 4 bytes before the end of the second page.
     int headerBytes = WalFormat.FILE_HEADER_BYTES + 2 * WalFormat.FRAGMENT_HEADER_BYTES;

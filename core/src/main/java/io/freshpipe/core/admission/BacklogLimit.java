@@ -1,0 +1,54 @@
+package io.freshpipe.core.admission;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The rate at which one event loop's leaders take backlog records (journal/backlog.md).
+ *
+ * <p>It follows the control law of {@link AdmissionController} with higher targets, so background
+ * work stops before a backlog slows. The watermarks' age does not count: one stalled partition must
+ * not keep the others from catching up.
+ */
+public final class BacklogLimit {
+  private static final double MIN_RECORDS_PER_SECOND = 500;
+  private static final double MAX_RECORDS_PER_SECOND = 5e6;
+
+  /** An unused limit falls to this, so that the next backlog cannot start with a burst. */
+  private static final double INITIAL_RECORDS_PER_SECOND = 5000;
+
+  private static final double UNUSED_PRESSURE = 1.25;
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final DelaySignal loopDelay = new DelaySignal(Duration.ofMillis(5));
+  private final DelaySignal lookupDelay = new DelaySignal(Duration.ofMillis(50));
+  private final RateLimit limit = new RateLimit(MIN_RECORDS_PER_SECOND, MAX_RECORDS_PER_SECOND);
+  private final PermitBucket permits = new PermitBucket(BURST_NANOS);
+  private long chargedCount;
+  private long updatedNanos;
+
+  /** Takes one sample of the event loop's delay, and of that of the live lookups in history. */
+  public void updateRate(long loopDelayNanos, BackgroundScheduler scheduler, long nowNanos) {
+    double elapsedSeconds = Math.max(1, nowNanos - updatedNanos) / 1e9;
+    double stepSeconds = Math.min(elapsedSeconds, AdmissionController.MAX_STEP_SECONDS);
+    updatedNanos = nowNanos;
+    limit.recordUsage((double) chargedCount, elapsedSeconds);
+    double pressure =
+        Math.max(
+            loopDelay.addSample(loopDelayNanos, stepSeconds, limit.isIdle()),
+            lookupDelay.addSample(scheduler.computeLiveTaskAgeNanos(nowNanos), stepSeconds, limit.isIdle()));
+    boolean isUnused = !limit.isBinding() && limit.getRate() > INITIAL_RECORDS_PER_SECOND;
+    limit.applyPressure(isUnused ? Math.max(pressure, UNUSED_PRESSURE) : pressure, stepSeconds);
+    permits.setRate(limit.getRate(), nowNanos);
+  }
+
+  /** Returns how many records may be taken now. It is negative after more were charged. */
+  public int computeAllowedCount(long nowNanos) {
+    return (int) permits.computeBalance(nowNanos);
+  }
+
+  public void chargeRecords(int recordCount, long nowNanos) {
+    chargedCount += recordCount;
+    permits.chargeCapped(recordCount, recordCount, nowNanos);
+  }
+}
