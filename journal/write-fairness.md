@@ -12,6 +12,9 @@ Now each partition also has a guaranteed rate. A write that is too large for a t
 so its client halves it, and smaller ones wait in order of arrival. The longest gap fell to 2 or 3 s, in two runs; the drill
 samples every 2 s.
 
+Order of arrival was a mistake. A turn may have 100 records, so at 181 records a second one record waited over 2 s behind four busy
+producers. The test passed with three of five seeds. The queue is now ordered by virtual finish time, and that record waits for one turn.
+
 The pacing used to give half of the capacity to bursts, so a lasting overload ran at half of the sustainable rate for over a
 minute. Bursts now get 15%. That failed two simulator seeds of 12,000, whose tables held about 500 ids, so a burst is at
 least 8,192 ids or half of the table.

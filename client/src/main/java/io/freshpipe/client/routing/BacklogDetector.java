@@ -1,6 +1,5 @@
 package io.freshpipe.client.routing;
 
-
 /**
  * Tells a client's backlog from the few late events among its current ones. A backlog is sent
  * apart, and leaders pace it (journal/backlog.md).
@@ -20,7 +19,10 @@ final class BacklogDetector {
     allowedCount += Math.max(0, nowMillis - refilledMillis) * LATE_EVENTS_PER_MILLISECOND;
     refilledMillis = nowMillis;
     // The debt keeps single events of a backlog from passing as late ones.
-    allowedCount = Math.max(-MAX_LATE_BURST, Math.min(MAX_LATE_BURST, allowedCount) + (isLate ? -1 : LATE_EVENTS_PER_CURRENT_EVENT));
+    allowedCount =
+        Math.max(
+            -MAX_LATE_BURST,
+            Math.min(MAX_LATE_BURST, allowedCount) + (isLate ? -1 : LATE_EVENTS_PER_CURRENT_EVENT));
     return isLate && allowedCount < 0;
   }
 }

@@ -101,7 +101,8 @@ final class DeferredKeys {
       if (--state.deferredCount > 0) {
         continue;
       }
-      if (state.heldRecords.stream().anyMatch(record -> record.getEvent().getEventTime() < minPunctualTime)) {
+      if (state.heldRecords.stream()
+          .anyMatch(record -> record.getEvent().getEventTime() < minPunctualTime)) {
         deferHeldRecords(state);
       } else {
         released.addAll(state.heldRecords);

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * for a silent node to fail. If only its link to the leader has failed, a follower forwards the
  * batch.
  *
- * <p>A second writer sends a backlog and other {@link DeferredKeys}, so that they delay no other key.
+ * <p>A second writer sends a backlog and other {@link DeferredKeys}, so that they delay no other
+ * key.
  */
 final class PartitionWriter {
   private static final int MAX_UNPROBED_REDIRECTS = 2;
@@ -189,7 +190,9 @@ final class PartitionWriter {
 
   /** Returns the writer whose stall would hold back {@code record}. */
   PartitionWriter selectSender(PendingRecord record) {
-    return record.isBacklog && deferredWriter != null && deferredWriter.isActive ? deferredWriter : this;
+    return record.isBacklog && deferredWriter != null && deferredWriter.isActive
+        ? deferredWriter
+        : this;
   }
 
   private void activateWriter() {
@@ -363,7 +366,8 @@ final class PartitionWriter {
                     sentBatch.streams,
                     targetId,
                     sentBatch.computeId(),
-                    profile.isDecision(), minBacklogCount),
+                    profile.isDecision(),
+                    minBacklogCount),
             handler);
   }
 
@@ -375,7 +379,10 @@ final class PartitionWriter {
     if (mainWriter == null || !records.get(0).isBacklog) {
       return 0;
     }
-    long count = queuedRecords.isEmpty() ? 0 : computeTurnCount(queuedRecords.getLast(), records.size() + queuedRecords.size());
+    long count =
+        queuedRecords.isEmpty()
+            ? 0
+            : computeTurnCount(queuedRecords.getLast(), records.size() + queuedRecords.size());
     for (int i = 0; i < records.size(); i++) {
       count = Math.max(count, computeTurnCount(records.get(i), i + 1));
     }
@@ -395,7 +402,8 @@ final class PartitionWriter {
     DeferredKeys.BatchKeys batchKeys = new DeferredKeys.BatchKeys(records);
     while (!queuedRecords.isEmpty()
         && byteCount < targetBytes
-        && records.size() < maxBatchRecords && unpacedCount < MAX_UNPACED_BACKLOG_RECORDS) {
+        && records.size() < maxBatchRecords
+        && unpacedCount < MAX_UNPACED_BACKLOG_RECORDS) {
       PendingRecord record = queuedRecords.remove();
       if (record.isAbandoned() || deferredKeys.tryTakeRecord(record)) {
         continue;
@@ -542,7 +550,8 @@ final class PartitionWriter {
   }
 
   private void releaseHeldRecords() {
-    List<PendingRecord> records = deferredKeys.releaseRecords(context.routing().getClusterTimeMillis());
+    List<PendingRecord> records =
+        deferredKeys.releaseRecords(context.routing().getClusterTimeMillis());
     if (!records.isEmpty()) {
       prependRecords(records);
       activateWriter();

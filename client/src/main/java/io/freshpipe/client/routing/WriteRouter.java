@@ -293,7 +293,8 @@ final class WriteRouter {
     boolean isBacklog =
         profile.equals(LIVE)
             && !records.isEmpty()
-            && backlogDetector.classifyEvent(records.get(0).getEvent().getEventTime(), context.routing().getClusterTimeMillis());
+            && backlogDetector.classifyEvent(
+                records.get(0).getEvent().getEventTime(), context.routing().getClusterTimeMillis());
     for (PendingRecord record : records) {
       record.isBacklog = isBacklog;
       String error = findRefusal(record, maxDelayNanos, stallStart);

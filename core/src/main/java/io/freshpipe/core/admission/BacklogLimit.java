@@ -36,7 +36,8 @@ public final class BacklogLimit {
     double pressure =
         Math.max(
             loopDelay.addSample(loopDelayNanos, stepSeconds, limit.isIdle()),
-            lookupDelay.addSample(scheduler.computeLiveTaskAgeNanos(nowNanos), stepSeconds, limit.isIdle()));
+            lookupDelay.addSample(
+                scheduler.computeLiveTaskAgeNanos(nowNanos), stepSeconds, limit.isIdle()));
     boolean isUnused = !limit.isBinding() && limit.getRate() > INITIAL_RECORDS_PER_SECOND;
     limit.applyPressure(isUnused ? Math.max(pressure, UNUSED_PRESSURE) : pressure, stepSeconds);
     permits.setRate(limit.getRate(), nowNanos);

@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.partition.BacklogScheduler;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClockVoters;
@@ -10,6 +9,7 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.indexnode.ServingHost;
 import io.freshpipe.core.partition.BackfillScheduler;
+import io.freshpipe.core.partition.BacklogScheduler;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.ResourceLimits;

@@ -24,13 +24,20 @@ public final class BacklogScheduler {
   private final BackgroundScheduler scheduler;
 
   private record WaitingWrite(
-      Write request, Consumer<Response> reply, BiConsumer<Write, Consumer<Response>> nextStage, long arrivalNanos) {}
+      Write request,
+      Consumer<Response> reply,
+      BiConsumer<Write, Consumer<Response>> nextStage,
+      long arrivalNanos) {}
 
   public BacklogScheduler(BackgroundScheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  void submitWrite(Write request, Consumer<Response> reply, BiConsumer<Write, Consumer<Response>> nextStage, long nowNanos) {
+  void submitWrite(
+      Write request,
+      Consumer<Response> reply,
+      BiConsumer<Write, Consumer<Response>> nextStage,
+      long nowNanos) {
     writes.addLast(new WaitingWrite(request, reply, nextStage, nowNanos));
     admitWrites(nowNanos);
   }
@@ -47,9 +54,11 @@ public final class BacklogScheduler {
       if (allowedCount <= 0 && nowNanos - write.arrivalNanos() < Write.MAX_BACKLOG_WAIT_NANOS) {
         return;
       }
-      int turnCount = allowedCount <= 0 ? 0 : Math.max(MIN_TURN_RECORDS, allowedCount / writes.size());
+      int turnCount =
+          allowedCount <= 0 ? 0 : Math.max(MIN_TURN_RECORDS, allowedCount / writes.size());
       writes.removeFirst();
-      limit.chargeRecords(admitPrefix(write, Math.max(turnCount, write.request().minBacklogCount())), nowNanos);
+      limit.chargeRecords(
+          admitPrefix(write, Math.max(turnCount, write.request().minBacklogCount())), nowNanos);
     }
   }
 
@@ -73,14 +82,16 @@ public final class BacklogScheduler {
       return recordCount;
     }
     int endIndex = recordCount;
-    write.nextStage().accept(
-        write.request().withRecords(Arrays.copyOf(records, prefixBytes)),
-        response -> {
-          if (response instanceof Response.Written written) {
-            written.deferred().set(maxRecordCount, endIndex);
-          }
-          write.reply().accept(response);
-        });
+    write
+        .nextStage()
+        .accept(
+            write.request().withRecords(Arrays.copyOf(records, prefixBytes)),
+            response -> {
+              if (response instanceof Response.Written written) {
+                written.deferred().set(maxRecordCount, endIndex);
+              }
+              write.reply().accept(response);
+            });
     return maxRecordCount;
   }
 }

@@ -1,17 +1,17 @@
 package io.freshpipe.core.partition;
 
-import java.util.Collections;
-import java.util.Comparator;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.record.RecordCursor;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.function.Consumer;
 
 /**
  * One partition's share of the node's memory for recent ids.
  *
  * <p>A write passes if the node's {@link RecentIdPacer} has an allowance for it, or else on the
- * partition's guaranteed rate. Only small writes wait for that rate, in a fair queue. A client
- * has one write in flight and halves one that is refused, so producers get equal rates, whatever their
+ * partition's guaranteed rate. Only small writes wait for that rate, in a fair queue. A client has
+ * one write in flight and halves one that is refused, so producers get equal rates, whatever their
  * batch sizes. The write of a decision always passes.
  */
 final class LiveAdmission {
@@ -21,7 +21,8 @@ final class LiveAdmission {
   /** Clients halve their batches down to 1 KiB, which holds fewer records than this. */
   private static final int MIN_TURN_RECORDS = 100;
 
-  private static final Comparator<PendingWrite> BY_VIRTUAL_FINISH = Comparator.comparingDouble(write -> write.virtualFinishCount);
+  private static final Comparator<PendingWrite> BY_VIRTUAL_FINISH =
+      Comparator.comparingDouble(write -> write.virtualFinishCount);
 
   private final PartitionHost host;
   private final ResourceLimits limits;

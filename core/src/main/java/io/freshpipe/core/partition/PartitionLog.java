@@ -15,7 +15,6 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftListener;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;

@@ -72,7 +72,8 @@ final class WriteQueue {
 
   private void startWrite(Write request, Consumer<Response> reply) {
     PendingWrite write = new PendingWrite(request, reply, host.getNowNanos());
-    String blockedReason = log.getGroup().isLeader() ? log.getStarts().findWriteBlockedReason() : null;
+    String blockedReason =
+        log.getGroup().isLeader() ? log.getStarts().findWriteBlockedReason() : null;
     if (blockedReason != null) {
       guard.failWrite(write, ErrorCode.UNAVAILABLE, blockedReason);
       return;

@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 
 /**
- * Multiplexes all groups of a node on one {@link WalDevice}, with one batch for each flush.
+ * Multiplexes all groups of an event loop on one {@link WalDevice}, with one batch for each flush.
  *
  * <p>A batch is a version byte and records of the form (type, group id, body). A {@code GROUP}
  * record resets its group to a term, vote and base, and is followed in the same batch by all of the
@@ -43,7 +45,8 @@ public final class SharedWal {
   private static final long MAX_REWRITE_DISTANCE_BYTES = 1L << 30;
   private static final long REWRITE_DISTANCE_PER_TAIL_BYTE = 256;
 
-  private final WalDevice device;
+  private final WalMultiplexer device;
+  private final Executor eventLoop;
   private final NodeClock clock;
   private final Map<Integer, Pin> pins = new TreeMap<>();
   private final ByteWriter batch = new ByteWriter();
@@ -52,7 +55,6 @@ public final class SharedWal {
   private List<Pin> batchPins = new ArrayList<>();
   private long submittedBytes;
   private long durableBytes;
-  private long releasedBeforeFile;
 
   /** The oldest file that a group needs. */
   private static final class Pin {
@@ -67,32 +69,43 @@ public final class SharedWal {
     }
   }
 
+  /** Creates the only WAL of {@code device}. */
   public SharedWal(WalDevice device, NodeClock clock) {
-    this.device = device;
-    this.clock = clock;
+    this(new WalMultiplexer(device), clock, Runnable::run);
   }
 
-  /** Reads the device, and returns the groups that it holds. */
+  SharedWal(WalMultiplexer device, NodeClock clock, Executor eventLoop) {
+    this.device = device;
+    this.clock = clock;
+    this.eventLoop = eventLoop;
+    device.retainFiles(this);
+  }
+
+  /** Reads the device, and takes all groups that it holds. */
   public List<GroupStorage> recoverGroups() throws IOException {
-    device.recoverBatches(
-        (fileNumber, bytes) -> {
-          ByteReader reader = new ByteReader(bytes);
-          int version = reader.readByte();
-          if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
-            throw new MalformedDataException(
-                "WAL batch has format version "
-                    + version
-                    + ", but this release reads "
-                    + MIN_FORMAT_VERSION
-                    + " to "
-                    + FORMAT_VERSION);
-          }
-          while (reader.hasRemaining()) {
-            recoverRecord(reader, fileNumber);
-          }
-          submittedBytes += bytes.length;
-        });
-    durableBytes = submittedBytes;
+    return device.recoverGroups(_ -> this);
+  }
+
+  static void recoverBatch(byte[] batch, long fileNumber, IntFunction<SharedWal> ownerOfGroup) {
+    ByteReader reader = new ByteReader(batch);
+    int version = reader.readByte();
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "WAL batch has format version "
+              + version
+              + ", but this release reads "
+              + MIN_FORMAT_VERSION
+              + " to "
+              + FORMAT_VERSION);
+    }
+    while (reader.hasRemaining()) {
+      int type = reader.readByte();
+      int groupId = Math.toIntExact(reader.readSignedVarLong());
+      ownerOfGroup.apply(groupId).recoverRecord(type, groupId, reader, fileNumber);
+    }
+  }
+
+  List<GroupStorage> finishRecovery() {
     pins.values().forEach(pin -> pin.storage.markRecovered());
     return pins.values().stream().map(pin -> pin.storage).toList();
   }
@@ -100,7 +113,7 @@ public final class SharedWal {
   /** Starts a group that this node did not hold. */
   public GroupStorage createGroup(int groupId, LogSnapshot base) {
     GroupStorage storage = new GroupStorage(groupId, this, base);
-    pins.put(groupId, new Pin(storage, releasedBeforeFile, submittedBytes));
+    pins.put(groupId, new Pin(storage, device.retainFiles(this), 0));
     rewriteGroup(storage);
     return storage;
   }
@@ -133,14 +146,13 @@ public final class SharedWal {
     batch.clearAndTrim();
     submittedBytes += bytes.length;
     latency.recordSubmittedBatch(clock.getMonotonicNanos());
-    long fileNumber =
-        device.appendBatch(
-            bytes,
-            () -> {
-              durableBytes += bytes.length;
-              latency.recordDurableBatch(clock.getMonotonicNanos());
-              callbacks.forEach(Runnable::run);
-            });
+    Runnable onDurable =
+        () -> {
+          durableBytes += bytes.length;
+          latency.recordDurableBatch(clock.getMonotonicNanos());
+          callbacks.forEach(Runnable::run);
+        };
+    long fileNumber = device.appendBatch(bytes, () -> eventLoop.execute(onDurable));
     // The older copy of a group is needed until the new one is durable.
     callbacks.add(() -> rewrittenPins.forEach(pin -> pin.fileNumber = fileNumber));
   }
@@ -157,16 +169,13 @@ public final class SharedWal {
           Math.min(
               MAX_REWRITE_DISTANCE_BYTES,
               MIN_REWRITE_DISTANCE_BYTES + REWRITE_DISTANCE_PER_TAIL_BYTE * tailBytes);
-      if (submittedBytes - pin.rewrittenAtBytes > distanceBytes
+      if (device.getSubmittedBytes() - pin.rewrittenAtBytes > distanceBytes
           && submittedBytes < rewriteLimitBytes) {
         rewriteGroup(pin.storage);
       }
       oldestNeededFile = Math.min(oldestNeededFile, pin.fileNumber);
     }
-    if (!pins.isEmpty() && oldestNeededFile > releasedBeforeFile) {
-      releasedBeforeFile = oldestNeededFile;
-      device.releaseFilesBefore(oldestNeededFile);
-    }
+    device.releaseFilesBefore(this, oldestNeededFile);
   }
 
   /** Returns the bytes that are written but not yet durable. */
@@ -231,7 +240,7 @@ public final class SharedWal {
     writeCommit(storage);
     writeStartIds(storage);
     Pin pin = Objects.requireNonNull(pins.get(storage.getGroupId()));
-    pin.rewrittenAtBytes = submittedBytes;
+    pin.rewrittenAtBytes = device.getSubmittedBytes();
     batchPins.add(pin);
   }
 
@@ -254,14 +263,12 @@ public final class SharedWal {
   }
 
   /** Applies a record. One whose group began in a released file is superseded later, so skipped. */
-  private void recoverRecord(ByteReader reader, long fileNumber) {
-    int type = reader.readByte();
-    int groupId = Math.toIntExact(reader.readSignedVarLong());
+  private void recoverRecord(int type, int groupId, ByteReader reader, long fileNumber) {
     Pin pin = pins.get(groupId);
     switch (type) {
       case GROUP -> {
         GroupStorage storage = new GroupStorage(groupId, this, LogSnapshot.readFrom(reader));
-        pins.put(groupId, new Pin(storage, fileNumber, submittedBytes));
+        pins.put(groupId, new Pin(storage, fileNumber, device.getSubmittedBytes()));
       }
       case VOTE -> {
         long term = reader.readVarLong();

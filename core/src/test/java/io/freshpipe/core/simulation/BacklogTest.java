@@ -1,12 +1,13 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.node.NodeInspector;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.runtime.WorkClass;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +42,8 @@ class BacklogTest {
     test.timeline.runFor(1500 * MILLISECOND);
 
     assertAcceptedInOrder(results);
-    assertThat(laterResults.getFirst().offsets().get("card")).isGreaterThan(results.get(EVENT_COUNT - KEY_COUNT).offsets().get("card"));
+    assertThat(laterResults.getFirst().offsets().get("card"))
+        .isGreaterThan(results.get(EVENT_COUNT - KEY_COUNT).offsets().get("card"));
   }
 
   @Test
@@ -61,10 +63,16 @@ class BacklogTest {
   @Test
   void backlogEndsWithinItsTimeoutAtTheLowestLimit() {
     // An endless lookup keeps the limit at its minimum.
-    var _ = test.cluster.findProcess(1).getNode().getScheduler().submitTask(WorkClass.LIVE, 1, () -> null, _ -> {}, _ -> {});
+    var _ =
+        test.cluster
+            .findProcess(1)
+            .getNode()
+            .getScheduler()
+            .submitTask(WorkClass.LIVE, 1, () -> null, _ -> {}, _ -> {});
     test.timeline.runFor(250 * MILLISECOND);
 
-    List<WriteResult> results = writeBacklog(WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(600)));
+    List<WriteResult> results =
+        writeBacklog(WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(600)));
     test.waitUntil(() -> !results.isEmpty());
 
     assertAcceptedInOrder(results);
@@ -85,6 +93,24 @@ class BacklogTest {
     assertThat(getOffset(2)).isEqualTo(EVENT_COUNT);
   }
 
+  @Test
+  void backlogEventDoesNotOvertakeTheUnsentBatchOfItsKey() {
+    test.cluster.findProcess(1).setWorkersStalled(WorkClass.LIVE, true);
+    // Only the first event needs a lookup. The first 256 count as late events, and not as backlog.
+    List<WriteResult> results =
+        test.startWrite(
+            client,
+            "payments",
+            IntStream.range(0, 1000)
+                .mapToObj(i -> createEvent("c-" + i % KEY_COUNT, i == 0 ? 600_000 : 20_000))
+                .toList());
+    test.timeline.runFor(200 * MILLISECOND);
+    test.cluster.findProcess(1).setWorkersStalled(WorkClass.LIVE, false);
+    test.waitUntil(() -> !results.isEmpty());
+
+    assertAcceptedInOrder(results);
+  }
+
   /** Pauses the leader for 0.2 ms for each record that it has stored after {@code offset}. */
   private void delayLoopForEachRecord(long offset) {
     SimulatedProcess leader = test.cluster.findProcess(1);
@@ -103,7 +129,8 @@ class BacklogTest {
   }
 
   private static void assertAcceptedInOrder(List<WriteResult> results) {
-    assertThat(results.stream().map(WriteResult::status).distinct()).containsExactly(WriteStatus.ACCEPTED);
+    assertThat(results.stream().map(WriteResult::status).distinct())
+        .containsExactly(WriteStatus.ACCEPTED);
     assertKeyOrder(results);
   }
 
@@ -119,8 +146,13 @@ class BacklogTest {
   }
 
   private List<WriteResult> writeBacklog(WriteOptions options) {
-    return test.startWrite(client, "payments",
-        IntStream.range(0, EVENT_COUNT).mapToObj(i -> createEvent("c-" + i % KEY_COUNT, 600_000 - 25 * i)).toList(), options);
+    return test.startWrite(
+        client,
+        "payments",
+        IntStream.range(0, EVENT_COUNT)
+            .mapToObj(i -> createEvent("c-" + i % KEY_COUNT, 600_000 - 25 * i))
+            .toList(),
+        options);
   }
 
   private List<WriteResult> writeCurrentEvent(String key) {
@@ -128,6 +160,12 @@ class BacklogTest {
   }
 
   private Map<String, ?> createEvent(String key, long ageMillis) {
-    return Map.of("event_id", ++lastEventId, "event_time", test.timeline.getWallMillis() - ageMillis, "card", key);
+    return Map.of(
+        "event_id",
+        ++lastEventId,
+        "event_time",
+        test.timeline.getWallMillis() - ageMillis,
+        "card",
+        key);
   }
 }

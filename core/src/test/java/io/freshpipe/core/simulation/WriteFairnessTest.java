@@ -56,7 +56,7 @@ class WriteFairnessTest {
     long startCount = countStoredRecords();
     long startMillis = test.timeline.getWallMillis();
     for (int round = 0; round < 20; round++) {
-      assertThat(measureWriteMillis(client, 2, 1)).as("the flooded partition").isLessThan(2000);
+      assertThat(measureWriteMillis(client, 2, 1)).as("the flooded partition").isLessThan(700);
       assertThat(measureWriteMillis(client, 1, 80)).as("another partition").isLessThan(100);
       test.timeline.runFor(SECOND);
     }

@@ -83,7 +83,8 @@ public sealed interface Request {
           streams,
           targetNodeId,
           RecordBatch.NO_BATCH_ID,
-          false, 0);
+          false,
+          0);
     }
 
     public Write(
@@ -150,7 +151,8 @@ public sealed interface Request {
           streams,
           newTargetNodeId,
           batchId,
-          isDecision, minBacklogCount);
+          isDecision,
+          minBacklogCount);
     }
   }
 

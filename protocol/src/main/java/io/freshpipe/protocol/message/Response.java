@@ -44,7 +44,8 @@ public sealed interface Response {
    * @param duplicates the indexes of the duplicate records in the request
    * @param duplicateDetails one for each duplicate, in order; empty if the node sent none
    * @param deferred the indexes of the records that were left out, which the client must send again
-   *     before any later record of their keys; empty unless the write allows deferral or is a backlog
+   *     before any later record of their keys; empty unless the write allows deferral or is a
+   *     backlog
    */
   record Written(
       long requestId,

@@ -205,7 +205,8 @@ public final class WireCodec {
                   : List.of(),
               seekField.test(WRITE_TARGET_NODE_TAG) ? reader.readVarInt() : NodeAddress.NO_NODE,
               seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID,
-              seekField.test(WRITE_DECISION_TAG), seekField.test(WRITE_BACKLOG_TAG) ? reader.readVarInt() : 0);
+              seekField.test(WRITE_DECISION_TAG),
+              seekField.test(WRITE_BACKLOG_TAG) ? reader.readVarInt() : 0);
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(

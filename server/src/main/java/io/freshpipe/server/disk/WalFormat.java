@@ -139,12 +139,14 @@ record WalFormat(int fileBytes) {
   /**
    * Returns whether no fragment was written at {@code offset}. The previous release wrote zeros
    * there. Within a sector they are no damage, which would have reached the preceding fragment.
-   * SIGKILL can end a write at a page boundary within the terminator, so only its bytes after one count.
+   * SIGKILL can end a write at a page boundary within the terminator, so only its bytes after one
+   * count.
    */
   static boolean hasTerminator(ByteBuffer contents, int offset, long salt) {
     long value = contents.getLong(offset);
     int lastPageByteCount = Math.min(Long.BYTES, (offset + Long.BYTES - 1) % PAGE_BYTES + 1);
-    return Long.numberOfTrailingZeros(value ^ ~salt) >= lastPageByteCount * Byte.SIZE || (value == 0 && offset % SECTOR_BYTES != 0);
+    return Long.numberOfTrailingZeros(value ^ ~salt) >= lastPageByteCount * Byte.SIZE
+        || (value == 0 && offset % SECTOR_BYTES != 0);
   }
 
   static int computeChecksum(ByteBuffer buffer, int offset, int length) {

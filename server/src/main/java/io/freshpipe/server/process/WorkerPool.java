@@ -1,6 +1,5 @@
 package io.freshpipe.server.process;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.EnumMap;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -143,7 +143,10 @@ public final class WorkerPool {
       priority.applyToCurrentThread();
     }
     while (true) {
-      long waitNanos = workClass == WorkClass.LIVE ? runLiveSlices(scheduler) : scheduler.runNextSlice(workClass);
+      long waitNanos =
+          workClass == WorkClass.LIVE
+              ? runLiveSlices(scheduler)
+              : scheduler.runNextSlice(workClass);
       if (waitNanos > 0 || priority != ThreadPriority.LIVE) {
         worker.isParked.set(waitNanos > 0);
         releaseCpu(waitNanos);

@@ -1,0 +1,80 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.WalDevice;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+
+/**
+ * Gives each event loop of a node its own {@link SharedWal} on one device, so that they share
+ * syncs. A batch does not name its loop, so a restart may divide the groups differently.
+ * Thread-safe.
+ */
+public final class WalMultiplexer {
+  private final WalDevice device;
+  private final Map<SharedWal, Long> oldestNeededFiles = new LinkedHashMap<>();
+  private final AtomicLong submittedBytes = new AtomicLong();
+  private long releasedBeforeFile;
+
+  public WalMultiplexer(WalDevice device) {
+    this.device = device;
+  }
+
+  /**
+   * Returns a WAL whose callbacks run on {@code eventLoop}. Must precede {@link #recoverGroups}.
+   */
+  public SharedWal openWal(NodeClock clock, Executor eventLoop) {
+    return new SharedWal(this, clock, eventLoop);
+  }
+
+  /** Reads the device before any loop runs, and returns the groups, each in its owner's WAL. */
+  public synchronized List<GroupStorage> recoverGroups(IntFunction<SharedWal> ownerOfGroup)
+      throws IOException {
+    device.recoverBatches(
+        (fileNumber, batch) -> {
+          SharedWal.recoverBatch(batch, fileNumber, ownerOfGroup);
+          submittedBytes.addAndGet(batch.length);
+        });
+    return oldestNeededFiles.keySet().stream()
+        .flatMap(wal -> wal.finishRecovery().stream())
+        .toList();
+  }
+
+  synchronized long appendBatch(byte[] batch, Runnable onDurable) {
+    submittedBytes.addAndGet(batch.length);
+    return device.appendBatch(batch, onDurable);
+  }
+
+  /** Returns the bytes of all loops' batches, the recovered ones included. */
+  long getSubmittedBytes() {
+    return submittedBytes.get();
+  }
+
+  boolean isLowOnSpace() {
+    return device.isLowOnSpace();
+  }
+
+  /** Keeps every file that is not yet released for {@code wal}, and returns the first. */
+  synchronized long retainFiles(SharedWal wal) {
+    oldestNeededFiles.put(wal, releasedBeforeFile);
+    return releasedBeforeFile;
+  }
+
+  /**
+   * Releases the files below {@code fileNumber} for {@code wal}, and frees those that no WAL needs.
+   */
+  synchronized void releaseFilesBefore(SharedWal wal, long fileNumber) {
+    oldestNeededFiles.put(wal, fileNumber);
+    long oldestNeededFile = Collections.min(oldestNeededFiles.values());
+    if (oldestNeededFile != Long.MAX_VALUE && oldestNeededFile > releasedBeforeFile) {
+      releasedBeforeFile = oldestNeededFile;
+      device.releaseFilesBefore(oldestNeededFile);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+# Pacing a backlog
+
+**Problem.** A producer that sent ten minutes of backlog saturated the nodes, and 17 to 68% of other clients' decisions were late. An
+independent tester (a model) found it. Batches of 1 MiB also held the event loop for over 100 ms each.
+
+| option | assessment |
+| --- | --- |
+| Backfill's permits, with a minimum | They are zero while any partition of the node is stalled, so a topic would never catch up on the others. Not built. |
+| Refuse large late writes, so that the client halves them | The client sheds events after refusals. Not built. |
+| Small late batches | A key's rate is a batch for each round trip, so a busy key would never catch up. Not built. |
+| The leader delays a write in the client's one queue | A gateway shares its client, so other producers' events would wait too. Not built. |
+| **The client sends a backlog apart, and the leader takes a prefix of each batch** | Chosen. |
+
+The client marks the backlog, since a leader of a large cluster sees only a record or two of each producer. It also knows the timeouts,
+and names the least prefix that meets them. So the leader needs no minimum rate that would have to suit both a 5 s HTTP request and
+a full buffer with 110 s.
+
+Live lookups now have four threads instead of one, since they mostly wait for the disk.
+
+**Result.** Three nodes, their clients and a packet router shared three CPUs, with 450,000 events of backlog. Each figure is one run.
+
+| | decisions not fresh in 50 ms | slowest other write |
+| --- | --- | --- |
+| before | 68% | 7.5 s |
+| paced, with a target delay of 8 ms | 6.8%; 1.1% | 0.6; 0.8 s |
+| the same events as a backfill, in 45 s instead of 19 | 0.65% | 0.4 s |
