@@ -80,6 +80,7 @@ final class PartitionWriter {
 
   // Halved while the leader refuses batches as invalid, until the invalid record is alone.
   private int maxBatchRecords;
+  private int maxBacklogRecords;
   private @Nullable Batch batch;
   private String lastError = NO_RESPONSE;
 
@@ -398,11 +399,14 @@ final class PartitionWriter {
     List<PendingRecord> records = new ArrayList<>();
     int byteCount = 0;
     int targetBytes = sizer.computeTargetBytes(router.computeRelativeLoad(queuedRecords.size()));
+    boolean isPaced =
+        mainWriter != null && !queuedRecords.isEmpty() && queuedRecords.element().isBacklog;
+    int maxRecordCount = isPaced ? Math.min(maxBatchRecords, maxBacklogRecords) : maxBatchRecords;
     int unpacedCount = 0;
     DeferredKeys.BatchKeys batchKeys = new DeferredKeys.BatchKeys(records);
     while (!queuedRecords.isEmpty()
         && byteCount < targetBytes
-        && records.size() < maxBatchRecords
+        && records.size() < maxRecordCount
         && unpacedCount < MAX_UNPACED_BACKLOG_RECORDS) {
       PendingRecord record = queuedRecords.remove();
       if (record.isAbandoned() || deferredKeys.tryTakeRecord(record)) {
@@ -448,7 +452,8 @@ final class PartitionWriter {
   }
 
   private void resetBatchLimit() {
-    maxBatchRecords = mainWriter == null ? Integer.MAX_VALUE : INITIAL_BACKLOG_BATCH_RECORDS;
+    maxBatchRecords = Integer.MAX_VALUE;
+    maxBacklogRecords = INITIAL_BACKLOG_BATCH_RECORDS;
   }
 
   private void queueFor(int nodeId) {
@@ -499,6 +504,7 @@ final class PartitionWriter {
   private void acknowledgeBatch(Batch sentBatch, Response.Written written) {
     lastError = NO_RESPONSE;
     maxBatchRecords = (int) Math.min(Integer.MAX_VALUE, 2L * maxBatchRecords);
+    maxBacklogRecords = Math.max(maxBacklogRecords, 2 * sentBatch.records.size());
     sizer.recordAcknowledgment(
         sentBatch.bytes.length, context.scheduler().getNow() - sentBatch.formedAt);
     if (profile.isBackfill()) {
@@ -538,7 +544,7 @@ final class PartitionWriter {
       records.forEach(deferredKeys::deferRecord);
     } else {
       prependRecords(records);
-      maxBatchRecords = Math.max(INITIAL_BACKLOG_BATCH_RECORDS, 2 * indexes.nextSetBit(0));
+      maxBacklogRecords = Math.max(INITIAL_BACKLOG_BATCH_RECORDS, 2 * indexes.nextSetBit(0));
     }
   }
 

@@ -25,6 +25,7 @@ class BacklogTest {
   @AutoClose private final DirectedCluster test = new DirectedCluster(3, 1);
   private SimulatedClient client;
   private int lastEventId;
+  private long maxPauseNanos;
 
   @BeforeEach
   void applyPipeline() {
@@ -57,6 +58,7 @@ class BacklogTest {
       assertThat(currentResults).as("the same client's event for another key").isNotEmpty();
     }
 
+    assertThat(maxPauseNanos).isLessThan(50 * MILLISECOND);
     assertAcceptedInOrder(results);
   }
 
@@ -115,9 +117,11 @@ class BacklogTest {
   private void delayLoopForEachRecord(long offset) {
     SimulatedProcess leader = test.cluster.findProcess(1);
     long newOffset = getOffset(1);
+    long pauseNanos = (newOffset - offset) * MILLISECOND / 5;
+    maxPauseNanos = Math.max(maxPauseNanos, pauseNanos);
     leader.pause();
     test.timeline.schedule(
-        (newOffset - offset) * MILLISECOND / 5,
+        pauseNanos,
         () -> {
           leader.resume();
           test.timeline.schedule(MILLISECOND, () -> delayLoopForEachRecord(newOffset));

@@ -23,7 +23,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class NodeReaderHost implements ReaderHost {
   private final TopicReaders.Services services;
   private final FreshpipeClient client;
   private final AtomicInteger failedStoreCount = new AtomicInteger();
+  private final Set<Integer> progressingPartitions = ConcurrentHashMap.newKeySet();
   private long unpaidNanos;
   private long unpaidBytes;
   private long parserBytes;
@@ -113,7 +116,10 @@ final class NodeReaderHost implements ReaderHost {
     for (List<EncodedEvent> events : batches) {
       unpaidNanos += events.size() * RECORD_COST_NANOS;
       events.forEach(event -> unpaidBytes += event.getRecords().getFirst().bytes().length);
-      results.add(start.thenCompose(_ -> client.write(events, WRITE_OPTIONS)));
+      Integer partition = events.getFirst().getRecords().getFirst().partition();
+      WriteOptions options =
+          WRITE_OPTIONS.withKeyListener((_, _) -> progressingPartitions.add(partition));
+      results.add(start.thenCompose(_ -> client.write(events, options)));
     }
     client
         .getEventLoop()
@@ -174,6 +180,11 @@ final class NodeReaderHost implements ReaderHost {
       unpaidBytes = 0;
     }
     return hasPermit;
+  }
+
+  @Override
+  public boolean takeProgressFlag(int partition) {
+    return progressingPartitions.remove(partition);
   }
 
   private EncodedEvent encodeEvent(Map<String, @Nullable Object> properties) {

@@ -46,6 +46,10 @@ final class PartitionQueue {
     return heapBytes > 0 && nowNanos - progressNanos > STALL_NANOS;
   }
 
+  void recordProgress(long nowNanos) {
+    progressNanos = nowNanos;
+  }
+
   long getHeapBytes() {
     return heapBytes;
   }

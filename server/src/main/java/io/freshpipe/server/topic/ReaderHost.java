@@ -38,4 +38,7 @@ interface ReaderHost {
 
   /** Pays for the initial load's work since the last permit, and returns whether more may start. */
   boolean tryTakePermit();
+
+  /** Returns whether {@code partition} has acknowledged a record since the previous call. */
+  boolean takeProgressFlag(int partition);
 }

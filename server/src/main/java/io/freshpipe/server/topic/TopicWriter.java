@@ -113,6 +113,10 @@ final class TopicWriter {
             .finishWrite(settleRecords(write, nowNanos), nowNanos);
       } else {
         writes.add(write);
+        // A paced backlog is no stall, which would widen the window.
+        if (host.takeProgressFlag(write.queueId())) {
+          Objects.requireNonNull(queues.get(write.queueId())).recordProgress(nowNanos);
+        }
       }
     }
     queues.values().removeIf(PartitionQueue::isEmpty);

@@ -196,6 +196,11 @@ final class SimulatedHost implements ReaderHost {
     return hasSlack && random.nextBoolean();
   }
 
+  @Override
+  public boolean takeProgressFlag(int partition) {
+    return false;
+  }
+
   /** A stalled partition acknowledges a prefix at most, and may store the rest later. */
   private CompletableFuture<List<WriteResult>> writeBatch(List<EncodedEvent> events) {
     boolean isStalled = isStalled(events.getFirst().getRecords().getFirst().partition());
