@@ -15,11 +15,20 @@ had each added a formula by which some limits yield to others, but none had made
 by ids first, then by the indexes of chains and the two caches, and then by work. The sum now includes chain indexes, unsent responses and
 features that await encoding, which the earlier test left out.
 
-A loan is not recalled. While ids grow, which takes 2 minutes, work can hold bytes that they take too. Only replays hold theirs for long, and
+The loans of work are not recalled. While ids grow, which takes 2 minutes, work can hold bytes that they take too. Only replays hold theirs for long, and
 `HeapShareSumTest` shows that such a loan fits in the last 10%. So do folds of maximal rows. Both together, with every other share full, do not.
 
 Each follower may store one resend beyond its memory limit, if a quorum needs it. All of a node's followers now share 1% for that. The one that
 fills it may finish, since incomplete resends of many partitions would commit nothing and free nothing.
+
+## Recalling resident data
+
+At first no loan was recalled, so a large request failed for as long as caches or a backfill's ids held the heap. Now a request that does not fit
+publishes its size. The caches evict, chains merge, and a backfill stops while its ids are sealed and swept. Stopping the backfill alone freed
+nothing in the simulator, since an id stays until its record is sealed. A sweep takes 8 s, so that case can cost the producer one resend.
+
+The recall ends when the request starts. A recall that lasted until its end would keep a large backfill request from storing its own ids.
+The ids of the last 2 minutes of live events cannot be released. Slowing all writes until they expire, for one request, was rejected.
 
 ## Costs, by calculation
 

@@ -85,7 +85,7 @@ final class ShardContext implements PartitionHost, ServingHost {
             scheduler,
             usedBytes -> {
               lookupCache.setUsedBytes(usedBytes);
-              return lookupCache.computeLimitBytes();
+              return lookupCache.computeTargetBytes();
             },
             HistoryResources.DEFAULT_MIN_FREE_BYTES,
             heapBudget.getAccount(HeapShare.HISTORY_MERGES)::computeIdleLimitBytes);

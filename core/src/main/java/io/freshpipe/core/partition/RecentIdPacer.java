@@ -34,6 +34,7 @@ final class RecentIdPacer {
   private long updateDeadlineNanos = Long.MIN_VALUE;
   private long limitingUntilNanos = Long.MIN_VALUE;
   private double allowedCount;
+  private long windowIdCount;
 
   /** {@code capacity} is the number of ids that the node's tables can hold. */
   RecentIdPacer(long capacity) {
@@ -55,6 +56,11 @@ final class RecentIdPacer {
     if (ageSeconds < WINDOW_SECONDS) {
       countsBySecond[Math.floorMod(currentSecond - ageSeconds, WINDOW_SECONDS)] += idCount;
     }
+  }
+
+  /** Returns the number of ids in the resend window, as of the last update. */
+  long getWindowIdCount() {
+    return windowIdCount;
   }
 
   /** Returns the number of ids that were added in the last complete second. */
@@ -105,5 +111,6 @@ final class RecentIdPacer {
       allowedCount =
           Math.min(allowedCount, capacity * (1 - steadyShare * (1 - windowShare)) - idCount);
     }
+    windowIdCount = idCount;
   }
 }

@@ -32,6 +32,7 @@ public final class ResourceLimits {
   private final LogTuning tuning;
   private long tailBytes;
   private long recentIdBytes;
+  private long releasableIdBytes;
   private int requestedBackfillIdCount;
   private int replicaCount;
   private int overflowingPartition = -1;
@@ -98,12 +99,20 @@ public final class ResourceLimits {
   void addUsage(long tailDeltaBytes, long recentIdDeltaBytes) {
     tailBytes += tailDeltaBytes;
     recentIdBytes += recentIdDeltaBytes;
-    recentIdAccount.setUsedBytes(recentIdBytes);
+    recentIdAccount.addBytes(recentIdDeltaBytes);
+    // The ids of a backfill, and the expired ones.
+    long releasableBytes =
+        Math.max(0, recentIdBytes - idPacer.getWindowIdCount() * RecentIds.BYTES_PER_ID);
+    recentIdAccount.addReleasableBytes(releasableBytes - releasableIdBytes);
+    releasableIdBytes = releasableBytes;
   }
 
   /** Returns whether memory pressure requires a log with this much unsealed data to seal now. */
   boolean isEarlySealDue(long unsealedBytes) {
-    return tailBytes > tailLimitBytes / 3 && unsealedBytes * replicaCount >= tailBytes;
+    // The ids of a backfill can be released only once their records are sealed.
+    boolean areIdsRecalled = releasableIdBytes > 0 && recentIdAccount.isRecalled();
+    return (tailBytes > tailLimitBytes / 3 || areIdsRecalled)
+        && unsealedBytes * replicaCount >= tailBytes;
   }
 
   /**
@@ -178,7 +187,9 @@ public final class ResourceLimits {
 
   private boolean fitsBackfillIds(int idCount) {
     return recentIdBytes + idCount * RecentIds.BYTES_PER_ID
-        <= recentIdLimitBytes * BACKGROUND_STOP_FRACTION;
+        <= Math.min(
+            (long) (recentIdLimitBytes * BACKGROUND_STOP_FRACTION),
+            recentIdAccount.computeTargetBytes());
   }
 
   private @Nullable String findExceededLimitAt(double fraction) {

@@ -58,7 +58,7 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the limit of cached rows now. */
   long getHeapLimitBytes() {
-    return Math.max(2 * maxRowBytes, heapBytes.computeLimitBytes());
+    return Math.max(2 * maxRowBytes, heapBytes.computeTargetBytes());
   }
 
   public HeapBudget getHeapBudget() {
@@ -99,7 +99,8 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the size of all chains above which the largest are merged. */
   long getTargetChainBytes() {
-    return Math.min(limitBytes, computeIndexableChainBytes()) / 4;
+    return Math.min(limitBytes, computeIndexableChainBytes(chainIndexBytes.computeTargetBytes()))
+        / 4;
   }
 
   /** Returns whether merges are so far behind that only live writes may add to the chains. */
@@ -125,17 +126,18 @@ public final class RowMemory implements AutoCloseable {
   /** Returns the size of all chains above which the largest are discarded. */
   public long getMaxChainBytes() {
     return Math.min(
-        Math.max(limitBytes, heapBudget.getHeapBytes() / 5), computeIndexableChainBytes());
+        Math.max(limitBytes, heapBudget.getHeapBytes() / 5),
+        computeIndexableChainBytes(chainIndexBytes.computeLimitBytes()));
   }
 
   /**
-   * Returns the size at which the chains' key indexes would fill their share of the heap. An index
-   * is at most about a quarter of its chains.
+   * Returns the size at which the chains' key indexes would take {@code indexBytes} of heap. An
+   * index is at most about a quarter of its chains.
    */
-  private long computeIndexableChainBytes() {
+  private long computeIndexableChainBytes(long indexBytes) {
     double bytesPerIndexByte =
         (double) getChainBytes() / Math.max(1, chainIndexBytes.getUsedBytes());
-    return (long) (chainIndexBytes.computeLimitBytes() * Math.max(4, bytesPerIndexByte));
+    return (long) (indexBytes * Math.max(4, bytesPerIndexByte));
   }
 
   /** Returns {@link #getHeapBytes} as a fraction of its limit. */

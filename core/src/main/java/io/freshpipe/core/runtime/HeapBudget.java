@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Divides a node's Java heap among the {@link HeapShare}s. Above its minimum, a share borrows only
- * bytes that are in no share's minimum, so no kind of work waits for another. It takes no lock.
+ * bytes that are in no share's minimum, so no kind of work waits for another. A large request can
+ * recall what resident data has borrowed. It takes no lock.
  */
 public final class HeapBudget {
   /** The rest is for the collector, and for single tasks that exceed their share. */
@@ -22,6 +23,8 @@ public final class HeapBudget {
   private final long unassignedBytes;
   private final Map<HeapShare, Account> accountsByShare = new EnumMap<>(HeapShare.class);
   private final List<Account> accounts;
+  private final Account requests;
+  private volatile long requestDemandBytes;
 
   /** The usage and the limits of one share. */
   public final class Account {
@@ -29,6 +32,7 @@ public final class HeapBudget {
     private final long minBytes;
     private final long maxBytes;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong releasableBytes = new AtomicLong();
 
     private Account(HeapShare share) {
       this.share = share;
@@ -47,6 +51,13 @@ public final class HeapBudget {
     /** Reserves bytes, or releases them if {@code byteCount} is negative. Returns the new usage. */
     public long addBytes(long byteCount) {
       return usedBytes.addAndGet(byteCount);
+    }
+
+    /**
+     * Changes the part of the usage that its owner frees on a recall. Only ids need to state it.
+     */
+    public void addReleasableBytes(long byteCount) {
+      releasableBytes.addAndGet(byteCount);
     }
 
     /** Returns the limit while no other share borrows. */
@@ -69,14 +80,38 @@ public final class HeapBudget {
       return (long) (computeIdleLimitBytes() * HeapShare.LARGE_ITEM_FRACTION) / 2;
     }
 
+    /**
+     * Returns the size to which resident data must shrink, as far as it can, for a waiting request.
+     */
+    public long computeTargetBytes() {
+      return limitLoan(computeFreeBytes(false) - requests.computeLoan(requestDemandBytes));
+    }
+
+    /** Returns whether a waiting request needs some of the used bytes. */
+    public boolean isRecalled() {
+      return requestDemandBytes > 0 && getUsedBytes() > computeTargetBytes();
+    }
+
     private long computeLimit(boolean countsWork) {
+      return limitLoan(computeFreeBytes(countsWork));
+    }
+
+    private long computeFreeBytes(boolean countsWork) {
       long freeBytes = unassignedBytes;
       for (Account other : accounts) {
         if (!countsWork && (other.share == share || !other.share.isResident())) {
           break;
         }
-        freeBytes -= other.share == share ? 0 : Math.max(0, other.getUsedBytes() - other.minBytes);
+        freeBytes -= other.share == share ? 0 : other.computeLoan(other.getUsedBytes());
       }
+      return freeBytes;
+    }
+
+    private long computeLoan(long byteCount) {
+      return Math.max(0, byteCount - minBytes);
+    }
+
+    private long limitLoan(long freeBytes) {
       return Math.clamp(minBytes + freeBytes, minBytes, maxBytes);
     }
   }
@@ -95,6 +130,21 @@ public final class HeapBudget {
       accountsByShare.put(share, new Account(share));
     }
     accounts = List.copyOf(accountsByShare.values());
+    requests = Objects.requireNonNull(accountsByShare.get(HeapShare.DECODED_REQUESTS));
+  }
+
+  /**
+   * Makes resident data release heap until a request of {@code byteCount} fits. 0 ends the recall.
+   */
+  public void setRequestDemand(long byteCount) {
+    requestDemandBytes = byteCount;
+  }
+
+  /** Returns the size limit of a request once resident data has released all that it can. */
+  public long computeRecallLimitBytes() {
+    Account ids = getAccount(HeapShare.RECENT_IDS);
+    return requests.limitLoan(
+        unassignedBytes - ids.computeLoan(ids.getUsedBytes() - ids.releasableBytes.get()));
   }
 
   public long getHeapBytes() {

@@ -12,6 +12,18 @@ class ResidentHeapTest {
   @AutoClose private final RowMemory memory = new RowMemory(1 << 30, HEAP_BYTES);
 
   @Test
+  void waitingRequestEvictsCachedRowsAndMergesChainsButDiscardsNone() {
+    long targetChainBytes = memory.getTargetChainBytes();
+    long maxChainBytes = memory.getMaxChainBytes();
+
+    memory.getHeapBudget().setRequestDemand(HEAP_BYTES / 3);
+
+    assertThat(memory.getHeapLimitBytes()).isEqualTo(HEAP_BYTES / 16);
+    assertThat(memory.getTargetChainBytes()).isLessThan(targetChainBytes / 4);
+    assertThat(memory.getMaxChainBytes()).isEqualTo(maxChainBytes);
+  }
+
+  @Test
   void cachedRowsAndFoldsYieldToTheIds() {
     assertThat(memory.getHeapLimitBytes()).isEqualTo(HEAP_BYTES / 5);
     assertThat(memory.getMaxFoldBytes()).isEqualTo(HEAP_BYTES / 20);

@@ -7,6 +7,8 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -17,10 +19,11 @@ class BackfillIdMemoryTest {
   /** Its tables hold about 400 ids, fewer than one backfill batch has. */
   private static final long HEAP_BYTES = 160_000;
 
-  @AutoClose private final DirectedCluster fixture = new DirectedCluster(3, 1, HEAP_BYTES);
+  @AutoClose private DirectedCluster fixture;
 
   @Test
   void backfillBatchWhoseIdsDoNotFitIsSplitAndBlocksNoLiveWrite() {
+    fixture = new DirectedCluster(3, 1, HEAP_BYTES);
     fixture.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
     fixture.waitUntilReady("card", 1);
     SimulatedClient client = fixture.connectClient();
@@ -45,6 +48,32 @@ class BackfillIdMemoryTest {
                 .status())
         .isEqualTo(WriteStatus.ACCEPTED);
     assertThat(fixture.readKey(client, new KeyRead("card", "c")).offset()).isGreaterThan(100);
+  }
+
+  @Test
+  void waitingRequestStopsABackfillAndRecallsItsIds() {
+    fixture = new DirectedCluster(3, 1, 100 * HEAP_BYTES);
+    fixture.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    fixture.waitUntilReady("card", 1);
+    SimulatedClient client = fixture.connectClient();
+    List<EncodedEvent> events =
+        IntStream.range(0, 100_000)
+            .mapToObj(index -> client.encodePayment(createEvent("b" + index)))
+            .toList();
+    List<HeapBudget> budgets =
+        fixture.cluster.getMachines().stream()
+            .map(machine -> machine.getProcess().getNode().getHeapBudget())
+            .toList();
+    HeapBudget.Account ids = budgets.getFirst().getAccount(HeapShare.RECENT_IDS);
+    client.runOnLoop(() -> client.getCore().writeBackfill(events, WriteOptions.DEFAULT, _ -> {}));
+    fixture.waitUntil(() -> ids.getUsedBytes() > ids.getMaxBytes() / 2);
+    assertThat(budgets.getFirst().computeRecallLimitBytes())
+        .isEqualTo(budgets.getFirst().getAccount(HeapShare.DECODED_REQUESTS).getMaxBytes());
+
+    budgets.forEach(budget -> budget.setRequestDemand(budget.getHeapBytes() / 3));
+    fixture.timeline.runFor(12 * SECOND);
+
+    assertThat(ids.getUsedBytes()).isLessThan(ids.getMaxBytes() / 20);
   }
 
   private Map<String, Object> createEvent(String eventId) {

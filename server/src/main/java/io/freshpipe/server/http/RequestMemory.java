@@ -4,6 +4,7 @@ import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -20,19 +21,27 @@ import java.util.function.Supplier;
  *
  * <p>A request waits for its estimated size, and enlarges its reservation as it decodes. If that
  * does not fit, it releases everything and starts again with a higher estimate, so no request waits
- * while it holds memory. Small requests have a pool of their own, and never wait for large ones.
+ * while it holds memory. Small requests have a pool of their own, and never wait for large ones. A
+ * request that needs heap which resident data has borrowed recalls it, and waits outside the queue.
  */
 public final class RequestMemory {
   public static final String TIMEOUT_REASON =
-      "other requests hold the node's memory for requests, or its ids and cached rows leave too little";
+      "other requests hold the node's memory for requests, or its recent event ids leave too little";
 
   private static final long MAX_SMALL_BYTES = 512 << 10;
   private static final int RETRY_FACTOR = 4;
+
+  /** Resident data is evicted by housekeeping, which runs at this interval. */
+  private static final long RECALL_POLL_MILLIS = 100;
+
+  /** A recall frees nearly all that it could; the owners' sizes are estimates. */
+  private static final double RECALLED_FRACTION = 0.95;
 
   private final HeapBudget budget;
   private final Duration maxWait;
   private final Pool smallPool;
   private final Pool largePool;
+  private final Queue<Long> demands = new PriorityQueue<>(Comparator.reverseOrder());
 
   private static final class Pool {
     // In order of arrival, so a retry keeps its position.
@@ -132,17 +141,34 @@ public final class RequestMemory {
   }
 
   /**
-   * Decoding stops at the idle limit, which any resident data puts below the maximum, so that limit
-   * must refuse a request. While resident data takes most of the share, ordinary requests reach it
-   * too. They then time out instead, so that their producers resend them.
+   * Decoding stops at the reachable size, which any ids can put below the maximum, so that size
+   * must refuse a request. While live ids take most of the share, ordinary requests reach it too.
+   * They then time out instead, so that their producers resend them.
    */
   private void checkRequestLimit(long requiredBytes) {
     long maxBytes = largePool.share.getMaxBytes();
-    long idleLimitBytes = largePool.share.computeIdleLimitBytes();
-    long limitBytes = idleLimitBytes >= maxBytes / 2 ? idleLimitBytes : maxBytes;
+    long reachableBytes = computeReachableBytes();
+    long limitBytes = reachableBytes >= maxBytes / 2 ? reachableBytes : maxBytes;
     if (requiredBytes > limitBytes) {
       throw new LimitException(limitBytes);
     }
+  }
+
+  /** Returns the size of the largest request that fits now, or after a recall. */
+  private long computeReachableBytes() {
+    return Math.max(
+        largePool.share.computeIdleLimitBytes(),
+        (long) (budget.computeRecallLimitBytes() * RECALLED_FRACTION));
+  }
+
+  private synchronized void addDemand(long byteCount) {
+    demands.add(byteCount);
+    budget.setRequestDemand(demands.element());
+  }
+
+  private synchronized void removeDemand(long byteCount) {
+    demands.remove(byteCount);
+    budget.setRequestDemand(demands.isEmpty() ? 0 : demands.element());
   }
 
   /** An estimate that is too high must not refuse a request that fits. */
@@ -170,11 +196,35 @@ public final class RequestMemory {
 
     /** {@code requiredBytes} is what the previous attempt had counted, or 0 for the first. */
     CompletableFuture<T> reserveAndRun(long estimatedBytes, long requiredBytes) {
-      if (requiredBytes > largePool.share.computeIdleLimitBytes()) {
-        // In the queue, it would hold back the requests that fit.
-        return CompletableFuture.completedFuture(onTimeout)
-            .thenComposeAsync(Supplier::get, executor);
+      if (requiredBytes <= largePool.share.computeIdleLimitBytes()) {
+        return runWhenGranted(estimatedBytes, requiredBytes);
       }
+      addDemand(estimatedBytes);
+      return runAfterRecall(estimatedBytes, requiredBytes);
+    }
+
+    /** In the queue, the request would hold back those that fit. */
+    private CompletableFuture<T> runAfterRecall(long estimatedBytes, long requiredBytes) {
+      boolean fits = requiredBytes <= largePool.share.computeIdleLimitBytes();
+      if (!fits
+          && requiredBytes <= computeReachableBytes()
+          && System.nanoTime() - deadlineNanos < 0) {
+        return new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, RECALL_POLL_MILLIS, TimeUnit.MILLISECONDS)
+            .thenComposeAsync(_ -> runAfterRecall(estimatedBytes, requiredBytes), executor);
+      }
+      // A backfill could not store its ids during its own recall.
+      removeDemand(estimatedBytes);
+      CompletableFuture<T> result =
+          fits
+              ? runWhenGranted(estimatedBytes, requiredBytes)
+              : CompletableFuture.completedFuture(onTimeout)
+                  .thenComposeAsync(Supplier::get, executor);
+      grantWaitingRequests();
+      return result;
+    }
+
+    private CompletableFuture<T> runWhenGranted(long estimatedBytes, long requiredBytes) {
       Reservation reservation =
           new Reservation(limitEstimate(estimatedBytes, requiredBytes), deadlineNanos);
       if (reserveOrEnqueue(reservation, /* isRetry= */ requiredBytes > 0)) {

@@ -8,6 +8,8 @@ import io.freshpipe.core.runtime.HeapShare;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RequestMemoryTest {
   private final HeapBudget budget = new HeapBudget(768 << 20);
@@ -78,7 +80,7 @@ class RequestMemoryTest {
   }
 
   @Test
-  void residentDataRefusesOnlyARequestThatNeedsItsMemory() {
+  void liveIdsRefuseOnlyARequestThatNeedsTheirMemory() {
     HeapBudget.Account ids = budget.getAccount(HeapShare.RECENT_IDS);
     ids.setUsedBytes(ids.getMaxBytes());
     long maxBytes = budget.getAccount(HeapShare.DECODED_REQUESTS).getMaxBytes();
@@ -91,6 +93,37 @@ class RequestMemoryTest {
     overestimated.write.complete("overestimated");
     ids.setUsedBytes(0);
     assertThat(new TestRequest(maxBytes, maxBytes).isDecoded).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RECENT_IDS", "CHAIN_INDEXES", "CACHED_ROWS", "LOOKUP_CACHE"})
+  void requestNearTheLimitRecallsTheHeapOfResidentData(HeapShare share) {
+    HeapBudget.Account resident = budget.getAccount(share);
+    resident.setUsedBytes(resident.getMaxBytes());
+    resident.addReleasableBytes(resident.getMaxBytes());
+    long requestBytes = halfShareBytes * 2 * 9 / 10;
+
+    TestRequest large = new TestRequest(requestBytes, requestBytes);
+    assertThat(large.result).isNotDone();
+    TestRequest medium = new TestRequest(1 << 20, 1 << 20);
+    assertThat(medium.isDecoded).isTrue();
+    medium.write.complete("medium");
+    resident.setUsedBytes(resident.computeTargetBytes());
+    large.write.complete("large");
+
+    assertThat(large.result.join()).isEqualTo("large");
+    assertThat(resident.computeTargetBytes()).isEqualTo(resident.getMaxBytes());
+  }
+
+  @Test
+  void recallEndsAtTheTimeout() {
+    memory = new RequestMemory(budget, Duration.ofMillis(10));
+    HeapBudget.Account rows = budget.getAccount(HeapShare.CACHED_ROWS);
+    rows.setUsedBytes(rows.getMaxBytes());
+
+    assertThat(new TestRequest(halfShareBytes, halfShareBytes * 2 * 9 / 10).result.join())
+        .isEqualTo("timeout");
+    assertThat(rows.computeTargetBytes()).isEqualTo(rows.getMaxBytes());
   }
 
   @Test
