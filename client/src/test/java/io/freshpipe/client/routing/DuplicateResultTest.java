@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.protocol.message.ErrorCode;
 import static io.freshpipe.client.Fixtures.createEvent;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +32,32 @@ class DuplicateResultTest {
         .allMatch(result -> result.status() == WriteStatus.DUPLICATE)
         .extracting(WriteResult::addedKeyCount)
         .containsExactly(0, 1, 0, 1);
+  }
+
+  @Test
+  void dissolvedBatchStillCountsTheRecordsThatItsFirstAttemptAdded() {
+    writeEvents("old");
+    cluster.runFor(2000);
+    cluster.writes.clear();
+    cluster.getNode(1).dropsAcknowledgments = true;
+    cluster.getNode(2).writeErrorByPartition = partition -> ErrorCode.OVERLOADED;
+    cluster.scheduleTask(
+        100 * MILLISECOND,
+        () -> {
+          cluster.leaderId = 2;
+          cluster.term++;
+        });
+    cluster.scheduleTask(
+        2000 * MILLISECOND, () -> cluster.getNode(2).writeErrorByPartition = partition -> null);
+
+    assertThat(writeEvents("old", "new", "new", "other"))
+        .extracting(WriteResult::addedKeyCount)
+        .containsExactly(0, 1, 0, 1);
+    // A leader recognizes the copies by the id of the batch that added them.
+    assertThat(cluster.writes)
+        .filteredOn(write -> write.partition() == cluster.writes.get(0).partition())
+        .hasSizeGreaterThan(1)
+        .allMatch(write -> write.batchId() == cluster.writes.get(0).batchId());
   }
 
   @Test

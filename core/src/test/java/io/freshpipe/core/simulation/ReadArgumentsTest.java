@@ -1,5 +1,9 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.control.AdminResult;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.freshpipe.protocol.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
@@ -67,14 +71,33 @@ class ReadArgumentsTest {
 
   @Test
   void readDuringAPromotionPassesTheRequestFieldsOfTheAnsweringVersion() {
-    applyVersion(2, "tip amount: double", "request.\"tip amount\" / spend");
-    test.timeline.runFor(6 * Timeline.SECOND);
-    test.runCommand(1, new AdminCommand.Promote("pairs", 2, /* force= */ false));
+    promoteNewVersion(2, "tip amount: double", "request.\"tip amount\" / spend");
 
     ReadResult result = readKey(read, Map.of("amount", 50, "tip amount", 10));
 
     assertThat(result.version()).isEqualTo(2);
     assertThat(result.features().getValue("ratio")).isEqualTo(0.1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"string, length(request.amount) / spend, 0.04", "double, request.amount / spend, 0.5"})
+  void readDuringAPromotionConvertsARetypedFieldAgain(String type, String ratio, double expected) {
+    promoteNewVersion(2, "amount: " + type, ratio);
+
+    ReadResult result = readKey(read, Map.of("amount", "0050"));
+
+    assertThat(result.version()).isEqualTo(2);
+    assertThat(result.features().getValue("ratio")).isEqualTo(expected);
+  }
+
+  @Test
+  void readDuringAPromotionIsRefusedIfAValueDoesNotFitTheNewType() {
+    promoteNewVersion(2, "amount: boolean", "CASE WHEN request.amount THEN 1.0 ELSE 0.0 END");
+
+    ReadResult result = readKey(read, Map.of("amount", 50));
+
+    assertThat(result.cause()).isEqualTo(ReadCause.INVALID_REQUEST);
+    assertThat(result.error()).contains("amount is 50");
   }
 
   @Test
@@ -103,6 +126,16 @@ class ReadArgumentsTest {
                 .read(List.of(key), ReadOptions.DEFAULT.withRequest(request), decisions::add));
     test.waitUntil(() -> !decisions.isEmpty());
     return decisions.getFirst().results().getFirst();
+  }
+
+  /** Leaves the client with a catalog in which the previous version is active. */
+  private void promoteNewVersion(int version, String request, String ratio) {
+    applyVersion(version, request, ratio);
+    test.timeline.runFor(6 * Timeline.SECOND);
+    AdminResult result = test.runCommand(1, new AdminCommand.Promote("pairs", version, /* force= */ true));
+assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
+    Catalog catalog = client.getCore().getRoutingTable().catalog();
+    assertThat(catalog.findView("pairs", Catalog.ACTIVE_VERSION).definition().version()).isEqualTo(version - 1);
   }
 
   private void applyVersion(int version, String request, String ratio) {
