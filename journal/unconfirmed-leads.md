@@ -2,10 +2,6 @@
 
 Independent testers (models) and reviews noted these while reading the code. None is reproduced unless it says "seen".
 
-## Loss or wrong answer
-
-- `addedKeyCount` may be too low if a batch is dissolved after an ambiguous attempt.
-
 ## Crash or outage
 
 - Seen once: the `full-disk` drill left 17,184 writes unacknowledged as its outage ended.

@@ -99,6 +99,8 @@ final class PartitionWriter {
     final List<PendingRecord> records;
     final byte[] bytes;
     final long formedAt;
+    // That of its records, or else formedAt.
+    final long originTime;
     // All records are valid in this version's catalog.
     final long metadataVersion;
     final boolean dropsFields;
@@ -118,15 +120,31 @@ final class PartitionWriter {
     // The last term in which each node named a leader. A restore lowers terms.
     final Map<Integer, Long> termsByNode = new HashMap<>();
 
-    /** Only batches that share a record need different ids. */
-    int computeId() {
-      return 1 + Math.floorMod(formedAt, Integer.MAX_VALUE);
+    /** Gives this batch's id to the next batches of the records that it may have added. */
+    void recordOrigin() {
+      Set<ByteBuffer> earlierRecords = new HashSet<>();
+      for (PendingRecord record : records) {
+        if (earlierRecords.add(ByteBuffer.wrap(record.getBytes()))) {
+          record.originTime = originTime;
+        }
+      }
     }
 
-    Batch(List<PendingRecord> records, byte[] bytes, long formedAt, RoutingTable table) {
+    /** A leader recognizes the copies that a batch with this id has added. */
+    int computeId() {
+      return 1 + Math.floorMod(originTime, Integer.MAX_VALUE);
+    }
+
+    Batch(
+        List<PendingRecord> records,
+        byte[] bytes,
+        long formedAt,
+        long originTime,
+        RoutingTable table) {
       this.records = records;
       this.bytes = bytes;
       this.formedAt = formedAt;
+      this.originTime = originTime == Scheduler.DISTANT_PAST ? formedAt : originTime;
       metadataVersion = table.metadataVersion();
       historyId = table.history().getCurrentId();
       dropsFields = records.stream().anyMatch(PendingRecord::isProvisional);
@@ -398,6 +416,7 @@ final class PartitionWriter {
   private Batch formBatch(RoutingTable table) {
     List<PendingRecord> records = new ArrayList<>();
     int byteCount = 0;
+    long originTime = Scheduler.DISTANT_PAST;
     int targetBytes = sizer.computeTargetBytes(router.computeRelativeLoad(queuedRecords.size()));
     boolean isPaced =
         mainWriter != null && !queuedRecords.isEmpty() && queuedRecords.element().isBacklog;
@@ -408,6 +427,12 @@ final class PartitionWriter {
         && byteCount < targetBytes
         && records.size() < maxRecordCount
         && unpacedCount < MAX_UNPACED_BACKLOG_RECORDS) {
+      long nextOriginTime = queuedRecords.element().originTime;
+      if (originTime == Scheduler.DISTANT_PAST) {
+        originTime = nextOriginTime;
+      } else if (nextOriginTime != Scheduler.DISTANT_PAST && nextOriginTime != originTime) {
+        break;
+      }
       PendingRecord record = queuedRecords.remove();
       if (record.isAbandoned() || deferredKeys.tryTakeRecord(record)) {
         continue;
@@ -423,7 +448,7 @@ final class PartitionWriter {
     }
     ByteBuffer bytes = ByteBuffer.allocate(byteCount);
     records.forEach(record -> bytes.put(record.getBytes()));
-    return new Batch(records, bytes.array(), context.scheduler().getNow(), table);
+    return new Batch(records, bytes.array(), context.scheduler().getNow(), originTime, table);
   }
 
   /** Keeps the queue's head awaited, so that a batch is never empty. */
@@ -523,7 +548,7 @@ final class PartitionWriter {
             sentBatch.records,
             written,
             sentBatch.ambiguousAttemptCount - sentBatch.redirectCount > 1,
-            (context.scheduler().getNow() - sentBatch.formedAt) / MILLISECOND + 1);
+            (context.scheduler().getNow() - sentBatch.originTime) / MILLISECOND + 1);
     for (int i = 0; i < sentBatch.records.size(); i++) {
       if (!written.deferred().get(i)) {
         long recordOffset = written.duplicates().get(i) ? written.lastOffset() : ++offset;
@@ -536,6 +561,9 @@ final class PartitionWriter {
   }
 
   private void deferRecords(Batch sentBatch, BitSet indexes) {
+    if (sentBatch.ambiguousAttemptCount - sentBatch.redirectCount > 1) {
+      sentBatch.recordOrigin();
+    }
     List<PendingRecord> records = indexes.stream().mapToObj(sentBatch.records::get).toList();
     if (sentBatch.ambiguousAttemptCount > 1) {
       records.forEach(PendingRecord::recordAmbiguousAttempt);
@@ -644,6 +672,9 @@ final class PartitionWriter {
   }
 
   private void requeueRecords(Batch refusedBatch) {
+    if (refusedBatch.ambiguousAttemptCount > refusedBatch.redirectCount) {
+      refusedBatch.recordOrigin();
+    }
     if (refusedBatch.ambiguousAttemptCount > 0) {
       refusedBatch.records.forEach(PendingRecord::recordAmbiguousAttempt);
     }

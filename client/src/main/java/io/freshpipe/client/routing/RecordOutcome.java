@@ -12,7 +12,7 @@ import java.util.Set;
 /** What an acknowledgment says about one record. */
 enum RecordOutcome {
   APPENDED,
-  /** A duplicate of the copy that an unanswered attempt of the same batch appended. */
+  /** A duplicate of the copy that an unanswered attempt of the same record appended. */
   APPENDED_BY_EARLIER_ATTEMPT,
   ALREADY_PRESENT,
   /** A duplicate whose fields differ from the stored copy's. */
@@ -41,7 +41,8 @@ enum RecordOutcome {
     Set<ByteBuffer> earlierRecords = new HashSet<>();
     for (int i = 0; i < records.size(); i++) {
       boolean mayBeOwnCopy =
-          wasResent && earlierRecords.add(ByteBuffer.wrap(records.get(i).getBytes()));
+          (wasResent || records.get(i).originTime != Scheduler.DISTANT_PAST)
+              && earlierRecords.add(ByteBuffer.wrap(records.get(i).getBytes()));
       if (!written.duplicates().get(i)) {
         outcomes.add(APPENDED);
         continue;

@@ -58,6 +58,8 @@ final class WriteOperation {
     private final int eventIndex;
     // Set by the router.
     @Nullable PartitionWriter writer;
+    // When the first batch was formed that may have added the record without acknowledging it.
+    long originTime = Scheduler.DISTANT_PAST;
     boolean isBacklog;
     private EncodedEvent.KeyRecord record;
     // The event that has the record, and the last metadata version that it was checked against.

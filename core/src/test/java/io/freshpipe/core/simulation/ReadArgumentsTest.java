@@ -1,9 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.control.AdminResult;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.freshpipe.protocol.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
@@ -14,12 +10,16 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.protocol.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Request fields, feature selection and groups, from a client to a replica and back. */
 class ReadArgumentsTest {
@@ -80,7 +80,10 @@ class ReadArgumentsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"string, length(request.amount) / spend, 0.04", "double, request.amount / spend, 0.5"})
+  @CsvSource({
+    "string, length(request.amount) / spend, 0.04",
+    "double, request.amount / spend, 0.5"
+  })
   void readDuringAPromotionConvertsARetypedFieldAgain(String type, String ratio, double expected) {
     promoteNewVersion(2, "amount: " + type, ratio);
 
@@ -132,10 +135,12 @@ class ReadArgumentsTest {
   private void promoteNewVersion(int version, String request, String ratio) {
     applyVersion(version, request, ratio);
     test.timeline.runFor(6 * Timeline.SECOND);
-    AdminResult result = test.runCommand(1, new AdminCommand.Promote("pairs", version, /* force= */ true));
-assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
+    AdminResult result =
+        test.runCommand(1, new AdminCommand.Promote("pairs", version, /* force= */ true));
+    assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
     Catalog catalog = client.getCore().getRoutingTable().catalog();
-    assertThat(catalog.findView("pairs", Catalog.ACTIVE_VERSION).definition().version()).isEqualTo(version - 1);
+    assertThat(catalog.findView("pairs", Catalog.ACTIVE_VERSION).definition().version())
+        .isEqualTo(version - 1);
   }
 
   private void applyVersion(int version, String request, String ratio) {
