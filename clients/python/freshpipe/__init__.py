@@ -3,6 +3,7 @@
 from .async_client import AsyncClient
 from .client import Client
 from .results import Context, EventWrite, KeyRead, ReadResult, ReadStatus, WriteResult, WriteStatus
+from .training import read_training_set
 from .transport import RequestError
 
 __all__ = [
@@ -16,4 +17,5 @@ __all__ = [
     "RequestError",
     "WriteResult",
     "WriteStatus",
+    "read_training_set",
 ]

@@ -6,6 +6,7 @@ import io.freshpipe.cli.admin.DrainCommand;
 import io.freshpipe.cli.admin.DropCommand;
 import io.freshpipe.cli.admin.FinalizeUpgradeCommand;
 import io.freshpipe.cli.admin.GetCommand;
+import io.freshpipe.cli.admin.PipelineCommand;
 import io.freshpipe.cli.admin.RecoverCommand;
 import io.freshpipe.cli.admin.RejectedRecordsCommand;
 import io.freshpipe.cli.admin.ReplayCommand;
@@ -16,9 +17,14 @@ import io.freshpipe.cli.bench.BenchCommand;
 import io.freshpipe.cli.bench.DemoCommand;
 import io.freshpipe.cli.cluster.ClusterCommand;
 import io.freshpipe.cli.deploy.InitCommand;
+import io.freshpipe.cli.export.CompareCommand;
+import io.freshpipe.cli.export.ExplainCommand;
+import io.freshpipe.cli.export.ExportCommand;
+import io.freshpipe.cli.export.TrainingSetCommand;
 import io.freshpipe.cli.node.FormatCommand;
 import io.freshpipe.cli.node.NodeCommand;
 import io.freshpipe.cli.node.RestoreCommand;
+import io.freshpipe.cli.pipelinetest.TestCommand;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -59,6 +65,12 @@ public final class Main {
           DropCommand.class,
           BackfillCommand.class,
           GetCommand.class,
+          TrainingSetCommand.class,
+          ExplainCommand.class,
+          ExportCommand.class,
+          CompareCommand.class,
+          PipelineCommand.class,
+          TestCommand.class,
           StatusCommand.class,
           RejectedRecordsCommand.class,
           AcceptLossCommand.class,

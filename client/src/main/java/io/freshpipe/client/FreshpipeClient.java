@@ -17,6 +17,7 @@ import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.rejected.RejectedQuery;
+import io.freshpipe.protocol.scan.ScanQuery;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -359,6 +360,29 @@ public final class FreshpipeClient implements AutoCloseable {
     return driver.submit(
         future ->
             core.listRejectedRecords(partition, query, Duration.ofSeconds(8), future::complete));
+  }
+
+  /**
+   * Reads events or past answers from one partition's history, with the {@code export} role.
+   *
+   * @param position empty, or that of an earlier page of the same query
+   */
+  public HistoryScan openScan(int partition, ScanQuery query, byte[] position) {
+    byte[] encodedQuery = query.encode();
+    return new HistoryScan(driver, () -> core.openScan(partition, encodedQuery, position));
+  }
+
+  /**
+   * Computes a past answer again, with the {@code export} role. It blocks while the nodes have no
+   * slack.
+   *
+   * @param request the read's request fields
+   * @throws HistoryScan.ScanException if no replica can answer
+   */
+  public Explanation explain(
+      KeyRead read, long offset, long evaluatedAt, Map<String, @Nullable Object> request)
+      throws InterruptedException {
+    return Explanation.fetch(this, read, offset, evaluatedAt, request);
   }
 
   /** Fetches a barrier for {@link #reportSource(int, String, SourceProgress)}, with its result. */

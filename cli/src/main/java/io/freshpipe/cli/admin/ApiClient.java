@@ -55,11 +55,15 @@ public final class ApiClient implements AutoCloseable {
 
   /** Returns the addresses at which the Java client can reach the cluster. */
   public List<String> getClientAddresses() {
-    HttpResponse<String> response = sendRequest("GET", "/v1/bootstrap", new byte[0]);
+    return getText("/v1/bootstrap").lines().toList();
+  }
+
+  String getText(String path) {
+    HttpResponse<String> response = sendRequest("GET", path, new byte[0]);
     if (response.statusCode() != HTTP_OK) {
       throw describeFailure(response);
     }
-    return response.body().lines().toList();
+    return response.body();
   }
 
   /** Returns the nodes that are {@code DRAINING} or {@code REMOVED}. They never become ready. */

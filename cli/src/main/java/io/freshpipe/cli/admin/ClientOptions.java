@@ -1,6 +1,7 @@
 package io.freshpipe.cli.admin;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.client.FreshpipeClient;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
@@ -37,6 +38,15 @@ public final class ClientOptions {
 
   public ApiClient createApiClient() {
     return new ApiClient(url, credentialOptions.readCredentials());
+  }
+
+  public FreshpipeClient connectClient() {
+    try (ApiClient api = createApiClient()) {
+      return FreshpipeClient.builder()
+          .credentials(api.getCredentials())
+          .bootstrap(api.getClientAddresses())
+          .connect();
+    }
   }
 
   public boolean isJson() {

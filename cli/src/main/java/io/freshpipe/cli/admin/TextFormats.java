@@ -18,7 +18,7 @@ public final class TextFormats {
   private TextFormats() {}
 
   /** Replaces the characters that control a terminal or its text direction with JSON escapes. */
-  static String escapeControlCharacters(String text) {
+  public static String escapeControlCharacters(String text) {
     return CONTROL_CHARACTER
         .matcher(text)
         .replaceAll(
@@ -63,7 +63,7 @@ public final class TextFormats {
   }
 
   /** Aligns rows of equal length into columns. */
-  static String formatTable(List<List<String>> rows) {
+  public static String formatTable(List<List<String>> rows) {
     int[] widths = new int[rows.isEmpty() ? 0 : rows.getFirst().size()];
     for (List<String> row : rows) {
       Arrays.setAll(widths, index -> Math.max(widths[index], row.get(index).length()));

@@ -1,12 +1,10 @@
 package io.freshpipe.cli.backfill;
 
 import io.freshpipe.cli.CommandException;
-import io.freshpipe.cli.admin.ApiClient;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.client.Backfill;
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -57,10 +55,10 @@ public final class BackfillCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     List<Path> dataFiles = Datasets.listFiles(files);
     ImportReport report;
-    try (FreshpipeClient client = connectClient();
+    try (FreshpipeClient client = options.connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
       report = new ImportReport(progress, isDryRun);
-      StreamSchema schema = getSchema(client);
+      StreamSchema schema = client.getRoutingTable().catalog().requireStream(stream);
       Backfill backfill = client.beginBackfill();
       HistoryId startId = client.getRoutingTable().history().getCurrentId();
       new Importer(backfill, () -> refreshSchema(client, schema), inputOptions, report, isDryRun)
@@ -69,28 +67,6 @@ public final class BackfillCommand implements Callable<Integer> {
     }
     options.printResult(report.toJson(), report::formatSummary);
     return report.hasFailures() ? ExitCode.SOFTWARE : ExitCode.OK;
-  }
-
-  private FreshpipeClient connectClient() {
-    try (ApiClient api = options.createApiClient()) {
-      return FreshpipeClient.builder()
-          .credentials(api.getCredentials())
-          .bootstrap(api.getClientAddresses().toArray(String[]::new))
-          .connect();
-    }
-  }
-
-  private StreamSchema getSchema(FreshpipeClient client) {
-    Catalog catalog = client.getRoutingTable().catalog();
-    StreamSchema schema = catalog.findStream(stream);
-    if (schema == null) {
-      throw new CommandException(
-          "unknown stream '"
-              + stream
-              + "'; the streams are "
-              + catalog.streams().stream().map(StreamSchema::name).toList());
-    }
-    return schema;
   }
 
   /** Returns the stream with the fields that it has gained, unless it was dropped. */

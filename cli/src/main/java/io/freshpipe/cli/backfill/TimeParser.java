@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Extends {@link InputTimes} with {@code --time-zone} and {@code --time-format}. */
-final class TimeParser {
+public final class TimeParser {
   /** The start of a date, or of an epoch time in any unit, which may be in scientific notation. */
   private static final Pattern TIME_PREFIX =
       Pattern.compile(
@@ -39,7 +39,14 @@ final class TimeParser {
     this.readsZoneIds = options.timeFormat != null && options.timeFormat.contains("VV");
   }
 
-  long parseTime(String field, String text) {
+  /** Returns a parser of ISO 8601 times. {@code zone} is the value of {@code --time-zone}. */
+  public static TimeParser forZone(@Nullable ZoneId zone) {
+    InputOptions options = new InputOptions();
+    options.timeZone = zone;
+    return new TimeParser(options);
+  }
+
+  public long parseTime(String field, String text) {
     try {
       if (customFormat != null) {
         return parseCustomTime(field, text, customFormat);

@@ -293,6 +293,12 @@ public final class RoutingCore {
             nodeIds.contains(issuerId) ? issuerId : firstNodeId, random, Limits.STALENESS_BUDGET);
   }
 
+  /** Starts at {@code position}, which is empty or that of an earlier page of the same query. */
+  public ScanCursor openScan(int partition, byte[] query, byte[] position) {
+    checkOpen();
+    return new ScanCursor(context, random, partition, query, position);
+  }
+
   /** The callback gets {@link Response.RejectedRecords} or a {@link Response.Failure}. */
   public void listRejectedRecords(
       int partition, RejectedQuery query, Duration timeout, Consumer<Response> callback) {

@@ -209,7 +209,7 @@ public final class AnswerComposer implements FieldValues {
         values[slot].readTagged(input);
         encodedLengths[slot] = input.getPosition() - encodedStarts[slot];
       }
-      if (input.hasRemaining()
+      while (input.hasRemaining()
           && input.getArray()[input.getPosition()] == ValueTag.INCOMPLETE_FEATURES) {
         input.skipBytes(1);
         for (int featureIndex : input.readList(input::readVarInt)) {

@@ -3,10 +3,11 @@ package io.freshpipe.core.history;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.Arrays;
+import java.util.NavigableSet;
 
 /** The bounds of one block's records. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-record BlockSummary(
+public record BlockSummary(
     int recordCount,
     long minTime,
     long maxTime,
@@ -33,6 +34,10 @@ record BlockSummary(
     writer.writeVarLong(maxOffset);
     writer.writeBytes(firstKey);
     writer.writeBytes(lastKey);
+  }
+
+  public boolean containsAnyKey(NavigableSet<byte[]> keys) {
+    return !keys.subSet(firstKey, true, lastKey, true).isEmpty();
   }
 
   boolean hasSingleKey() {

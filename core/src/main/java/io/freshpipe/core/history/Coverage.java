@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Assigns each offset to at most one intact segment. Immutable. */
 final class Coverage {
   static final Coverage EMPTY = new Coverage(null);
-
-  /** A leader refuses an event time more than 1 hour ahead of its clock. This adds a margin. */
-  private static final long MAX_EVENT_TIME_LEAD_MILLIS = 65 * 60_000;
 
   private final @Nullable RangeTree tree;
   // In offset order. The last one extends to Long.MAX_VALUE.
@@ -102,7 +100,7 @@ final class Coverage {
     if (batch.firstOffset() == 1) {
       return Long.MIN_VALUE;
     }
-    long maxTime = batch.sourceTime() + MAX_EVENT_TIME_LEAD_MILLIS;
+    long maxTime = batch.sourceTime() + RecordTimes.MAX_STORED_LEAD_MILLIS;
     for (SegmentRange range :
         findRanges(new OffsetRange(batch.firstOffset() - 2, Long.MAX_VALUE))) {
       maxTime = Math.min(maxTime, range.getSegment().getSummary().maxPrefixTime());

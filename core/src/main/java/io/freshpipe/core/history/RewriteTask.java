@@ -114,7 +114,13 @@ final class RewriteTask implements SlicedTask<Segment> {
     List<SegmentScanner> scanners =
         createScanners(sectionId, IntStream.range(0, fieldCount).toArray(), true, minEventTime);
     RetentionRule rule = rules.selectRule(sectionId);
-    output.startSection(sectionId, rule, scanners, retained::isKept);
+    // The section's summary records whether it may have lost records.
+    boolean isPurged =
+        findSections(sectionId)
+            .anyMatch(
+                section -> section.minTime() < rule.cutoffTime() || section.purgedBeforeTime() > 0);
+    output.startSection(
+        sectionId, isPurged ? rule : RetentionRule.KEEP_ALL, scanners, retained::isKept);
   }
 
   private Stream<SectionSummary> findSections(long sectionId) {

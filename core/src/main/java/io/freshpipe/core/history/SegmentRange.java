@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Contiguous offsets that one segment supplies. Immutable, so any thread may use it. */
 public final class SegmentRange {
@@ -25,8 +26,7 @@ public final class SegmentRange {
    * a part of its segment.
    */
   public long getRecordCount(int streamId, int entityId) {
-    SectionSummary section =
-        segment.getSummary().findSection(SegmentFormat.computeSectionId(streamId, entityId));
+    SectionSummary section = findSection(streamId, entityId);
     long offsetCount = offsets.throughOffset() - offsets.afterOffset();
     return section == null ? 0 : Math.min(section.recordCount(), offsetCount);
   }
@@ -41,14 +41,24 @@ public final class SegmentRange {
 
   /** Returns an upper bound of the event times of a stream and entity. */
   public long getMaxEventTime(int streamId, int entityId) {
-    SectionSummary section =
-        segment.getSummary().findSection(SegmentFormat.computeSectionId(streamId, entityId));
+    SectionSummary section = findSection(streamId, entityId);
     return section == null ? 0 : section.maxTime();
   }
 
+  /** Returns a lower bound of the event times of a stream and entity. */
+  public long getMinEventTime(int streamId, int entityId) {
+    SectionSummary section = findSection(streamId, entityId);
+    return section == null ? 0 : section.minTime();
+  }
+
+  /** Returns whether retention may have removed records of a stream and entity. */
+  public boolean isPurged(int streamId, int entityId) {
+    SectionSummary section = findSection(streamId, entityId);
+    return section != null && section.purgedBeforeTime() > 0;
+  }
+
   public boolean hasCappedOrAliasRecords(int streamId, int entityId) {
-    SectionSummary section =
-        segment.getSummary().findSection(SegmentFormat.computeSectionId(streamId, entityId));
+    SectionSummary section = findSection(streamId, entityId);
     return section != null && section.hasCappedOrAliasRecords();
   }
 
@@ -62,6 +72,10 @@ public final class SegmentRange {
       int streamId, int entityId, int[] fieldIndexes, long minEventTime) {
     long sectionId = SegmentFormat.computeSectionId(streamId, entityId);
     return new SegmentScanner(this, sectionId, fieldIndexes, false, minEventTime);
+  }
+
+  private @Nullable SectionSummary findSection(int streamId, int entityId) {
+    return segment.getSummary().findSection(SegmentFormat.computeSectionId(streamId, entityId));
   }
 
   Segment getSegment() {

@@ -8,9 +8,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +33,11 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   private final long[] positions;
   private final long[] times;
   private final long[] sourceTimes;
-  private final DecodedColumn eventIds;
+  private DecodedColumn eventIds;
   private final DecodedColumn[] fields;
   private final BitSet selectedBlocks = new BitSet();
   private @Nullable BlockReader blockReader;
-  private @Nullable NavigableSet<byte[]> requiredKeys;
+  private Predicate<BlockSummary> blockFilter = _ -> true;
   private boolean started;
   private long skippedRecordCount;
   private int blockIndex = -1;
@@ -99,9 +99,14 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     }
   }
 
-  /** Lets the scanner omit the records of other keys. Call it before the first record. */
-  public void skipBlocksWithout(NavigableSet<byte[]> keys) {
-    requiredKeys = keys;
+  /** Omits the blocks that {@code filter} rejects. It may reject more of them later. */
+  public void setBlockFilter(Predicate<BlockSummary> filter) {
+    blockFilter = filter;
+  }
+
+  /** Makes the scanner read event ids. Call it before the first record. */
+  public void readEventIds() {
+    eventIds = selectColumn(SegmentFormat.EVENT_ID_COLUMN);
   }
 
   /** Advances to the next record, and returns false if there is none. */
@@ -154,7 +159,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     return eventIds.stringStarts[row];
   }
 
-  /** Returns 0 for a scanner from {@link SegmentRange#openScanner}, which reads no event ids. */
+  /** Returns 0 if the scanner reads no event ids. */
   @Override
   public int getEventIdLength() {
     return (int) eventIds.numbers[row];
@@ -299,6 +304,11 @@ public final class SegmentScanner implements SortedRecords, Closeable {
       started = true;
     }
     int nextIndex = selectedBlocks.nextSetBit(blockIndex + 1);
+    while (nextIndex >= 0
+        && blockReader != null
+        && !blockFilter.test(blockReader.getSummary(nextIndex))) {
+      nextIndex = selectedBlocks.nextSetBit(nextIndex + 1);
+    }
     row = 0;
     rowCount = 0;
     if (nextIndex < 0 || blockReader == null) {
@@ -340,8 +350,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
         skippedRecordCount += block.recordCount();
       } else if (block.maxOffset() > afterOffset
           && block.minOffset() <= throughOffset
-          && (requiredKeys == null
-              || !requiredKeys.subSet(block.firstKey(), true, block.lastKey(), true).isEmpty())) {
+          && blockFilter.test(block)) {
         selectedBlocks.set(i);
       }
     }

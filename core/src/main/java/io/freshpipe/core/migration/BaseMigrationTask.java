@@ -157,7 +157,8 @@ public final class BaseMigrationTask implements SlicedTask<RowBase> {
             program.getFieldIndexes(
                 streamId, range.getMaxEventTime(streamId, entityId), evictionTime),
             program.computeMinEventTime(streamId, evictionTime));
-    scanner.skipBlocksWithout(refoldedRows.getStatesByKey().navigableKeySet());
+    scanner.setBlockFilter(
+        block -> block.containsAnyKey(refoldedRows.getStatesByKey().navigableKeySet()));
     return scanner;
   }
 

@@ -30,6 +30,8 @@ final class ForeignRequests {
                   + " create a new client");
       case Request.ReportSource report when !isValid(context, report.historyId()) ->
           refuseHistory(context, report);
+      case Request.Scan scan when !isValid(context, scan.historyId()) ->
+          refuseHistory(context, scan);
       default -> null;
     };
   }

@@ -32,6 +32,7 @@ import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.scan.ScanService;
 import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.core.transport.MetadataStamp;
@@ -84,6 +85,7 @@ public final class Node {
   private final CyclePacer pacer;
   private final CommitPoller commitPoller;
   private final NodeTicker ticker;
+  private final ScanService scans;
 
   /**
    * Recovers the node from its disk. It blocks, so it runs before the event loop serves the node.
@@ -131,6 +133,12 @@ public final class Node {
       applyMetadata(metadata);
     }
     pacer = new CyclePacer(context.getNowNanos());
+    scans =
+        new ScanService(
+            context,
+            views.getPrograms(),
+            getHeapBudget(),
+            context.getRowStores().getMemory().getMaxRowBytes());
     ticker =
         new NodeTicker(
             context,
@@ -144,6 +152,7 @@ public final class Node {
                 admission,
                 control,
                 routing,
+                scans,
                 sources));
     commitPoller = new CommitPoller(context, replicaSet, pacer);
   }
@@ -205,6 +214,12 @@ public final class Node {
       case Request.ListRejected list ->
           withReplica(
               list, list.partition(), reply, replica -> replica.listRejectedRecords(list, reply));
+      case Request.Scan scan ->
+          withReplica(
+              scan,
+              scan.partition(),
+              reply,
+              replica -> reply.accept(scans.pollScan(scan, replica.getLog())));
       case Request.AdvanceSequence advance ->
           reply.accept(
               new Response.SequencePosition(

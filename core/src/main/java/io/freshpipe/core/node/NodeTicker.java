@@ -7,6 +7,7 @@ import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.indexnode.FeedService;
 import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.scan.ScanService;
 import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.List;
@@ -38,6 +39,7 @@ final class NodeTicker {
       AdmissionController admission,
       ControlPlane control,
       RoutingService routing,
+      ScanService scans,
       SourceGossip sources) {}
 
   NodeTicker(ShardContext context, CyclePacer pacer, Components node) {
@@ -145,6 +147,7 @@ final class NodeTicker {
           node.views().divideRateCaps(node.control().getReplayTotals());
           node.views().runHousekeeping(node.admission().getAllowedWorkers() > 0, this::addStep);
         });
+    steps.addStep(node.scans()::closeIdleScans);
     steps.addStep(node.feeds()::runHousekeeping);
     steps.addStep(_ -> context.getRowStores().runHousekeeping());
   }

@@ -7,6 +7,7 @@ import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.core.serving.EventArguments;
 import io.freshpipe.core.serving.ReadHandler;
 import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.protocol.ByteWriter;

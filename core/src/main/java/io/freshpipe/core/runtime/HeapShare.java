@@ -34,6 +34,7 @@ public enum HeapShare {
   ROW_MERGES(6.25, 12.5),
   RECOVERY_FOLDS(1.5, 12.5),
   REPLAY_FOLDS(3, 12.5),
+  HISTORY_SCANS(0, 12.5),
   HISTORY_MERGES(1, 12.5);
 
   /** Large tasks and HTTP messages leave the rest of their share to small ones. */

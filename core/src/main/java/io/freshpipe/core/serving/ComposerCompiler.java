@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates an {@link AnswerComposer} in slices of one expression each. */
-final class ComposerCompiler {
+public final class ComposerCompiler {
   private final ViewEntry view;
   private final Catalog catalog;
   private final List<FieldType> resultTypes = new ArrayList<>();
@@ -21,6 +21,16 @@ final class ComposerCompiler {
   ComposerCompiler(ViewEntry view, Catalog catalog) {
     this.view = view;
     this.catalog = catalog;
+  }
+
+  /** Runs all slices. */
+  public static AnswerComposer compile(ViewEntry view, Catalog catalog) {
+    ComposerCompiler compiler = new ComposerCompiler(view, catalog);
+    AnswerComposer composer = null;
+    while (composer == null) {
+      composer = compiler.runSlice();
+    }
+    return composer;
   }
 
   /** Returns null until the last slice. */

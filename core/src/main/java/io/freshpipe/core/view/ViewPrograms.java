@@ -40,6 +40,11 @@ public final class ViewPrograms {
     return programs.get(viewId);
   }
 
+  /** Returns the compiled programs by id, for another thread. */
+  public Map<Integer, ViewProgram> copyPrograms() {
+    return Map.copyOf(programs);
+  }
+
   public @Nullable String findFailure(int viewId) {
     return failures.get(viewId);
   }

@@ -137,6 +137,43 @@ public record Catalog(
     return null;
   }
 
+  /** Throws {@link IllegalArgumentException} if there is no such stream. */
+  public StreamSchema requireStream(String name) {
+    StreamSchema stream = findStream(name);
+    if (stream == null) {
+      throw new IllegalArgumentException(
+          "unknown stream '"
+              + name
+              + "'; the streams are "
+              + streams.stream().map(StreamSchema::name).toList());
+    }
+    return stream;
+  }
+
+  /** Throws {@link IllegalArgumentException} if there is no such version. */
+  public ViewEntry requireView(String name, int version) {
+    ViewEntry view = findView(name, version);
+    if (view == null) {
+      throw new IllegalArgumentException(
+          "there is no view '"
+              + name
+              + "' with "
+              + (version == ACTIVE_VERSION ? "an active version" : "version " + version));
+    }
+    return view;
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the version is {@code READY}. */
+  public ViewDefinition requireReadyView(String name, int version) {
+    ViewEntry view = requireView(name, version);
+    if (view.state() != ViewState.READY) {
+      throw new IllegalArgumentException(
+          "version %d of view '%s' is %s, not READY"
+              .formatted(view.definition().version(), name, view.state()));
+    }
+    return view.definition();
+  }
+
   public @Nullable ViewEntry findView(int viewId) {
     for (ViewEntry view : views) {
       if (view.definition().id() == viewId) {

@@ -21,20 +21,6 @@ public final class CatalogCodec {
   private static final int FORMAT_VERSION = 2;
   private static final int STORED_FORMAT_VERSION = 1;
 
-  /** The functions by code. Clients use only a feature's name, so any other is sent as code 0. */
-  private static final List<FeatureFunction> FUNCTIONS =
-      List.of(
-          FeatureFunction.COUNT,
-          FeatureFunction.SUM,
-          FeatureFunction.AVG,
-          FeatureFunction.MIN,
-          FeatureFunction.MAX,
-          FeatureFunction.STDDEV,
-          FeatureFunction.FIRST,
-          FeatureFunction.LAST,
-          FeatureFunction.LAST_N,
-          FeatureFunction.COUNT_DISTINCT);
-
   private static final StreamSchema DROPPED_STREAM =
       new StreamSchema(0, "", 0, List.of(), List.of(), "", "", List.of());
 
@@ -191,7 +177,7 @@ public final class CatalogCodec {
   private static void writeFeature(Feature feature, ByteWriter output) {
     output.writeString(feature.name());
     output.writeVarLong(feature.streamId());
-    output.writeByte(Math.max(0, FUNCTIONS.indexOf(feature.function())));
+    output.writeByte(feature.function().ordinal());
     writeOptionalString(feature.value(), output);
     writeOptionalString(feature.where(), output);
     output.writeVarLong(feature.windowMillis());
@@ -203,7 +189,7 @@ public final class CatalogCodec {
     return new Feature(
         input.readString(),
         input.readVarInt(),
-        input.readEnum(FUNCTIONS.toArray(FeatureFunction[]::new)),
+        input.readEnum(FeatureFunction.values()),
         readOptionalString(input),
         readOptionalString(input),
         input.readVarLong(),

@@ -1,6 +1,6 @@
 package io.freshpipe.protocol.catalog;
 
-/** The aggregate functions of a pipeline file. */
+/** The aggregate functions of a pipeline file. Their order is part of the formats. */
 public enum FeatureFunction {
   COUNT,
   SUM,

@@ -240,6 +240,25 @@ public sealed interface Request {
   /** Asks a replica for {@link Response.RejectedRecords}. */
   record ListRejected(long requestId, int partition, RejectedQuery query) implements Request {}
 
+  /**
+   * Asks a replica for the next {@link Response.ScanPage}.
+   *
+   * @param scanId random, and new whenever {@code query} is sent
+   * @param metadataVersion the scan uses at least this version's catalog
+   * @param historyId must be valid at the node
+   * @param query an encoded {@code ScanQuery} in a scan's first request, and otherwise empty
+   * @param position with {@code query}, that of the last page received; empty at the start
+   */
+  record Scan(
+      long requestId,
+      int partition,
+      long scanId,
+      long metadataVersion,
+      HistoryId historyId,
+      byte[] query,
+      byte[] position)
+      implements Request {}
+
   /** Asks a replica for {@link Response.ReplicaStatus}. */
   record Inspect(long requestId, int partition) implements Request {}
 

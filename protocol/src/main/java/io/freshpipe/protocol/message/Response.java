@@ -192,6 +192,10 @@ public sealed interface Response {
   /** The invalid Kafka records of a partition's log up to {@code offset}. */
   record RejectedRecords(long requestId, long offset, RejectedPage page) implements Response {}
 
+  /** Concatenated {@code ScanRow}s, and the position from which any replica can continue. */
+  record ScanPage(long requestId, byte[] rows, byte[] position, boolean isLast)
+      implements Response {}
+
   /** The node's position after a {@link Request.AdvanceSequence}, which may be unknown. */
   record SequencePosition(long requestId, int position) implements Response {}
 

@@ -41,6 +41,7 @@ public final class WireCodec {
   private static final int ADVANCE_SEQUENCE = 6;
   private static final int READ_CLOCK = 7;
   private static final int LIST_REJECTED = 8;
+  private static final int SCAN = 9;
 
   private static final int ROUTING = 65;
   private static final int WRITTEN = 66;
@@ -51,6 +52,7 @@ public final class WireCodec {
   private static final int SEQUENCE_POSITION = 71;
   private static final int CLOCK = 72;
   private static final int REJECTED_RECORDS = 73;
+  private static final int SCAN_PAGE = 74;
 
   // The tags of optional fields. Each message type numbers its own, from 1.
   private static final int CONTEXT_FINGERPRINT_TAG = 1;
@@ -145,6 +147,14 @@ public final class WireCodec {
       writeHeader(LIST_REJECTED, list.requestId(), writer);
       writer.writeVarLong(list.partition());
       list.query().writeTo(writer);
+    } else if (request instanceof Request.Scan scan) {
+      writeHeader(SCAN, scan.requestId(), writer);
+      writer.writeVarLong(scan.partition());
+      writer.writeLong(scan.scanId());
+      writer.writeVarLong(scan.metadataVersion());
+      scan.historyId().writeTo(writer);
+      writer.writeBytes(scan.query());
+      writer.writeBytes(scan.position());
     } else if (request instanceof Request.Inspect inspect) {
       writeHeader(INSPECT, inspect.requestId(), writer);
       writer.writeVarLong(inspect.partition());
@@ -217,6 +227,15 @@ public final class WireCodec {
               HistoryId.readFrom(reader));
       case LIST_REJECTED ->
           new Request.ListRejected(requestId, reader.readVarInt(), RejectedQuery.readFrom(reader));
+      case SCAN ->
+          new Request.Scan(
+              requestId,
+              reader.readVarInt(),
+              reader.readLong(),
+              reader.readVarLong(),
+              HistoryId.readFrom(reader),
+              reader.readBytes(),
+              reader.readBytes());
       case ADVANCE_SEQUENCE ->
           new Request.AdvanceSequence(
               requestId,
@@ -319,6 +338,11 @@ public final class WireCodec {
       writeHeader(REJECTED_RECORDS, records.requestId(), writer);
       writer.writeVarLong(records.offset());
       records.page().writeTo(writer);
+    } else if (response instanceof Response.ScanPage page) {
+      writeHeader(SCAN_PAGE, page.requestId(), writer);
+      writer.writeBytes(page.rows());
+      writer.writeBytes(page.position());
+      writer.writeBoolean(page.isLast());
     } else if (response instanceof Response.SequencePosition position) {
       writeHeader(SEQUENCE_POSITION, position.requestId(), writer);
       writer.writeSignedVarLong(position.position());
@@ -379,6 +403,9 @@ public final class WireCodec {
       case REJECTED_RECORDS ->
           new Response.RejectedRecords(
               requestId, reader.readVarLong(), RejectedPage.readFrom(reader));
+      case SCAN_PAGE ->
+          new Response.ScanPage(
+              requestId, reader.readBytes(), reader.readBytes(), reader.readBoolean());
       case SOURCE_WATERMARK ->
           new Response.SourceWatermark(
               requestId,

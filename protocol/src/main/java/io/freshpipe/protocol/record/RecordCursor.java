@@ -2,6 +2,7 @@ package io.freshpipe.protocol.record;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -67,6 +68,14 @@ public final class RecordCursor implements FieldValues {
     kind = batch.kind();
   }
 
+  /** Positions the cursor at a copy of one stored event. */
+  public void resetToStoredEvent(byte[] record, long newSourceTime, long newOrderCap) {
+    reset(record, 0, record.length);
+    sourceTime = newSourceTime;
+    orderCap = newOrderCap;
+    next();
+  }
+
   /** Advances to the next record, and returns false if there is none. */
   public boolean next() {
     if (!records.hasRemaining()) {
@@ -115,6 +124,14 @@ public final class RecordCursor implements FieldValues {
 
   public int getKeyLength() {
     return keyLength;
+  }
+
+  public String decodeKey() {
+    return new String(getArray(), keyStart, keyLength, StandardCharsets.UTF_8);
+  }
+
+  public String decodeEventId() {
+    return new String(getArray(), eventIdStart, eventIdLength, StandardCharsets.UTF_8);
   }
 
   public byte[] getEventIdArray() {

@@ -8,6 +8,9 @@ public final class RecordTimes {
   /** How far a producer's clock may be ahead before a live event's time counts as wrong. */
   public static final long MAX_ORDER_LEAD_MILLIS = 100;
 
+  /** A leader refuses an event time more than 1 hour ahead of its clock. This adds a margin. */
+  public static final long MAX_STORED_LEAD_MILLIS = 65 * 60_000;
+
   /** The order cap of a backfill row, and of a record without a source time. */
   public static final long NO_ORDER_CAP = Long.MAX_VALUE;
 

@@ -1,6 +1,8 @@
 package io.freshpipe.protocol.record;
 
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.FieldType;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes one event, and writes its record for each key, as {@link RecordCursor} reads it. */
 public final class RecordWriter {
@@ -41,6 +43,29 @@ public final class RecordWriter {
   public void addBytes(byte[] array, int start, int length) {
     event.writeByte(ValueTag.STRING);
     event.writeBytes(array, start, length);
+  }
+
+  /** Adds a String, Long, Double, Boolean or null. */
+  public void addValue(@Nullable Object value) {
+    ScalarValues.writeValue(value, event);
+  }
+
+  /** Adds a field of another record. */
+  public void addField(FieldValues record, int index, FieldType type) {
+    if (record.isNull(index)) {
+      addNull();
+      return;
+    }
+    switch (type) {
+      case STRING ->
+          addBytes(
+              record.getStringArray(index),
+              record.getStringStart(index),
+              record.getStringLength(index));
+      case LONG -> addLong(record.getLong(index));
+      case DOUBLE -> addDouble(record.getDouble(index));
+      case BOOLEAN -> addBoolean(record.getBoolean(index));
+    }
   }
 
   /** Appends the current event's record for one key to {@code output}. */

@@ -47,6 +47,9 @@ final class AccessGuard {
     if (template.endsWith("/barrier")) {
       return Role.WRITE;
     }
+    if (template.equals("/v1/explain")) {
+      return Role.EXPORT;
+    }
     if (isQuery(method) || template.equals("/v1/context")) {
       return Role.READ;
     }
@@ -75,7 +78,10 @@ final class AccessGuard {
     Principal principal = authenticateRequest(request);
     Role role = findRequiredRole(request.method(), match.template());
     String refusal = role == null ? null : principal.findRefusal(role);
-    String action = role == Role.ADMIN ? describeAction(request, principal, remoteAddress) : null;
+    String action =
+        role == Role.ADMIN || role == Role.EXPORT
+            ? describeAction(request, principal, remoteAddress)
+            : null;
     if (refusal != null) {
       if (action != null) {
         AUDIT_LOGGER.info("{} outcome=forbidden", action);

@@ -4,15 +4,19 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.node.Node;
+import io.freshpipe.core.pipeline.PipelineFormatter;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that change the pipeline, the placement or a blocked replica. */
 final class AdminRoutes {
@@ -28,6 +32,7 @@ final class AdminRoutes {
 
   void addRoutes(Router router) {
     topics.addRoutes(router);
+    router.addRoute(HttpMethod.GET, "/v1/pipeline", this::showPipeline, "view", "version");
     router.addRoute(
         HttpMethod.POST, "/v1/pipeline", this::applyPipeline, "max_rate", "rebuild", "dry_run");
     router.addRoute(
@@ -63,6 +68,35 @@ final class AdminRoutes {
         "/v1/upgrade/finalize",
         _ -> submitCommand(new AdminCommand.FinalizeUpgrade()));
     router.addRoute(HttpMethod.POST, "/v1/partitions/{partition}/recover", this::recoverReplicas);
+  }
+
+  private CompletableFuture<ApiResponse> showPipeline(ApiRequest request) {
+    int version =
+        (int) request.getOptionalLong("version", 1, Integer.MAX_VALUE, Catalog.ACTIVE_VERSION);
+    String view =
+        version == Catalog.ACTIVE_VERSION ? request.findString("view") : request.getString("view");
+    return node.hasCurrentCatalog()
+        .thenApplyAsync(
+            isCurrent -> {
+              if (!isCurrent) {
+                throw ApiException.unavailable(
+                    "the node cannot confirm its catalog with a metadata leader");
+              }
+              byte[] body =
+                  formatPipeline(node.getCatalog(), view, version).getBytes(StandardCharsets.UTF_8);
+              return new ApiResponse(HttpResponseStatus.OK, "application/yaml", body, Map.of());
+            });
+  }
+
+  private static String formatPipeline(Catalog catalog, @Nullable String view, int version) {
+    try {
+      return view == null
+          ? PipelineFormatter.formatCatalog(catalog)
+          : PipelineFormatter.formatVersion(
+              catalog, catalog.requireView(view, version).definition());
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(HttpResponseStatus.NOT_FOUND, String.valueOf(e.getMessage()));
+    }
   }
 
   private CompletableFuture<ApiResponse> applyPipeline(ApiRequest request) {

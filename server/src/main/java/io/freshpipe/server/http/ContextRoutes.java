@@ -183,7 +183,7 @@ final class ContextRoutes {
     }
   }
 
-  private static KeyRead parseRead(JsonObjectReader read, boolean hasEvent) {
+  static KeyRead parseRead(JsonObjectReader read, boolean hasEvent) {
     boolean usesEventKey = hasEvent && !read.namesProperty("key");
     int version =
         read.hasProperty("version")

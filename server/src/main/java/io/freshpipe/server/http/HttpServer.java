@@ -74,6 +74,7 @@ public final class HttpServer implements AutoCloseable {
     new EventRoutes(node, client, metrics, memory).addRoutes(router);
     new SourceRoutes(node, client).addRoutes(router);
     new RejectedRoutes(node, client, workers, memory).addRoutes(router);
+    new ExplainRoutes(client).addRoutes(router);
     new PartitionRoutes(client).addRoutes(router);
     new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
     new DashboardRoutes().addRoutes(router);

@@ -171,6 +171,14 @@ final class JsonObjectReader {
     }
   }
 
+  long getOffset(String name) {
+    JsonNode value = getValue(name);
+    if (!value.isIntegralNumber() || !value.canConvertToLong() || value.longValue() < 0) {
+      throw describeMismatch(name, "an integer of 0 or more", value);
+    }
+    return value.longValue();
+  }
+
   int getInt(String name, int minimum, int maximum) {
     return convertToInt(name, getValue(name), minimum, maximum);
   }

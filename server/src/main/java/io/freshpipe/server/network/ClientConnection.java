@@ -211,6 +211,7 @@ final class ClientConnection extends FrameHandler {
   private static @Nullable String findRefusal(Principal sender, Request request) {
     return switch (request) {
       case Request.Write write -> sender.findRefusal(selectRole(sender, write));
+      case Request.Scan _ -> sender.findRefusal(Role.EXPORT);
       case Request.ListRejected _ -> sender.findRefusal(Role.READ);
       case Request.ReportSource _, Request.AdvanceSequence _ -> sender.findRefusal(Role.WRITE);
       case Request.Read _, Request.ReadClock _ -> sender.findRefusal(Role.READ);

@@ -9,7 +9,8 @@ public record Principal(String name, Set<Role> roles) {
   static final Principal LOCAL = new Principal("local", Set.of(Role.ADMIN));
 
   /** Another node, which forwards requests that it has authorized itself. */
-  public static final Principal NODE = new Principal("node", Set.of(Role.READ, Role.WRITE));
+  public static final Principal NODE =
+      new Principal("node", Set.of(Role.READ, Role.WRITE, Role.EXPORT));
 
   /** Returns why this principal may not act in {@code role}, or null if it may. */
   public @Nullable String findRefusal(Role role) {

@@ -9,6 +9,7 @@ import java.util.Locale;
 public enum Role {
   READ,
   WRITE,
+  EXPORT,
   ADMIN;
 
   /** Returns the name that files and messages use. */

@@ -292,7 +292,70 @@ paths:
         "200": {$ref: "#/components/responses/Text"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/explain:
+    post:
+      operationId: explainAnswer
+      summary: Computes a past answer again from history, within 25 s. It needs the export role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [view, key, offset, evaluated_at]
+              properties:
+                view: {type: string}
+                version: {type: integer, minimum: 1, description: The default is the active version.}
+                key: {type: [string, integer, array], items: {type: [string, integer, number, boolean]}}
+                offset: {type: integer, format: int64, minimum: 0}
+                evaluated_at: {type: [integer, string]}
+                features: {type: array, items: {type: string}}
+                request: {type: object, additionalProperties: true}
+      responses:
+        "200":
+          description: The features, and the events in their windows by ascending offset.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  view: {type: string}
+                  version: {type: integer}
+                  key: {type: [string, array], items: {type: [string, integer, number, boolean]}}
+                  offset: {type: integer, format: int64}
+                  evaluated_at: {type: integer, format: int64}
+                  features: {type: object, additionalProperties: true}
+                  incomplete_features:
+                    description: As in a read, and the features whose window starts before the retained history.
+                    type: array
+                    items: {type: string}
+                  feature_errors: {type: object, additionalProperties: {type: string}}
+                  events:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        offset: {type: integer, format: int64}
+                        stream: {type: string}
+                        event_id: {type: string}
+                        event_time: {type: integer, format: int64}
+                        source_time: {type: integer, format: int64}
+                        fields: {type: object, additionalProperties: true}
+                  has_earlier_events: {type: boolean, description: Whether events has only the newest 10000 or 2 MiB.}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/pipeline:
+    get:
+      operationId: showPipeline
+      summary: Returns all streams and active versions, or one version with its streams, as a pipeline file.
+      parameters:
+        - {name: view, in: query, schema: {type: string}}
+        - {name: version, in: query, schema: {type: integer, minimum: 1}, description: The default is the active version.}
+      responses:
+        "200":
+          description: The definitions.
+          content: {application/yaml: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: applyPipeline
       summary: Adds the streams, fields and view versions of a pipeline file.

@@ -1,4 +1,4 @@
-package io.freshpipe.core.node;
+package io.freshpipe.core.serving;
 
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.ViewProgram;
@@ -18,12 +18,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the group and the request fields that a read lacks from its decision's event. */
-final class EventArguments {
+public final class EventArguments {
   /** The event cannot supply a read's arguments. */
-  static final class ArgumentException extends Exception {
+  public static final class ArgumentException extends Exception {
     private static final long serialVersionUID = 1;
 
-    final ErrorCode code;
+    public final ErrorCode code;
 
     private ArgumentException(ErrorCode code, String message) {
       super(message, null, false, false);
@@ -34,14 +34,26 @@ final class EventArguments {
   private EventArguments() {}
 
   /** {@code program} is that of any feature group of {@code view}. */
-  static ReadArguments completeArguments(
+  public static ReadArguments completeArguments(
       Request.Read read, ViewDefinition view, ViewProgram program, Catalog catalog)
       throws ArgumentException {
     ReadEvent event = read.event();
-    if (event == null || (view.request().isEmpty() && view.groupBy().isEmpty())) {
-      return read.arguments();
+    return event == null || !needsArguments(view)
+        ? read.arguments()
+        : addEventArguments(read.arguments(), event.openRecord(), view, program, catalog);
+  }
+
+  /** Like {@link #completeArguments}, for the event {@code record}. */
+  public static ReadArguments addEventArguments(
+      ReadArguments readArguments,
+      RecordCursor record,
+      ViewDefinition view,
+      ViewProgram program,
+      Catalog catalog)
+      throws ArgumentException {
+    if (!needsArguments(view)) {
+      return readArguments;
     }
-    RecordCursor record = event.openRecord();
     StreamSchema stream = catalog.findStream(record.getStreamId());
     if (stream == null) {
       throw new ArgumentException(
@@ -52,7 +64,7 @@ final class EventArguments {
       // One of the catalogs may be outdated.
       throw new ArgumentException(ErrorCode.UNAVAILABLE, "the read's event is invalid: " + problem);
     }
-    ReadArguments arguments = read.arguments().withEventFields(view, stream, record);
+    ReadArguments arguments = readArguments.withEventFields(view, stream, record);
     if (view.groupBy().isEmpty() || !arguments.group().isEmpty()) {
       return arguments;
     }
@@ -65,6 +77,10 @@ final class EventArguments {
           ErrorCode.NULL_GROUP, "the event has no group in view " + view.name());
     }
     return new ReadArguments(group, arguments.request(), arguments.features());
+  }
+
+  public static boolean needsArguments(ViewDefinition view) {
+    return !view.request().isEmpty() || !view.groupBy().isEmpty();
   }
 
   private static @Nullable List<Object> evaluateGroup(ViewProgram program, RecordCursor record) {

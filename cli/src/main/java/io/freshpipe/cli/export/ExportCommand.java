@@ -1,0 +1,96 @@
+package io.freshpipe.cli.export;
+
+import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.admin.ClientOptions;
+import io.freshpipe.cli.admin.ProgressLine;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.StoredKeys;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.scan.EventSelection;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Writes a stream's retained events to a file. */
+@Command(
+    name = "export",
+    description = "Writes each retained event of a stream once, in a form that backfill reads.",
+    footer = {
+      "%nExamples:",
+      "  freshpipe export payments --output payments.parquet",
+      "  freshpipe export payments --key card=c-17 --output c-17.jsonl"
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ExportCommand implements Callable<Integer> {
+  @Mixin private ClientOptions options;
+
+  @Mixin private ExportOptions exportOptions;
+
+  @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's name.")
+  private String streamName;
+
+  @Option(names = "--key", paramLabel = "ENTITY=KEY", description = "Selects one key's events.")
+  private @Nullable String entityKey;
+
+  @Override
+  public Integer call() throws IOException, SQLException, InterruptedException, ExecutionException {
+    OutputFile output = exportOptions.createOutputFile();
+    long rowCount;
+    try (FreshpipeClient client = options.connectClient();
+        ProgressLine progress = new ProgressLine(options.getErr())) {
+      StreamSchema stream = client.getRoutingTable().catalog().requireStream(streamName);
+      String description = "export " + exportOptions.describeEvents(stream) + entityKey;
+      try (ScanJob job = new ScanJob(client, output, description, progress)) {
+        EventTable events = new EventTable(job, stream);
+        EventSelection selection = exportOptions.createSelection(job, stream, 1);
+        if (entityKey == null) {
+          events.fetchEvents(selection);
+        } else {
+          fetchKeyEvents(events, selection, stream, entityKey);
+        }
+        output.writeRows(
+            job,
+            events.listColumns(stream.eventIdField(), stream.eventTimeField()),
+            EventTable.NAME,
+            "events.time, events.log_offset");
+        rowCount = job.getDatabase().countRows(EventTable.NAME);
+        job.markComplete();
+      }
+    }
+    ExportOptions.printSummary(options, output, rowCount, JsonMapper.shared().createObjectNode());
+    return ExitCode.OK;
+  }
+
+  private static void fetchKeyEvents(
+      EventTable events, EventSelection selection, StreamSchema stream, String entityKey)
+      throws SQLException, InterruptedException, ExecutionException {
+    for (StreamSchema.KeyBinding binding : stream.keys()) {
+      if (entityKey.startsWith(binding.entity() + "=")) {
+        String text = entityKey.substring(binding.entity().length() + 1);
+        String key =
+            Objects.requireNonNull(
+                StoredKeys.findStoredKey(List.of(stream), binding.entityId(), text));
+        events.fetchKeyEvents(
+            selection,
+            binding,
+            "SELECT %d, %s, NULL"
+                .formatted(events.computePartition(binding, key), WorkDatabase.quoteText(key)));
+        return;
+      }
+    }
+    throw new CommandException(
+        "--key is '%s'; expected ENTITY=KEY with one of the entities %s"
+            .formatted(
+                entityKey, stream.keys().stream().map(StreamSchema.KeyBinding::entity).toList()));
+  }
+}

@@ -1,0 +1,94 @@
+package io.freshpipe.cli.export;
+
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.scan.ScanQuery;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+
+/** Divides a selection of keys, or of their events, into scans of bounded size. */
+final class KeyedScans {
+  private static final int MAX_SELECTION_BYTES = ScanQuery.MAX_BYTES / 2;
+
+  private final ScanJob job;
+  private final String stage;
+  private final ScanJob.Scan template;
+  private Map<String, Set<Long>> hashesByKey = new LinkedHashMap<>();
+  private int partition;
+  private int byteCount;
+  private int scanCount;
+
+  /** Each scan gets its own number, partition, keys and event hashes. */
+  KeyedScans(ScanJob job, String stage, ScanJob.Scan template) {
+    this.job = job;
+    this.stage = stage;
+    this.template = template;
+  }
+
+  /**
+   * {@code selection} is a query for a partition, a key, and an event's hash or null for all
+   * events.
+   */
+  void submitScans(String selection) throws SQLException, InterruptedException, ExecutionException {
+    try (ResultSet rows =
+        job.getDatabase()
+            .openQuery("SELECT DISTINCT * FROM (" + selection + ") ORDER BY 1, 2, 3")) {
+      while (rows.next()) {
+        if (rows.getInt(1) != partition || byteCount > MAX_SELECTION_BYTES) {
+          submitScan();
+        }
+        partition = rows.getInt(1);
+        String key = rows.getString(2);
+        Set<Long> hashes = hashesByKey.computeIfAbsent(key, _ -> new HashSet<>());
+        byteCount += Long.BYTES + (hashes.isEmpty() ? Long.BYTES + 3 * key.length() : 0);
+        if (rows.getObject(3) instanceof Long hash) {
+          hashes.add(hash);
+        }
+      }
+    }
+    submitScan();
+  }
+
+  private void submitScan() throws InterruptedException, ExecutionException {
+    Map<String, Set<Long>> selected = hashesByKey;
+    if (selected.isEmpty()) {
+      return;
+    }
+    hashesByKey = new LinkedHashMap<>();
+    byteCount = 0;
+    long[] hashes =
+        selected.values().stream()
+            .flatMap(Set::stream)
+            .mapToLong(Long::longValue)
+            .sorted()
+            .toArray();
+    ScanQuery base = template.query();
+    ScanQuery query =
+        new ScanQuery(
+            base.kind(),
+            base.entityId(),
+            base.viewIds(),
+            base.events().withEventHashes(hashes),
+            selected.keySet().stream().map(ScanQuery.Key::new).toList());
+    ScanJob.RowAppender appendSelectedRow =
+        (row, appender) -> {
+          // A query has every combination of its keys and hashes, so two can share an event.
+          if (hashes.length == 0 || isSelected(selected, RecordCursor.openRecord(row.record()))) {
+            template.appender().appendRow(row, appender);
+          }
+        };
+    job.submitScan(
+        stage,
+        new ScanJob.Scan(template.table(), scanCount++, partition, query, appendSelectedRow));
+  }
+
+  private static boolean isSelected(Map<String, Set<Long>> selected, RecordCursor event) {
+    return Objects.requireNonNull(selected.get(event.decodeKey()))
+        .contains(EventTable.hashEvent(event.decodeEventId(), event.getTimeMillis()));
+  }
+}

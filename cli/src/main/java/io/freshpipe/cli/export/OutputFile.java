@@ -1,0 +1,151 @@
+package io.freshpipe.cli.export;
+
+import io.freshpipe.cli.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.io.FilenameUtils;
+
+/** A Parquet, JSON Lines or CSV file, which appears only once it is complete. */
+final class OutputFile {
+  /** Matches the text that a spreadsheet would evaluate, apart from numbers. */
+  private static final String FORMULA_PATTERN = "(?s)^\\s*(=.|[-+@].*[(|!*])";
+
+  /** A file format, by extension. */
+  enum Format {
+    PARQUET,
+    JSON,
+    CSV;
+
+    static Format selectByName(String option, String name) {
+      return switch (FilenameUtils.getExtension(name).toLowerCase(Locale.ROOT)) {
+        case "parquet" -> PARQUET;
+        case "jsonl", "ndjson", "json" -> JSON;
+        case "csv" -> CSV;
+        default ->
+            throw new CommandException(
+                option
+                    + " is '"
+                    + name
+                    + "'; expected a name that ends in .parquet, .jsonl or .csv");
+      };
+    }
+  }
+
+  /** A column of the file, from a SQL expression. */
+  record Column(String name, String expression, String sqlType) {}
+
+  private final Path path;
+  private final Format format;
+
+  OutputFile(Path path) {
+    this.path = path.toAbsolutePath();
+    format = Format.selectByName("--output", path.toString());
+    if (Files.isDirectory(path) || !Files.isDirectory(this.path.resolveSibling("."))) {
+      throw new CommandException(
+          "--output is '" + path + "'; expected a file in an existing directory");
+    }
+  }
+
+  /** Throws if two columns have one name, since readers ignore its case. */
+  static void checkNames(List<Column> columns) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (Column column : columns) {
+      if (!names.add(column.name())) {
+        throw new CommandException(
+            "the output would have two columns named '" + column.name() + "'");
+      }
+    }
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  /** Returns the file's path with {@code suffix} appended. */
+  Path resolveSibling(String suffix) {
+    return path.resolveSibling(path.getFileName() + suffix);
+  }
+
+  /** Writes the rows of {@code source}, a FROM clause, in {@code order}. */
+  void writeRows(ScanJob job, List<Column> columns, String source, String order)
+      throws IOException, SQLException {
+    WorkDatabase database = job.getDatabase();
+    if (format == Format.CSV) {
+      checkFormulas(database, columns, source);
+    }
+    String selection =
+        columns.stream()
+            .map(column -> convertColumn(column) + " AS " + WorkDatabase.quoteName(column.name()))
+            .collect(Collectors.joining(", "));
+    Path partialFile = job.getDirectory().resolve("output");
+    database.executeSql(
+        "COPY (SELECT %s FROM %s ORDER BY %s) TO %s (FORMAT %s)"
+            .formatted(
+                selection, source, order, WorkDatabase.quoteText(partialFile.toString()), format));
+    Files.move(partialFile, path, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private String convertColumn(Column column) {
+    String expression = column.expression();
+    if (format == Format.PARQUET) {
+      return expression;
+    }
+    if (column.sqlType().equals("DOUBLE[]")) {
+      return "to_json(list_transform(%s, lambda x: %s))".formatted(expression, convertDouble("x"));
+    }
+    if (column.sqlType().endsWith("[]")) {
+      return "to_json(" + expression + ")";
+    }
+    return format == Format.JSON && column.sqlType().equals("DOUBLE")
+        ? convertDouble(expression)
+        : expression;
+  }
+
+  /** JSON has no number that is not finite. The HTTP API uses the same strings. */
+  private static String convertDouble(String expression) {
+    return """
+        CASE WHEN isnan(%1$s) THEN to_json('NaN') WHEN isinf(%1$s) THEN to_json(if(%1$s > 0, 'Infinity', '-Infinity'))
+          ELSE to_json(%1$s) END
+        """
+        .formatted(expression);
+  }
+
+  /** CSV cannot mark a cell as text without changing its value. */
+  private static void checkFormulas(WorkDatabase database, List<Column> columns, String source)
+      throws SQLException {
+    String cases =
+        columns.stream()
+            .filter(column -> column.sqlType().equals("VARCHAR"))
+            .map(
+                column ->
+                    "WHEN regexp_matches(%s, '%s') THEN %s"
+                        .formatted(
+                            column.expression(),
+                            FORMULA_PATTERN,
+                            WorkDatabase.quoteText(column.name())))
+            .collect(Collectors.joining(" "));
+    List<String> names =
+        database.queryStrings(
+            "SELECT * FROM (SELECT CASE %s END AS name FROM %s) WHERE name IS NOT NULL LIMIT 1"
+                .formatted(cases, source));
+    columns.stream()
+        .map(Column::name)
+        .filter(Pattern.compile(FORMULA_PATTERN).asPredicate())
+        .forEach(names::add);
+    if (!names.isEmpty()) {
+      throw new CommandException(
+          "column '"
+              + names.getFirst()
+              + "' has text that a spreadsheet would run as a formula; write .parquet or .jsonl instead");
+    }
+  }
+}

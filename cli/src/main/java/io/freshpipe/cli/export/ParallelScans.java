@@ -1,0 +1,63 @@
+package io.freshpipe.cli.export;
+
+import io.freshpipe.client.FreshpipeClient;
+import java.sql.SQLException;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Runs scans on a few threads for each node. The first failure ends all of them. */
+final class ParallelScans implements AutoCloseable {
+  private static final int THREADS_PER_NODE = 4;
+  private static final int MAX_THREAD_COUNT = 128;
+
+  /** Reads one scan to its end. */
+  interface Task {
+    void runScan() throws InterruptedException, SQLException;
+  }
+
+  private final int threadCount;
+  private final ExecutorService threads;
+  private final CompletionService<Boolean> results;
+  private int runningCount;
+
+  ParallelScans(FreshpipeClient client) {
+    threadCount =
+        Math.min(MAX_THREAD_COUNT, THREADS_PER_NODE * client.getRoutingTable().nodes().size());
+    threads = Executors.newFixedThreadPool(threadCount);
+    results = new ExecutorCompletionService<>(threads);
+  }
+
+  /** Blocks until a thread is free. */
+  void submitScan(Task task) throws InterruptedException, ExecutionException {
+    if (runningCount == threadCount) {
+      awaitOneScan();
+    }
+    runningCount++;
+    var _ =
+        results.submit(
+            () -> {
+              task.runScan();
+              return true;
+            });
+  }
+
+  void awaitAllScans() throws InterruptedException, ExecutionException {
+    while (runningCount > 0) {
+      awaitOneScan();
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    threads.close();
+  }
+
+  private void awaitOneScan() throws InterruptedException, ExecutionException {
+    runningCount--;
+    results.take().get();
+  }
+}

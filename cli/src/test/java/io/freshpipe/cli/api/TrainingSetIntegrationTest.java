@@ -1,0 +1,429 @@
+package io.freshpipe.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.protocol.catalog.Catalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Gets data out of node processes that have imported events, and decisions on live ones. */
+class TrainingSetIntegrationTest {
+  private static final int IMPORTED_COUNT = 600;
+  private static final int LIVE_COUNT = 300;
+  private static final String PIPELINE =
+      """
+      streams:
+        payments:
+          retention: 35d
+          fields: {card: string, shop: long, amount: double, note: string, 'null': boolean}
+          keys: {card: card, shop: shop}
+          on_unknown_field: reject
+      views:
+        cards:
+          version: 1
+          entity: card
+          request: {amount: double}
+          features:
+            count_1d: {stream: payments, function: count, window: 1d, resolution: 1ms}
+            spend: {stream: payments, function: sum, value: amount, window: 7d}
+            deviation: {stream: payments, function: stddev, value: amount, window: 7d}
+            median: {stream: payments, function: quantile, value: amount, quantile: 0.5, window: 7d}
+            decayed: {stream: payments, function: decayed_sum, value: amount, half_life: 1h, window: 7d}
+            amounts: {stream: payments, function: last_n, value: amount, n: 3, window: 7d}
+            notes: {stream: payments, function: top_k, value: note, where: "note <> 'a: #b'", n: 2, window: 7d}
+            last_note: {stream: payments, function: last, value: note, nulls: keep}
+          derived: {ratio: request.amount / spend}
+        pairs:
+          version: 1
+          entity: card
+          group_by: [shop]
+          features:
+            max_amount: {stream: payments, function: max, value: amount, window: 1d, resolution: 1ms}
+        shops:
+          version: 1
+          entity: shop
+          features:
+            card_count: {stream: payments, function: count_distinct, value: card, window: 1d, resolution: 1ms}
+      """;
+  private static final List<String> NOTES =
+      Arrays.asList("plain", "a,\"b\"\nc", "\u00e9\uD83D\uDE00", "", null);
+
+  @TempDir static Path directory;
+  private static ClusterFixture fixture;
+  private static final Map<String, ObjectNode> eventsById = new HashMap<>();
+  private static final Map<String, JsonNode> resultsById = new HashMap<>();
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.startNodes();
+    fixture.runSuccessfully("apply", fixture.writeFile("pipeline.yaml", PIPELINE), "--wait");
+    SplittableRandom random = new SplittableRandom(1);
+    long startTime = System.currentTimeMillis() | 1;
+    StringBuilder rows = new StringBuilder();
+    for (int index = 0; index < IMPORTED_COUNT; index++) {
+      rows.append(
+              createEvent("old-" + index, startTime - 3_600_000L * random.nextInt(1, 90), random))
+          .append('\n');
+    }
+    fixture.runSuccessfully(
+        "backfill", "payments", fixture.writeFile("old.jsonl", rows.toString()));
+    for (int index = 0; index < LIVE_COUNT; index++) {
+      long time =
+          System.currentTimeMillis() + List.of(0, 0, 0, -600_000, 20_000).get(random.nextInt(5));
+      String body =
+          """
+          {"write": {"stream": "payments", "event": %s}, "timeout_ms": 20000, "on_stale": "mark",
+           "reads": [{"view": "cards"}, {"view": "pairs"}, {"view": "shops"}]}
+          """
+              .formatted(createEvent("live-" + index, time, random));
+      ClusterFixture.Answer answer = fixture.callRoute(1, "POST", "/v1/context", body);
+      assertThat(answer.json().at("/write/status").asString())
+          .as("%s", answer)
+          .isIn("ACCEPTED", "DUPLICATE");
+      resultsById.put("live-" + index, answer.json().path("results"));
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    fixture.close();
+  }
+
+  @Test
+  void rowsOfLiveEventsEqualTheirDecisionsBesideADeadNode() throws Exception {
+    fixture.getCluster().killNode(1);
+    List<JsonNode> rows;
+    try {
+      rows = readRows(writeTrainingSet("served.jsonl"));
+    } finally {
+      fixture.getCluster().startNode(1);
+      fixture.getCluster().waitUntilReady(1);
+    }
+
+    assertThat(rows)
+        .extracting(row -> row.path("event_id").asString())
+        .containsExactlyInAnyOrderElementsOf(eventsById.keySet());
+    int comparedCount = 0;
+    for (JsonNode row : rows) {
+      assertThat(row.path("incomplete_features")).isEmpty();
+      for (JsonNode result :
+          resultsById.getOrDefault(
+              row.path("event_id").asString(), JsonMapper.shared().missingNode())) {
+        if (result.path("before_write").asBoolean()) {
+          comparedCount++;
+          result
+              .path("features")
+              .forEachEntry(
+                  (name, value) ->
+                      assertThat(row.path(result.path("view").asString() + "__" + name))
+                          .as("%s of %s", name, row)
+                          .isEqualTo(value));
+        }
+      }
+    }
+    assertThat(comparedCount).isGreaterThan(2 * LIVE_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"arrival, old-%, 600", "event_time, %, 900"})
+  void rowsInEventTimeOrderEqualDuckDbsRecomputation(
+      String order, String idPattern, int expectedCount) throws Exception {
+    Path file = writeTrainingSet(order + ".parquet", "--order", order);
+    String sql =
+        """
+        SELECT count(*) FROM (
+          SELECT event_id,
+            cards__count_1d IS NOT DISTINCT FROM if(card IS NULL, NULL, count(*) OVER (PARTITION BY card FRAME))
+            AND pairs__max_amount IS NOT DISTINCT FROM if(card || shop IS NULL, NULL, max(amount) OVER (PARTITION BY card, shop FRAME))
+            AND shops__card_count IS NOT DISTINCT FROM if(shop IS NULL, NULL, count(DISTINCT card) OVER (PARTITION BY shop FRAME)) AS is_equal
+          FROM '%s') WHERE is_equal AND event_id LIKE '%s'
+        """
+            .formatted(file, idPattern)
+            .replace(
+                "FRAME", "ORDER BY event_time RANGE BETWEEN 86399999 PRECEDING AND 1 PRECEDING");
+    try (var connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      assertThat(result.next()).isTrue();
+      assertThat(result.getInt(1)).isEqualTo(expectedCount);
+    }
+  }
+
+  @Test
+  void labelsPassThroughAndOneWithNoEventIsReported() throws Exception {
+    List<ObjectNode> events =
+        eventsById.values().stream().filter(event -> event.hasNonNull("shop")).limit(20).toList();
+    StringBuilder labels =
+        new StringBuilder("\uFEFFEvent ID;event_time;shop;\"is \"\"fraud\"\"\";zip\r\n");
+    for (ObjectNode event : events) {
+      Instant second = Instant.ofEpochSecond(event.path("event_time").asLong() / 1000);
+      labels.append(
+          "%s;%s;%s;1;007\r\n"
+              .formatted(event.path("event_id").asString(), second, event.path("shop")));
+    }
+    labels.append("absent;" + Instant.now() + ";1;0;007\r\n");
+    Path output = directory.resolve("labelled.jsonl");
+
+    ClusterFixture.CommandResult result =
+        fixture.runCommand(
+            "training-set",
+            "payments",
+            "--view",
+            "cards",
+            "--events",
+            fixture.writeFile("it's [1].csv", labels.toString()),
+            "--output",
+            output.toString());
+
+    assertThat(result.errors()).contains("row 21: no stored event has the id absent");
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(readRows(directory.resolve("labelled.jsonl.missing.jsonl"))).hasSize(1);
+    Map<JsonNode, JsonNode> allRows =
+        readRows(writeTrainingSet("all.jsonl")).stream()
+            .collect(Collectors.toMap(row -> row.path("event_id"), row -> row));
+    List<JsonNode> rows = readRows(output);
+    assertThat(rows)
+        .extracting(row -> row.path("event_id"))
+        .isEqualTo(events.stream().map(event -> event.path("event_id")).toList());
+    for (JsonNode row : rows) {
+      assertThat(row.path("is \"fraud\"").intValue()).isEqualTo(1);
+      assertThat(row.path("zip").stringValue()).isEqualTo("007");
+      assertThat(row.path("cards__spend"))
+          .isEqualTo(allRows.get(row.path("event_id")).path("cards__spend"));
+    }
+  }
+
+  @Test
+  void sampleIsTheSameSubsetInEveryRun() throws Exception {
+    List<JsonNode> rows = readRows(writeTrainingSet("sample.jsonl", "--sample", "0.3"));
+    assertThat(rows)
+        .hasSizeBetween(150, 400)
+        .isEqualTo(readRows(writeTrainingSet("sample.jsonl", "--sample", "0.3")));
+    assertThat(readRows(writeTrainingSet("unsampled.jsonl"))).containsAll(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"parquet", "jsonl", "csv"})
+  void exportServesAsABackfillAndAsLabels(String extension) throws Exception {
+    String file = directory.resolve("export." + extension).toString();
+    fixture.runSuccessfully("export", "payments", "--output", file);
+    String streams = PIPELINE.substring(0, PIPELINE.indexOf("views:"));
+    fixture.runSuccessfully(
+        "apply", fixture.writeFile("copy.yaml", streams.replace("payments", extension)));
+    fixture.runSuccessfully("backfill", extension, file);
+    Path copy = directory.resolve("copy.jsonl");
+    fixture.runSuccessfully("export", extension, "--output", copy.toString());
+
+    assertThat(readRows(copy)).containsExactlyInAnyOrderElementsOf(eventsById.values());
+    assertThat(readRows(writeTrainingSet("relabelled.jsonl", "--events", file)))
+        .hasSize(eventsById.size());
+  }
+
+  @Test
+  void exportSelectsAKeyAndATimeRange() throws Exception {
+    long time = eventsById.get("old-0").path("event_time").asLong();
+    Path file = directory.resolve("key.jsonl");
+    fixture.runSuccessfully(
+        "export",
+        "payments",
+        "--key",
+        "shop=01",
+        "--from",
+        "" + (time - 86_400_000),
+        "--to",
+        "" + (time + 86_400_000),
+        "--output",
+        file.toString());
+    assertThat(readRows(file))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(
+            eventsById.values().stream()
+                .filter(
+                    event ->
+                        event.path("shop").asInt() == 1
+                            && event.path("event_time").asLong() >= time - 86_400_000
+                            && event.path("event_time").asLong() < time + 86_400_000)
+                .toList());
+  }
+
+  @Test
+  void interruptedJobContinuesWithEachRowOnce() throws Exception {
+    Path output = directory.resolve("resumed.jsonl");
+    // The job then fails after its scans.
+    Path obstacle =
+        Files.createDirectories(directory.resolve("resumed.jsonl.freshpipe-job/output"));
+    assertThat(fixture.runCommand("export", "payments", "--output", output.toString()).errors())
+        .contains("run the command again");
+    assertThat(output).doesNotExist();
+    Files.deleteIfExists(obstacle);
+
+    assertThat(
+            fixture.runSuccessfully("export", "payments", "--output", output.toString()).errors())
+        .contains("continuing");
+
+    assertThat(readRows(output)).containsExactlyInAnyOrderElementsOf(eventsById.values());
+    assertThat(obstacle.getParent()).doesNotExist();
+  }
+
+  @Test
+  void csvIsRefusedForAFormula() throws Exception {
+    ObjectNode label = eventsById.get("old-0").deepCopy().put("remark", "=1+1");
+    String labels = fixture.writeFile("formula.jsonl", label.toString());
+    Path output = directory.resolve("formula.csv");
+    assertThat(
+            fixture
+                .runCommand(
+                    "training-set",
+                    "payments",
+                    "--view",
+                    "cards",
+                    "--events",
+                    labels,
+                    "--output",
+                    output.toString())
+                .errors())
+        .contains("column 'remark'", "formula");
+    assertThat(output).doesNotExist();
+  }
+
+  @Test
+  void explainRepeatsADecisionWithItsEvents() throws Exception {
+    String eventId =
+        IntStream.range(LIVE_COUNT / 2, LIVE_COUNT)
+            .mapToObj(index -> "live-" + index)
+            .filter(
+                id ->
+                    resultsById.get(id).at("/1/before_write").asBoolean()
+                        && resultsById.get(id).at("/1/features/max_amount").isNumber())
+            .findFirst()
+            .orElseThrow();
+    ObjectNode event = eventsById.get(eventId);
+    JsonNode card = resultsById.get(eventId).get(0);
+    JsonNode explained =
+        fixture
+            .runSuccessfully(
+                "explain",
+                "cards",
+                event.path("card").asString(),
+                "--offset",
+                card.path("offset").asString(),
+                "--evaluated-at",
+                card.path("evaluated_at").asString(),
+                "--request",
+                event.toString(),
+                "--json")
+            .parseJson();
+    assertThat(explained.path("features")).isEqualTo(card.path("features"));
+    assertThat(explained.path("events").findValuesAsString("event_id"))
+        .isNotEmpty()
+        .doesNotContain(eventId);
+
+    JsonNode pair = resultsById.get(eventId).get(1);
+    ObjectNode body =
+        ((ObjectNode) pair).deepCopy().retain("view", "version", "key", "offset", "evaluated_at");
+    explained = fixture.callRoute(2, "POST", "/v1/explain", body.toString()).json();
+    assertThat(explained.path("features")).isEqualTo(pair.path("features"));
+    assertThat(explained.path("events").findValues("shop")).containsOnly(event.path("shop"));
+    assertThat(
+            fixture
+                .callRoute(2, "POST", "/v1/explain", body.put("offset", 1_000_000).toString())
+                .status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void compareNamesTheChangedFeatures() throws Exception {
+    String pipeline =
+        PIPELINE
+            .replaceFirst("version: 1", "version: 2")
+            .replace("sum, value: amount, window", "sum, value: amount * 2, window")
+            .replace("median", "p50");
+    fixture.runSuccessfully("apply", fixture.writeFile("v2.yaml", pipeline), "--wait");
+
+    JsonNode result = fixture.runSuccessfully("compare", "cards", "1", "2", "--json").parseJson();
+
+    assertThat(result.path("keys").asInt()).isEqualTo(20);
+    assertThat(result.path("added_features") + " " + result.path("removed_features"))
+        .isEqualTo("[\"p50\"] [\"median\"]");
+    assertThat(result.path("features").findValuesAsString("different_keys"))
+        .containsExactly("0", "20", "0", "0", "0", "0", "0", "20");
+    assertThat(fixture.runSuccessfully("compare", "cards", "1", "2", "--sample", "5").output())
+        .containsPattern("spend +5 \\(100.0%\\)");
+  }
+
+  @Test
+  void shownPipelineHasEveryDefinition() throws Exception {
+    String shown = fixture.runSuccessfully("pipeline", "show").output();
+    Catalog expected = PipelineCompiler.apply(Catalog.EMPTY, PIPELINE, 0).catalog();
+    Catalog actual = PipelineCompiler.apply(Catalog.EMPTY, shown, 0).catalog();
+    assertThat(actual.views()).isEqualTo(expected.views());
+    assertThat(actual.streams()).containsAll(expected.streams());
+    assertThat(fixture.runSuccessfully("pipeline", "show", "pairs", "1").output())
+        .contains("max_amount")
+        .doesNotContain("card_count");
+    assertThat(fixture.runCommand("pipeline", "show", "pairs", "9").errors()).contains("version 9");
+  }
+
+  private static ObjectNode createEvent(String eventId, long time, SplittableRandom random) {
+    int nullKeyIndex = random.nextInt(20);
+    ObjectNode event =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("event_id", eventId)
+            .put("event_time", time)
+            .put("card", nullKeyIndex == 0 ? null : "c-" + random.nextInt(20))
+            .put("shop", nullKeyIndex == 1 ? null : random.nextInt(1, 5))
+            .put("amount", Math.exp(random.nextDouble(-9, 18)))
+            .put("note", NOTES.get(random.nextInt(NOTES.size())))
+            .put("null", random.nextBoolean());
+    eventsById.put(eventId, event);
+    return event;
+  }
+
+  private static Path writeTrainingSet(String name, String... options) throws IOException {
+    Path file = directory.resolve(name);
+    Stream<String> command =
+        Stream.of(
+            "training-set",
+            "payments",
+            "--view",
+            "cards:1",
+            "--view",
+            "pairs",
+            "--view",
+            "shops",
+            "--output",
+            file.toString());
+    fixture.runSuccessfully(Stream.concat(command, Stream.of(options)).toArray(String[]::new));
+    return file;
+  }
+
+  private static List<JsonNode> readRows(Path file) throws IOException {
+    return Files.readAllLines(file).stream().map(JsonMapper.shared()::readTree).toList();
+  }
+}

@@ -1,0 +1,245 @@
+package io.freshpipe.core.scan;
+
+import io.freshpipe.core.history.BlockSummary;
+import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.history.SegmentScanner;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordTimes;
+import io.freshpipe.protocol.record.RecordWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Fills a {@link Chunk} from a replica's segments and log, with one segment open at a time. */
+final class ChunkReader implements Closeable {
+  private static final int RECORDS_PER_STEP = 1024;
+  private static final byte[] NO_EVENT_ID = new byte[0];
+
+  /** One stream's records in a segment, or without a range, the log's tail. */
+  record Source(
+      @Nullable SegmentRange range,
+      ScanPass.@Nullable StreamInput input,
+      Rank minRank,
+      Rank maxRank) {}
+
+  private final ScanPass pass;
+  private final NavigableSet<byte[]> selectedKeys;
+  private final Chunk chunk;
+  private final List<RecordBatch> tail;
+  private final Iterator<Source> sources;
+  private final RecordCursor tailRecord = new RecordCursor();
+  private final RecordWriter recordWriter = new RecordWriter();
+  private final ByteWriter encodedRecord = new ByteWriter();
+  private Iterator<RecordBatch> batches = Collections.emptyIterator();
+  private Source source = new Source(null, null, Rank.START, Rank.START);
+  private @Nullable SegmentScanner scanner;
+  private byte[] key = ScanPosition.LOWEST_KEY;
+  private boolean isKeySelected;
+
+  /** An empty {@code selectedKeys} selects all. */
+  ChunkReader(
+      ScanPass pass,
+      List<Source> sources,
+      List<RecordBatch> tail,
+      NavigableSet<byte[]> selectedKeys,
+      Chunk chunk) {
+    this.pass = pass;
+    this.sources = sources.iterator();
+    this.tail = tail;
+    this.selectedKeys = selectedKeys;
+    this.chunk = chunk;
+  }
+
+  /** Returns what may have records of {@code pass}, by ascending minimum rank. */
+  static List<Source> listSources(ScanPass pass, List<SegmentRange> ranges) {
+    int entityId = pass.getQuery().entityId();
+    List<Source> sources = new ArrayList<>();
+    for (SegmentRange range : ranges) {
+      for (ScanPass.StreamInput input : pass.getInputs()) {
+        int streamId = input.schema().id();
+        long minTime = range.getMinEventTime(streamId, entityId);
+        long maxTime = range.getMaxEventTime(streamId, entityId);
+        if (range.getRecordCount(streamId, entityId) > 0
+            && range.getFirstOffset() <= pass.getQuery().maxOffset()
+            && maxTime >= input.startTime()
+            && minTime < pass.getEndTime()) {
+          sources.add(
+              new Source(
+                  range,
+                  input,
+                  createRank(pass, minTime, range.getFirstOffset()),
+                  createRank(pass, maxTime, range.getLastOffset())));
+        }
+      }
+    }
+    long tailOffset = ranges.isEmpty() ? 0 : ranges.getLast().getLastOffset() + 1;
+    sources.add(new Source(null, null, createRank(pass, Long.MIN_VALUE, tailOffset), Rank.END));
+    sources.sort(Comparator.comparing(Source::minRank));
+    return sources;
+  }
+
+  /** Reads a few records, and returns false once the chunk is complete. */
+  boolean readStep() throws IOException {
+    if (scanner != null) {
+      readSegment(scanner, Objects.requireNonNull(source.input()));
+    } else if (batches.hasNext()) {
+      readTail();
+    } else {
+      return openNextSource();
+    }
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (SegmentScanner _ = scanner) {
+      scanner = null;
+    }
+  }
+
+  private static Rank createRank(ScanPass pass, long eventTime, long offset) {
+    return new Rank(pass.selectSequence(eventTime, offset), offset);
+  }
+
+  private boolean openNextSource() {
+    do {
+      if (!sources.hasNext()) {
+        return false;
+      }
+      source = sources.next();
+    } while (!chunk.overlapsRanks(source.minRank(), source.maxRank())
+        || chunk.tryEndBefore(source.minRank()));
+    ScanPass.StreamInput input = source.input();
+    if (source.range() == null || input == null) {
+      batches = tail.iterator();
+      return true;
+    }
+    scanner =
+        source
+            .range()
+            .openScanner(
+                input.schema().id(),
+                pass.getQuery().entityId(),
+                input.fieldIndexes(),
+                input.startTime());
+    if (input.needsEventIds()) {
+      scanner.readEventIds();
+    }
+    scanner.setBlockFilter(this::isBlockNeeded);
+    return true;
+  }
+
+  private boolean isBlockNeeded(BlockSummary block) {
+    return block.minTime() < pass.getEndTime()
+        && chunk.overlapsKeys(block.firstKey(), block.lastKey())
+        && chunk.overlapsRanks(
+            createRank(pass, block.minTime(), block.minOffset()),
+            createRank(pass, block.maxTime(), block.maxOffset()))
+        && (selectedKeys.isEmpty() || block.containsAnyKey(selectedKeys));
+  }
+
+  private void readSegment(SegmentScanner record, ScanPass.StreamInput input) throws IOException {
+    for (int count = 0; count < RECORDS_PER_STEP; count++) {
+      if (!record.next()) {
+        close();
+        return;
+      }
+      if (selectKey(record.getKeyArray(), record.getKeyStart(), record.getKeyLength())) {
+        byte[] eventId =
+            copyEventId(
+                record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength());
+        addRecord(input, record, eventId, record.getOffset(), record.isBackfill());
+      }
+    }
+  }
+
+  private void readTail() {
+    RecordCursor record = tailRecord;
+    for (int count = 0; count < RECORDS_PER_STEP && batches.hasNext(); count++) {
+      RecordBatch batch = batches.next();
+      count += batch.recordCount();
+      batch.resetCursor(record);
+      for (long offset = batch.firstOffset(); record.next(); offset++) {
+        ScanPass.StreamInput input =
+            record.getEntityId() == pass.getQuery().entityId()
+                ? pass.findInput(record.getStreamId())
+                : null;
+        if (input != null
+            && selectKey(record.getArray(), record.getKeyStart(), record.getKeyLength())) {
+          byte[] eventId =
+              copyEventId(record.getArray(), record.getEventIdStart(), record.getEventIdLength());
+          addRecord(input, record, eventId, offset, batch.backfill());
+        }
+      }
+    }
+  }
+
+  private static byte[] copyEventId(byte[] array, int start, int length) {
+    return length == 0 ? NO_EVENT_ID : Arrays.copyOfRange(array, start, start + length);
+  }
+
+  /** Sets {@link #key}, and returns whether the chunk takes its records. */
+  private boolean selectKey(byte[] array, int start, int length) {
+    if (!Arrays.equals(key, 0, key.length, array, start, start + length)) {
+      key = Arrays.copyOfRange(array, start, start + length);
+      isKeySelected = selectedKeys.isEmpty() || selectedKeys.contains(key);
+    }
+    return isKeySelected && chunk.overlapsKeys(key, key);
+  }
+
+  private void addRecord(
+      ScanPass.StreamInput input,
+      FieldValues record,
+      byte[] eventId,
+      long offset,
+      boolean isBackfill) {
+    long time = record.getTimeMillis();
+    Rank rank = createRank(pass, time, offset);
+    if (time < input.startTime()
+        || time >= pass.getEndTime()
+        || offset > pass.getQuery().maxOffset()
+        || !chunk.overlapsRanks(rank, rank)
+        || !Objects.requireNonNull(input.schema().legacyOrder()).isEvent(record.getKind(), time)) {
+      return;
+    }
+    long sourceTime = record.getSourceTimeMillis();
+    boolean isSelected =
+        time >= input.schema().retentionHorizon()
+            && pass.isSelected(
+                input, record, eventId, Chunk.Entry.isImported(isBackfill, sourceTime));
+    if (isSelected || !pass.getQuery().viewIds().isEmpty()) {
+      // An order cap is relative to the records at lower offsets.
+      long orderCap = pass.isByEventTime() ? RecordTimes.NO_ORDER_CAP : record.getOrderCapMillis();
+      byte[] bytes = encodeRecord(input, record, eventId);
+      chunk.addEntry(
+          key,
+          new Chunk.Entry(bytes, rank, sourceTime, orderCap, isBackfill, isSelected),
+          source.minRank());
+    }
+  }
+
+  private byte[] encodeRecord(ScanPass.StreamInput input, FieldValues record, byte[] eventId) {
+    recordWriter.beginEvent(eventId, record.getTimeMillis());
+    int fieldCount = 0;
+    for (int index : input.fieldIndexes()) {
+      while (fieldCount++ < index) {
+        recordWriter.addNull();
+      }
+      recordWriter.addField(record, index, input.schema().fields().get(index).type());
+    }
+    encodedRecord.truncate(0);
+    recordWriter.writeRecord(input.schema().id(), pass.getQuery().entityId(), key, encodedRecord);
+    return encodedRecord.toByteArray();
+  }
+}

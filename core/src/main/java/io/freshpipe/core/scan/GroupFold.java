@@ -1,0 +1,150 @@
+package io.freshpipe.core.scan;
+
+import io.freshpipe.core.feature.Projector;
+import io.freshpipe.core.feature.RowState;
+import io.freshpipe.core.feature.RowWorkspace;
+import io.freshpipe.core.feature.UpdateBatch;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Folds and evaluates one feature group for a {@link KeyFold}. One row at a time is decoded. */
+final class GroupFold {
+  /** Fewer bytes of updates cost less to keep than to fold. */
+  private static final int MIN_FOLDED_BYTES = 1024;
+
+  private final ViewProgram program;
+  private final Projector projector;
+  private final RowWorkspace workspace;
+  private final ExpiredFeatures expiredFeatures;
+  private final long maxRowBytes;
+  private final UpdateBatch batch = new UpdateBatch();
+  private KeyRows rows = new KeyRows();
+  private byte[] lastRowKey = new byte[0];
+  private KeyRows.@Nullable Row lastRow;
+  private @Nullable DecodedRow decoded;
+
+  private record DecodedRow(KeyRows.Row row, RowState state) {}
+
+  GroupFold(ViewProgram program, Catalog catalog, long maxRowBytes) {
+    this.program = program;
+    this.maxRowBytes = maxRowBytes;
+    projector = program.createProjector();
+    workspace = program.acquireWorkspace();
+    expiredFeatures = new ExpiredFeatures(program.getDefinition(), catalog);
+  }
+
+  /** Switches to another key's rows. Changes since {@link #storeRow} may be lost. */
+  void selectRows(KeyRows newRows) {
+    rows = newRows;
+    lastRow = null;
+    decoded = null;
+  }
+
+  /** Encodes the decoded row. */
+  void storeRow() {
+    if (decoded != null) {
+      byte[] state = workspace.encodeRow(decoded.state()).toByteArray();
+      rows.addHeapBytes((long) state.length - decoded.row().state.length);
+      decoded.row().state = state;
+      decoded = null;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void addRecord(
+      RecordCursor record, long offset, boolean isBackfill, long sequence, long evictionTime) {
+    batch.clear();
+    projector.setEvictionTime(evictionTime);
+    projector.projectEvent(
+        record.getStreamId(),
+        record.getArray(),
+        record.getKeyStart(),
+        record.getKeyLength(),
+        record,
+        offset,
+        isBackfill,
+        batch);
+    if (batch.isEmpty()) {
+      return;
+    }
+    KeyRows.Row row =
+        selectRow(batch.getArray(), batch.getKeyStart(0), batch.getKeyLength(0), evictionTime);
+    if (row.lastSequence != sequence) {
+      boolean isDecoded = decoded != null && decoded.row() == row;
+      if (row.updates.getSize() > MIN_FOLDED_BYTES + (isDecoded ? 0 : row.state.length)) {
+        foldUpdates(row, sequence);
+      }
+      row.lastSequence = sequence;
+      row.lastSequenceStart = row.updates.getSize();
+      row.renewedFeatures.or(row.lastRenewedFeatures);
+    }
+    int capacity = row.updates.getArray().length;
+    row.updates.writeRaw(batch.getArray(), batch.getUpdatesStart(0), batch.getUpdatesLength(0));
+    rows.addHeapBytes((long) row.updates.getArray().length - capacity);
+    expiredFeatures.markRenewedFeatures(record, row.lastRenewedFeatures);
+  }
+
+  /** Returns whether the last record has updated the row with {@code rowKey}. */
+  boolean hasUpdatedRow(byte[] rowKey) {
+    return !batch.isEmpty() && Arrays.equals(rowKey, lastRowKey);
+  }
+
+  /**
+   * Appends the features from the records below the point's sequence, for {@link AnswerComposer}.
+   * Returns false if the row is oversized.
+   */
+  boolean tryWriteFeatures(
+      byte[] rowKey, KeyFold.Point point, IntPredicate isFeatureUsed, ByteWriter output) {
+    KeyRows.Row row = selectRow(rowKey, 0, rowKey.length, point.evictionTime());
+    RowState state = foldUpdates(row, point.sequence());
+    if (state.isOversized(point.evaluatedAt())) {
+      return false;
+    }
+    workspace.writeAnswer(state, point.evaluatedAt(), isFeatureUsed, output);
+    if (row.lastSequence != point.sequence()) {
+      row.renewedFeatures.or(row.lastRenewedFeatures);
+    }
+    expiredFeatures.writeFeatures(point, row.renewedFeatures, output);
+    return true;
+  }
+
+  private KeyRows.Row selectRow(byte[] array, int start, int length, long evictionTime) {
+    if (lastRow == null
+        || !Arrays.equals(lastRowKey, 0, lastRowKey.length, array, start, start + length)) {
+      lastRowKey = Arrays.copyOfRange(array, start, start + length);
+      lastRow = rows.getOrCreateRow(program.getDefinition().id(), lastRowKey);
+    }
+    lastRow.evictionTime = Math.max(lastRow.evictionTime, evictionTime);
+    return lastRow;
+  }
+
+  /** Decodes {@code row}, and folds its updates below {@code sequence}. */
+  @SuppressWarnings("ReferenceEquality")
+  private RowState foldUpdates(KeyRows.Row row, long sequence) {
+    if (decoded == null || decoded.row() != row) {
+      storeRow();
+      int length = row.state.length;
+      decoded =
+          new DecodedRow(
+              row,
+              workspace.decodeRow(row.state, 0, length, length, row.evictionTime, maxRowBytes));
+    }
+    RowState state = decoded.state();
+    state.setEvictionTime(row.evictionTime);
+    int foldedBytes = row.lastSequence == sequence ? row.lastSequenceStart : row.updates.getSize();
+    if (foldedBytes > 0) {
+      byte[] updates = row.updates.getArray();
+      int remainingBytes = row.updates.getSize() - foldedBytes;
+      workspace.addUpdates(state, updates, 0, foldedBytes);
+      System.arraycopy(updates, foldedBytes, updates, 0, remainingBytes);
+      row.updates.truncate(remainingBytes);
+      row.lastSequenceStart = 0;
+    }
+    return state;
+  }
+}

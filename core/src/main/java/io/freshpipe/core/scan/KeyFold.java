@@ -1,0 +1,145 @@
+package io.freshpipe.core.scan;
+
+import io.freshpipe.core.expression.RowKeys;
+import io.freshpipe.core.feature.AnswerComposer;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.serving.ComposerCompiler;
+import io.freshpipe.core.serving.EventArguments;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.ReadArguments;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.scan.ScanRow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+
+/**
+ * Folds one key's records one at a time, and gives the answers of some view versions between them.
+ * It runs the programs and the composer that serve reads, so the answers are equal.
+ */
+public final class KeyFold {
+  private static final int MAX_ANSWER_BYTES = 8 << 20;
+
+  /**
+   * The point of a fold at which an answer is computed.
+   *
+   * @param sequence the answer has the records with a lower one
+   * @param evictionTime no later answer has a lower {@code evaluatedAt}
+   * @param mayLackExpiredValues whether retention may have deleted a key's newest earlier value,
+   *     because a later record replaces it
+   */
+  public record Point(
+      long sequence, long evaluatedAt, long evictionTime, boolean mayLackExpiredValues) {}
+
+  private record View(
+      ViewDefinition definition,
+      AnswerComposer composer,
+      ViewProgram program,
+      List<GroupFold> groups) {}
+
+  private final Catalog catalog;
+  private final List<View> views = new ArrayList<>();
+  private final List<GroupFold> groups;
+  private final ByteWriter groupFeatures = new ByteWriter();
+  private final ByteWriter answer = new ByteWriter();
+
+  /** {@code programs} has each feature group of {@code entries}, by id. */
+  public KeyFold(
+      Catalog catalog,
+      List<ViewEntry> entries,
+      Map<Integer, ViewProgram> programs,
+      long maxRowBytes) {
+    this.catalog = catalog;
+    Map<Integer, GroupFold> groupsById = new HashMap<>();
+    for (ViewEntry entry : entries) {
+      ViewDefinition view = entry.definition();
+      List<GroupFold> viewGroups = new ArrayList<>();
+      for (int groupId : entry.listGroupIds()) {
+        ViewProgram program = Objects.requireNonNull(programs.get(groupId));
+        viewGroups.add(
+            groupsById.computeIfAbsent(groupId, _ -> new GroupFold(program, catalog, maxRowBytes)));
+      }
+      views.add(
+          new View(
+              view,
+              ComposerCompiler.compile(entry, catalog),
+              Objects.requireNonNull(programs.get(entry.listGroupIds().getFirst())),
+              viewGroups));
+    }
+    groups = List.copyOf(groupsById.values());
+  }
+
+  /** Switches to another key. The previous key's rows stay valid only after {@link #storeRows}. */
+  public void selectRows(KeyRows rows) {
+    groups.forEach(group -> group.selectRows(rows));
+  }
+
+  void storeRows() {
+    groups.forEach(GroupFold::storeRow);
+  }
+
+  /** Adds the key's next record. {@code sequence} must not decrease; see {@link Point}. */
+  public void addRecord(
+      RecordCursor record, long offset, boolean isBackfill, long sequence, long evictionTime) {
+    for (GroupFold group : groups) {
+      group.addRecord(record, offset, isBackfill, sequence, evictionTime);
+    }
+  }
+
+  /** Returns whether the last record affects the answers with {@code arguments}. */
+  boolean hasUpdatedRow(byte[] key, ReadArguments arguments) {
+    byte[] rowKey = RowKeys.encode(key, arguments.group());
+    return groups.stream().anyMatch(group -> group.hasUpdatedRow(rowKey));
+  }
+
+  /** Returns each version's answer to a read with {@code arguments}. */
+  public List<ScanRow.Answer> computeAnswers(byte[] key, ReadArguments arguments, Point point) {
+    return views.stream().map(view -> computeAnswer(view, key, arguments, point)).toList();
+  }
+
+  /** Returns each version's answer to a decision on {@code event}. */
+  List<ScanRow.Answer> computeEventAnswers(byte[] key, RecordCursor event, Point point) {
+    List<ScanRow.Answer> answers = new ArrayList<>(views.size());
+    for (View view : views) {
+      try {
+        ReadArguments arguments =
+            EventArguments.addEventArguments(
+                ReadArguments.NONE, event, view.definition(), view.program(), catalog);
+        answers.add(computeAnswer(view, key, arguments, point));
+      } catch (EventArguments.ArgumentException e) {
+        if (e.code != ErrorCode.NULL_GROUP) {
+          throw new MalformedDataException(String.valueOf(e.getMessage()), e);
+        }
+        answers.add(ScanRow.Answer.NO_GROUP);
+      }
+    }
+    return answers;
+  }
+
+  private ScanRow.Answer computeAnswer(
+      View view, byte[] key, ReadArguments arguments, Point point) {
+    byte[] rowKey =
+        view.definition().groupBy().isEmpty() ? key : RowKeys.encode(key, arguments.group());
+    view.composer().beginAnswer(arguments);
+    groupFeatures.truncate(0);
+    for (int index = 0; index < view.groups().size(); index++) {
+      IntPredicate isFeatureUsed = view.composer().getUsedFeatures(index);
+      if (!view.groups().get(index).tryWriteFeatures(rowKey, point, isFeatureUsed, groupFeatures)) {
+        return ScanRow.Answer.OVERSIZED;
+      }
+    }
+    answer.truncate(0);
+    view.composer().writeAnswer(groupFeatures, point.evaluatedAt(), MAX_ANSWER_BYTES, answer);
+    return answer.getSize() > MAX_ANSWER_BYTES
+        ? ScanRow.Answer.OVERSIZED
+        : new ScanRow.Answer(answer.toByteArray(), false);
+  }
+}

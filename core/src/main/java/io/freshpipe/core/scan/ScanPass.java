@@ -1,0 +1,134 @@
+package io.freshpipe.core.scan;
+
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.serving.EventArguments;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordTimes;
+import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.ScanQuery;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The order of one pass of a scan, and the records and fields that it needs. */
+final class ScanPass {
+  /**
+   * The needed part of a stream.
+   *
+   * @param fieldIndexes ascending
+   * @param selection {@link EventSelection#NONE} if the stream's events yield no rows
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record StreamInput(
+      StreamSchema schema,
+      int[] fieldIndexes,
+      boolean needsEventIds,
+      long startTime,
+      EventSelection selection) {}
+
+  /** The lowest time that an answer can have. Durations can be subtracted from it. */
+  private static final long MIN_TIME = -(1L << 59);
+
+  private final ScanQuery query;
+  private final boolean isImportPass;
+  private final Map<Integer, StreamInput> inputsByStreamId = new HashMap<>();
+  private final long endTime;
+
+  ScanPass(ScanQuery query, ScanPosition position, Catalog catalog, List<ViewProgram> programs) {
+    this.query = query;
+    isImportPass = position.isImportPass();
+    if (isImportPass) {
+      endTime = position.getImportEndTime();
+    } else {
+      endTime = isByEventTime() || programs.isEmpty() ? query.events().endTime() : Long.MAX_VALUE;
+    }
+    for (StreamSchema stream : catalog.streams()) {
+      boolean isSelected = stream.id() == query.events().streamId();
+      long startTime = isSelected ? query.events().startTime() : Long.MAX_VALUE;
+      BitSet fields = new BitSet();
+      boolean isExplained = query.kind() == ScanQuery.Kind.EXPLANATION;
+      fields.set(
+          0, isExplained || (isSelected && needsAllFields(catalog)) ? stream.fields().size() : 0);
+      for (ViewProgram program : programs) {
+        startTime =
+            Math.min(startTime, program.computeMinEventTime(stream.id(), getMinAnswerTime()));
+        Arrays.stream(program.getFieldIndexes(stream.id(), 0, 0)).forEach(fields::set);
+      }
+      if (startTime < endTime) {
+        inputsByStreamId.put(
+            stream.id(),
+            new StreamInput(
+                stream,
+                fields.stream().toArray(),
+                isSelected || isExplained,
+                startTime,
+                isSelected ? query.events() : EventSelection.NONE));
+      }
+    }
+  }
+
+  ScanQuery getQuery() {
+    return query;
+  }
+
+  Collection<StreamInput> getInputs() {
+    return inputsByStreamId.values();
+  }
+
+  @Nullable StreamInput findInput(int streamId) {
+    return inputsByStreamId.get(streamId);
+  }
+
+  /** Returns the event time from which on no record is needed. */
+  long getEndTime() {
+    return endTime;
+  }
+
+  boolean isByEventTime() {
+    return isImportPass || query.kind() == ScanQuery.Kind.EVENT_TIME_CONTEXTS;
+  }
+
+  long selectSequence(long eventTime, long offset) {
+    return isByEventTime() ? eventTime : offset;
+  }
+
+  /** Returns a lower bound on the times of the answers. */
+  long getMinAnswerTime() {
+    return query.isLookup()
+        ? query.evaluatedAt()
+        : Math.max(MIN_TIME, query.events().startTime()) - RecordTimes.MAX_STORED_LEAD_MILLIS;
+  }
+
+  /** Returns whether a record yields a row. */
+  boolean isSelected(StreamInput input, FieldValues record, byte[] eventId, boolean isImported) {
+    if ((isImportPass && !isImported)
+        || !input.selection().containsEvent(eventId, record.getTimeMillis())) {
+      return false;
+    }
+    return query.kind() != ScanQuery.Kind.FIRST_KEY_EVENTS || isFirstKey(input.schema(), record);
+  }
+
+  private boolean isFirstKey(StreamSchema stream, FieldValues record) {
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      if (!record.isNull(key.fieldIndex())) {
+        return key.entityId() == query.entityId();
+      }
+    }
+    return false;
+  }
+
+  /** Groups and request fields come from the selected event. */
+  private boolean needsAllFields(Catalog catalog) {
+    return query.viewIds().isEmpty()
+        || query.viewIds().stream()
+            .map(id -> Objects.requireNonNull(catalog.findView(id)).definition())
+            .anyMatch(EventArguments::needsArguments);
+  }
+}

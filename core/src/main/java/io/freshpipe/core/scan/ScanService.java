@@ -1,0 +1,238 @@
+package io.freshpipe.core.scan;
+
+import io.freshpipe.core.history.HistorySnapshot;
+import io.freshpipe.core.migration.CatalogMigration;
+import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.view.ViewPrograms;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.scan.ScanQuery;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open scans of a shard's replicas. Each computes one page ahead, on replay permits. A client
+ * polls for pages, and opens a new scan from its last position after any failure.
+ */
+public final class ScanService {
+  private static final int JOB_ID = Integer.MAX_VALUE;
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long PROOF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_BUFFER_BYTES = 16 << 20;
+  private static final int PAGE_BYTES = 512 << 10;
+
+  /** A chunk, the rows of its keys, and the query, the open segment and the pages. */
+  private static final int BUFFERS_PER_SCAN = 3;
+
+  private static final int MIN_SCAN_COUNT = 4;
+
+  private final PartitionHost host;
+  private final ViewPrograms programs;
+  private final HeapBudget.Account heap;
+  private final PartitionScan.Limits limits;
+  private final Map<Long, OpenScan> scansById = new HashMap<>();
+
+  public ScanService(
+      PartitionHost host, ViewPrograms programs, HeapBudget heapBudget, long maxRowBytes) {
+    this.host = host;
+    this.programs = programs;
+    heap = heapBudget.getAccount(HeapShare.HISTORY_SCANS);
+    long bufferBytes = heap.getMaxBytes() / BUFFERS_PER_SCAN / MIN_SCAN_COUNT;
+    limits =
+        new PartitionScan.Limits(Math.min(MAX_BUFFER_BYTES, bufferBytes), PAGE_BYTES, maxRowBytes);
+  }
+
+  /**
+   * Answers at once. The scan stays open after {@code BEHIND}, while it waits for a proof, and
+   * after {@code THROTTLED}, while it computes a page.
+   */
+  public Response pollScan(Request.Scan request, PartitionLog log) {
+    if (request.query().length > 0 && !scansById.containsKey(request.scanId())) {
+      if (heap.getUsedBytes() > 0
+          && heap.getUsedBytes() + computeScanBytes() > heap.computeLimitBytes()) {
+        return createFailure(
+            request, ErrorCode.OVERLOADED, "other scans use its share of the heap");
+      }
+      heap.addBytes(computeScanBytes());
+      scansById.put(request.scanId(), new OpenScan(request));
+      log.getGroup().requestProof();
+    }
+    OpenScan scan = scansById.get(request.scanId());
+    if (scan == null || scan.request.partition() != request.partition()) {
+      return createFailure(request, ErrorCode.UNAVAILABLE, "the scan has expired");
+    }
+    Response response = scan.takePage(request, log);
+    if (scan.hasEnded) {
+      scansById.remove(request.scanId());
+      scan.close();
+    }
+    return response;
+  }
+
+  /** Closes the scans whose clients have stopped polling. */
+  public void closeIdleScans(long nowNanos) {
+    scansById
+        .values()
+        .removeIf(
+            scan -> {
+              boolean isIdle = nowNanos - scan.pollNanos > IDLE_TIMEOUT_NANOS;
+              if (isIdle) {
+                scan.close();
+              }
+              return isIdle;
+            });
+  }
+
+  private long computeScanBytes() {
+    return BUFFERS_PER_SCAN * limits.bufferBytes();
+  }
+
+  private Response createFailure(Request.Scan request, ErrorCode code, String reason) {
+    return new Response.Failure(
+        request.requestId(),
+        code,
+        NodeAddress.NO_NODE,
+        host.getMetadataVersion(),
+        code == ErrorCode.INVALID_REQUEST
+            ? reason
+            : "node %d cannot scan partition %d: %s"
+                .formatted(host.getNodeId(), request.partition(), reason));
+  }
+
+  /**
+   * Returns null unless the replica has every record that was accepted before {@code sinceNanos}.
+   */
+  private @Nullable ReplicaSnapshot tryPinSnapshot(PartitionLog log, long sinceNanos) {
+    long sealedOffset = log.getSealedMark().getOffset();
+    if (log.getMark().watermark().proofNanos() <= sinceNanos
+        || CatalogMigration.isPending(host.getCatalog())
+        || !log.getHistory().isLoaded()
+        || !log.getHistory().covers(0, sealedOffset)) {
+      return null;
+    }
+    HistorySnapshot history = log.getHistory().pinSnapshot();
+    return new ReplicaSnapshot(
+        history.getRanges(0, sealedOffset),
+        log.collectBatches(sealedOffset, log.getMark().index()),
+        log.getMark().getOffset(),
+        history::close,
+        host.getCatalog(),
+        programs.copyPrograms());
+  }
+
+  private final class OpenScan {
+    private final Request.Scan request;
+    private final long openNanos = host.getNowNanos();
+    private long pollNanos;
+    private boolean hasEnded;
+    private @Nullable PageTask task;
+    private TaskExecutor.Handle handle = () -> {};
+    private PartitionScan.@Nullable Page page;
+    private @Nullable Exception failure;
+
+    OpenScan(Request.Scan request) {
+      this.request = request;
+    }
+
+    Response takePage(Request.Scan poll, PartitionLog log) {
+      pollNanos = host.getNowNanos();
+      if (task == null) {
+        ReplicaSnapshot snapshot =
+            host.getMetadataVersion() < request.metadataVersion()
+                ? null
+                : tryPinSnapshot(log, openNanos);
+        if (snapshot != null) {
+          task = new PageTask(request, snapshot, limits);
+          startPage(task);
+        } else {
+          hasEnded = pollNanos - openNanos > PROOF_TIMEOUT_NANOS;
+          return createFailure(
+              poll,
+              hasEnded ? ErrorCode.UNAVAILABLE : ErrorCode.BEHIND,
+              "it lacks a leader, the catalog or a part of its history");
+        }
+      } else if (failure != null) {
+        hasEnded = true;
+        ErrorCode code =
+            failure instanceof IOException ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_REQUEST;
+        return createFailure(poll, code, String.valueOf(failure.getMessage()));
+      } else if (page != null) {
+        PartitionScan.Page ready = page;
+        page = null;
+        hasEnded = ready.isLast();
+        if (!hasEnded) {
+          startPage(task);
+        }
+        return new Response.ScanPage(
+            poll.requestId(), ready.rows(), ready.position(), ready.isLast());
+      }
+      return createFailure(poll, ErrorCode.THROTTLED, "the next page is not ready");
+    }
+
+    void close() {
+      handle.cancel();
+      heap.addBytes(-computeScanBytes());
+      if (task != null) {
+        task.snapshot.release().run();
+      }
+    }
+
+    private void startPage(PageTask pageTask) {
+      handle =
+          host.getScheduler()
+              .submitTask(
+                  WorkClass.REPLAY,
+                  JOB_ID,
+                  pageTask,
+                  result -> page = result,
+                  cause -> failure = cause);
+    }
+  }
+
+  /** Is submitted once for each page. */
+  private static final class PageTask implements SlicedTask<PartitionScan.Page> {
+    private final Request.Scan request;
+    private final ReplicaSnapshot snapshot;
+    private final PartitionScan.Limits limits;
+    private @Nullable PartitionScan scan;
+
+    PageTask(Request.Scan request, ReplicaSnapshot snapshot, PartitionScan.Limits limits) {
+      this.request = request;
+      this.snapshot = snapshot;
+      this.limits = limits;
+    }
+
+    @Override
+    public PartitionScan.@Nullable Page runSlice() throws IOException {
+      if (scan == null) {
+        scan =
+            new PartitionScan(
+                ScanQuery.decode(request.query()), request.position(), snapshot, limits);
+      }
+      return scan.runSlice();
+    }
+
+    @Override
+    public long estimateHeapBytes() {
+      return scan == null ? 0 : scan.estimateExcessBytes();
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (scan != null) {
+        scan.close();
+      }
+    }
+  }
+}

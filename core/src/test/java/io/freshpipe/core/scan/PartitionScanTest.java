@@ -1,0 +1,331 @@
+package io.freshpipe.core.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.client.Features;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.history.OfflineHistory;
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.ReadArguments;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordWriter;
+import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Compares scans with a recomputation, while they move between replicas with other segments. */
+class PartitionScanTest {
+  private static final long START_TIME = 1_800_000_000_000L;
+  private static final String PIPELINE =
+      """
+      streams:
+        payments: {retention: 1d, fields: {card: string, shop: long, amount: long}, keys: {card: card}}
+        logins: {retention: 1d, fields: {card: string, shop: long, amount: long}, keys: {card: card}}
+      views:
+        cards:
+          version: 1
+          entity: card
+          request: {amount: long}
+          features:
+            spend: {stream: payments, function: sum, value: amount, window: 1s, resolution: 1ms}
+            login_count: {stream: logins, function: count, window: 1h}
+            last_amount: {stream: payments, function: last, value: amount}
+          derived: {total: spend + request.amount}
+        shops:
+          version: 1
+          entity: card
+          group_by: [shop]
+          features:
+            payment_count: {stream: payments, function: count, window: 1h}
+      """;
+
+  private record Event(
+      long offset,
+      int streamId,
+      String card,
+      Long shop,
+      long amount,
+      long time,
+      long sourceTime,
+      boolean isImported) {}
+
+  private Catalog catalog = PipelineCompiler.apply(Catalog.EMPTY, PIPELINE, 0).catalog();
+  private final Map<Integer, ViewProgram> programs =
+      catalog.groups().stream()
+          .map(FeatureGroup::definition)
+          .collect(
+              Collectors.toMap(ViewDefinition::id, group -> ViewProgram.compile(group, catalog)));
+  private final List<Event> events = new ArrayList<>();
+  private SplittableRandom random;
+
+  @ParameterizedTest
+  @EnumSource(names = {"ARRIVAL_CONTEXTS", "EVENT_TIME_CONTEXTS"})
+  void yieldsEachSelectedEventOnceWithTheContextBeforeIt(ScanQuery.Kind kind) throws IOException {
+    for (int seed = 0; seed < 40; seed++) {
+      createEvents(seed);
+      EventSelection selection =
+          new EventSelection(
+              1,
+              START_TIME + random.nextInt(-3000, 1000),
+              START_TIME + 2500,
+              seed % 2 == 0 ? 1 : 0.5,
+              new long[0]);
+      List<String> keys = seed % 3 == 0 ? List.of("c-0", "c-2", "c-11", "c-absent") : List.of();
+      Map<Long, List<Object>> expected = new TreeMap<>();
+      for (Event event : events) {
+        if (event.streamId() == 1
+            && selection.containsEvent(("e-" + event.offset()).getBytes(UTF_8), event.time())
+            && (keys.isEmpty() || keys.contains(event.card()))) {
+          expected.put(
+              event.offset(),
+              event.isImported() || kind == ScanQuery.Kind.EVENT_TIME_CONTEXTS
+                  ? computeValues(event, other -> other.time() < event.time(), event.time())
+                  : computeValues(
+                      event, other -> other.offset() < event.offset(), event.sourceTime()));
+        }
+      }
+
+      List<ScanRow> rows =
+          scanReplicas(
+              new ScanQuery(
+                  kind,
+                  1,
+                  List.of(1, 2),
+                  selection,
+                  keys.stream().map(ScanQuery.Key::new).toList()));
+
+      assertThat(rows.stream().collect(Collectors.toMap(ScanRow::offset, this::decodeValues)))
+          .as("seed %d", seed)
+          .isNotEmpty()
+          .containsExactlyInAnyOrderEntriesOf(expected);
+    }
+  }
+
+  @Test
+  void looksUpEachKeyOnceAtAnOffset() throws IOException {
+    for (int seed = 0; seed < 20; seed++) {
+      createEvents(seed);
+      Event last = events.get(random.nextInt(events.size()));
+      List<Event> reads =
+          events.stream()
+              .filter(event -> event.shop() != null)
+              .limit(40)
+              .sorted(Comparator.comparing(Event::card))
+              .toList();
+      List<ScanQuery.Key> keys =
+          reads.stream()
+              .map(
+                  read ->
+                      new ScanQuery.Key(
+                          read.card(),
+                          new ReadArguments(
+                              List.of(read.shop()), Map.of("amount", read.amount()), List.of())))
+              .toList();
+
+      List<ScanRow> rows =
+          scanReplicas(
+              new ScanQuery(
+                  ScanQuery.Kind.LOOKUP,
+                  1,
+                  List.of(1, 2),
+                  EventSelection.NONE,
+                  keys,
+                  last.offset(),
+                  last.sourceTime()));
+
+      assertThat(rows.stream().map(this::decodeValues).toList())
+          .as("seed %d", seed)
+          .isEqualTo(
+              reads.stream()
+                  .map(
+                      read ->
+                          computeValues(
+                              read, other -> other.offset() <= last.offset(), last.sourceTime()))
+                  .toList());
+    }
+  }
+
+  @Test
+  void namesTheFeaturesWhoseWindowsStartBeforeTheHorizon() throws IOException {
+    createEvents(1);
+    catalog =
+        catalog.withStreams(
+            List.of(catalog.findStream(1).withRetentionHorizon(START_TIME), catalog.findStream(2)));
+
+    List<ScanRow> rows =
+        scanReplicas(
+            new ScanQuery(
+                ScanQuery.Kind.EVENT_TIME_CONTEXTS,
+                1,
+                List.of(1),
+                new EventSelection(1, 0, Long.MAX_VALUE),
+                List.of()));
+
+    assertThat(rows).extracting(row -> row.time() < START_TIME + 999).contains(true, false);
+    for (ScanRow row : rows) {
+      assertThat(row.time()).isGreaterThanOrEqualTo(START_TIME);
+      assertThat(decodeFeatures(row, 1).getIncompleteFeatures())
+          .isEqualTo(row.time() < START_TIME + 999 ? List.of("spend", "total") : List.of());
+    }
+  }
+
+  @Test
+  void refusesAnOffsetBeyondTheLog() {
+    createEvents(1);
+    ScanQuery query =
+        new ScanQuery(
+            ScanQuery.Kind.LOOKUP,
+            1,
+            List.of(1),
+            EventSelection.NONE,
+            List.of(new ScanQuery.Key("c-0")),
+            601,
+            START_TIME);
+    assertThatThrownBy(() -> scanReplicas(query))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("0 to 600");
+  }
+
+  private void createEvents(int seed) {
+    random = new SplittableRandom(seed);
+    events.clear();
+    for (long offset = 1; offset <= 600; offset++) {
+      long sourceTime = START_TIME + 5 * offset;
+      boolean isImported = random.nextInt(4) == 0;
+      long time =
+          isImported
+              ? START_TIME + 500L * random.nextInt(-4, 2)
+              : sourceTime - random.nextInt(1 << random.nextInt(12));
+      String card = "c-" + random.nextInt(1 << random.nextInt(6));
+      Long shop = random.nextInt(5) == 0 ? null : random.nextLong(4);
+      events.add(
+          new Event(
+              offset,
+              1 + random.nextInt(4) / 3,
+              card,
+              shop,
+              random.nextInt(1000),
+              time,
+              sourceTime,
+              isImported));
+    }
+  }
+
+  private List<Object> computeValues(Event read, Predicate<Event> isVisible, long time) {
+    List<Event> visible =
+        events.stream()
+            .filter(isVisible)
+            .filter(event -> event.card().equals(read.card()))
+            .toList();
+    List<Event> payments = visible.stream().filter(event -> event.streamId() == 1).toList();
+    long spend =
+        payments.stream()
+            .filter(event -> event.time() > time - 1000)
+            .mapToLong(Event::amount)
+            .sum();
+    Long lastAmount =
+        payments.stream()
+            .max(
+                Comparator.comparingLong(Event::time)
+                    .thenComparing(event -> !event.isImported())
+                    .thenComparingLong(Event::offset))
+            .map(Event::amount)
+            .orElse(null);
+    List<Object> values =
+        new ArrayList<>(
+            Arrays.asList(
+                spend, (long) visible.size() - payments.size(), lastAmount, spend + read.amount()));
+    if (read.shop() != null) {
+      values.add(payments.stream().filter(event -> read.shop().equals(event.shop())).count());
+    }
+    return values;
+  }
+
+  private Features decodeFeatures(ScanRow row, int viewId) {
+    byte[] features = row.answers().get(viewId - 1).features();
+    return features.length == 0
+        ? Features.EMPTY
+        : new Features(catalog.findView(viewId).definition(), features);
+  }
+
+  private List<Object> decodeValues(ScanRow row) {
+    return Stream.of(1, 2)
+        .flatMap(viewId -> decodeFeatures(row, viewId).getValues().values().stream())
+        .toList();
+  }
+
+  private List<ScanRow> scanReplicas(ScanQuery query) throws IOException {
+    List<ReplicaSnapshot> replicas = List.of(createReplica(), createReplica());
+    List<ScanRow> rows = new ArrayList<>();
+    PartitionScan.Page page = new PartitionScan.Page(new byte[0], new byte[0], false);
+    while (!page.isLast()) {
+      PartitionScan.Limits limits =
+          new PartitionScan.Limits(500 << random.nextInt(9), 1 << random.nextInt(10), 1 << 20);
+      try (PartitionScan scan =
+          new PartitionScan(
+              ScanQuery.decode(query.encode()),
+              page.position(),
+              replicas.get(random.nextInt(2)),
+              limits)) {
+        for (int pageCount = 1 << random.nextInt(8); pageCount > 0 && !page.isLast(); pageCount--) {
+          do {
+            page = scan.runSlice();
+          } while (page == null);
+          rows.addAll(ScanRow.decodeRows(page.rows()));
+        }
+      }
+    }
+    return rows;
+  }
+
+  private ReplicaSnapshot createReplica() throws IOException {
+    List<RecordBatch> batches = events.stream().map(PartitionScanTest::encodeEvent).toList();
+    FileStore files = new MemoryFileStore();
+    int start = 0;
+    for (int end = random.nextInt(1, 200); end < batches.size(); end += random.nextInt(1, 200)) {
+      OfflineHistory.sealBatches(files, 0, batches.subList(start, end));
+      start = end;
+    }
+    return new ReplicaSnapshot(
+        OfflineHistory.listRanges(files, 0),
+        batches.subList(start, batches.size()),
+        batches.size(),
+        () -> {},
+        catalog,
+        programs);
+  }
+
+  private static RecordBatch encodeEvent(Event event) {
+    RecordWriter writer = new RecordWriter();
+    writer.beginEvent(("e-" + event.offset()).getBytes(UTF_8), event.time());
+    writer.addValue(event.card());
+    writer.addValue(event.shop());
+    writer.addValue(event.amount());
+    ByteWriter record = new ByteWriter();
+    writer.writeRecord(event.streamId(), 1, event.card().getBytes(UTF_8), record);
+    return RecordBatch.create(event.offset(), 1, event.sourceTime(), event.isImported(), record);
+  }
+}

@@ -1,0 +1,121 @@
+package io.freshpipe.protocol.scan;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.CodedEnum;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.ReadArguments;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/**
+ * What to compute from one entity's records in a partition.
+ *
+ * @param viewIds the view versions that each {@link ScanRow} has an answer of
+ * @param keys if not empty, the only keys to read
+ * @param maxOffset later records are ignored
+ * @param evaluatedAt the time of a {@link Kind#LOOKUP}'s answers
+ */
+public record ScanQuery(
+    Kind kind,
+    int entityId,
+    List<Integer> viewIds,
+    EventSelection events,
+    List<Key> keys,
+    long maxOffset,
+    long evaluatedAt) {
+  /** The {@code maxOffset} that covers every record acknowledged before the scan. */
+  public static final long LATEST_OFFSET = Long.MAX_VALUE;
+
+  /** The limit on an encoded query. */
+  public static final int MAX_BYTES = 2 << 20;
+
+  /** What a scan's rows are. */
+  public enum Kind implements CodedEnum {
+    /** The selected events. */
+    EVENTS(0),
+
+    /** The selected events whose first key that is not null is of this entity. */
+    FIRST_KEY_EVENTS(1),
+
+    /** For each selected event, the answers before it: by offset if it is live, or else by time. */
+    ARRIVAL_CONTEXTS(2),
+
+    /** For each selected event, the answers from the events with a lower event time. */
+    EVENT_TIME_CONTEXTS(3),
+
+    /**
+     * For each key, the answers after the last record. The keys are stably sorted by their bytes.
+     */
+    LOOKUP(4),
+
+    /** A {@link #LOOKUP} of one key, after the events that update its row. Those can repeat. */
+    EXPLANATION(5);
+
+    private final int code;
+
+    Kind(int code) {
+      this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+      return code;
+    }
+  }
+
+  /** An entity's key. Only a {@link Kind#LOOKUP} uses {@code arguments}. */
+  public record Key(String value, ReadArguments arguments) {
+    public Key(String value) {
+      this(value, ReadArguments.NONE);
+    }
+
+    public byte[] toBytes() {
+      return value.getBytes(StandardCharsets.UTF_8);
+    }
+  }
+
+  /** Creates a query of all records that have been acknowledged. */
+  public ScanQuery(
+      Kind kind, int entityId, List<Integer> viewIds, EventSelection events, List<Key> keys) {
+    this(kind, entityId, viewIds, events, keys, LATEST_OFFSET, 0);
+  }
+
+  public boolean isLookup() {
+    return kind == Kind.LOOKUP || kind == Kind.EXPLANATION;
+  }
+
+  public byte[] encode() {
+    ByteWriter output = new ByteWriter();
+    output.writeCode(kind);
+    output.writeVarLong(entityId);
+    output.writeList(viewIds, id -> output.writeVarLong(id));
+    events.writeTo(output);
+    output.writeList(
+        keys,
+        key -> {
+          output.writeString(key.value());
+          key.arguments().writeTo(output);
+        });
+    output.writeLong(maxOffset);
+    output.writeLong(evaluatedAt);
+    return output.toByteArray();
+  }
+
+  /** Throws {@link MalformedDataException} unless {@link #encode} wrote {@code bytes}. */
+  public static ScanQuery decode(byte[] bytes) {
+    if (bytes.length > MAX_BYTES) {
+      throw new MalformedDataException(
+          "the query has " + bytes.length + " bytes; the limit is " + MAX_BYTES);
+    }
+    ByteReader input = new ByteReader(bytes);
+    return new ScanQuery(
+        input.readCode(Kind.values()),
+        input.readVarInt(),
+        input.readList(input::readVarInt),
+        EventSelection.readFrom(input),
+        input.readList(() -> new Key(input.readString(), ReadArguments.readFrom(input))),
+        input.readLong(),
+        input.readLong());
+  }
+}
