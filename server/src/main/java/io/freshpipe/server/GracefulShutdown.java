@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +59,7 @@ final class GracefulShutdown {
     waitWhile(node::isNeededByWarmingPeer, PEER_WARM_UP_TIMEOUT);
     Duration removalTimeout =
         computeRemovalTimeout(Duration.ofNanos(System.nanoTime() - startNanos));
-    if (waitWhile(node.createVoterRemovalCheck()::isRemovalPending, removalTimeout)) {
+    if (waitWhile(node.startVoterRemovalCheck(), removalTimeout)) {
       LOGGER.warn("An unresponsive node is still a voter; the next start will wait for its report");
     }
     LOGGER.info("Handing over leaderships before the exit");
@@ -93,13 +93,15 @@ final class GracefulShutdown {
   /**
    * Polls {@code condition} on the event loop, and returns whether it outlasted {@code timeout}.
    */
-  private boolean waitWhile(Supplier<Boolean> condition, Duration timeout) {
+  private boolean waitWhile(Consumer<Consumer<Boolean>> condition, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     boolean holds = true;
     while (holds && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      CompletableFuture<Boolean> result = new CompletableFuture<>();
+      loop.execute(() -> condition.accept(result::complete));
       holds =
-          CompletableFuture.supplyAsync(condition, loop)
+          result
               .completeOnTimeout(true, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
               .join();
     }

@@ -9,8 +9,10 @@ import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ParallelRunner;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeEndpoint;
 import io.freshpipe.server.config.SecurityFiles;
@@ -28,9 +30,9 @@ import io.freshpipe.server.kafka.KafkaMetrics;
 import io.freshpipe.server.kafka.KafkaServer;
 import io.freshpipe.server.network.ClientListener;
 import io.freshpipe.server.network.FileServer;
-import io.freshpipe.server.network.NettyPeerTransport;
 import io.freshpipe.server.network.NodeLoop;
 import io.freshpipe.server.network.PeerDirectory;
+import io.freshpipe.server.network.ShardLoops;
 import io.freshpipe.server.network.SocketRemoteFiles;
 import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.process.FatalErrors;
@@ -38,7 +40,6 @@ import io.freshpipe.server.process.HeapSizer;
 import io.freshpipe.server.process.JvmThreads;
 import io.freshpipe.server.process.NativeLibraries;
 import io.freshpipe.server.process.StageThreads;
-import io.freshpipe.server.process.StallMonitor;
 import io.freshpipe.server.process.SystemClock;
 import io.freshpipe.server.process.ThreadPriority;
 import io.freshpipe.server.process.WorkerPool;
@@ -57,6 +58,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,7 +89,7 @@ public final class NodeServer {
   private final @Nullable TokenStore tokens;
   private final NodeSecurity security;
   private final NodeLoop loop;
-  private final StallMonitor loopMonitor = new StallMonitor("node");
+
   private final Node node;
   private final GracefulShutdown shutdown;
   private volatile @Nullable ClusterMetadata publishedMetadata;
@@ -112,8 +115,7 @@ public final class NodeServer {
       JvmThreads.lowerCompilerPriority();
     }
     SystemClock clock = new SystemClock();
-    loop =
-        new NodeLoop(Sockets.createEventLoops("node", 1).next(), clock, FatalErrors::haltProcess);
+
     PeerDirectory peers =
         new PeerDirectory(
             config.clusterId(),
@@ -121,7 +123,8 @@ public final class NodeServer {
             config.getAddress(),
             config.seeds().stream().map(seed -> seed.toAddress(config.isTls())).toList(),
             security.transport());
-    NettyPeerTransport transport = new NettyPeerTransport(loop, peers);
+    ShardLoops loops = new ShardLoops(config.shardCount(), clock, peers);
+    loop = loops.getControlLoop();
 
     WorkerPool workers = new WorkerPool(usesPriorities);
     // The node owns the injected faults, but needs the runtime first.
@@ -129,26 +132,34 @@ public final class NodeServer {
     IntPredicate isPeerBlocked =
         peerId -> Objects.requireNonNull(faults.get()).test(peerId) || isNodeRevoked(peerId);
     NodeSettings settings = createSettings(config);
+    DiskWal wal = new DiskWal(directory.getWalDirectory(), Runnable::run, FatalErrors::haltProcess);
+    SocketRemoteFiles remoteFiles = new SocketRemoteFiles(peers, isPeerBlocked);
+    ParallelRunner stageRunner =
+        config.shardCount() > 1
+            ? ParallelRunner.SEQUENTIAL
+            : new StageThreads(
+                Math.min(settings.workerCount() - 1, MAX_STAGE_THREAD_COUNT),
+                FatalErrors::haltProcess);
     node =
         new Node(
             settings,
-            new NodeRuntime(
-                clock,
-                new SplittableRandom(new SecureRandom().nextLong()),
-                loop,
-                transport,
-                new DiskWal(directory.getWalDirectory(), loop, FatalErrors::haltProcess),
-                files,
-                new SocketRemoteFiles(peers, isPeerBlocked),
-                workers::wakeWorkers,
-                new StageThreads(
-                    Math.min(settings.workerCount() - 1, MAX_STAGE_THREAD_COUNT),
-                    FatalErrors::haltProcess)));
+            config.shardCount(),
+            shard ->
+                new NodeRuntime(
+                    clock,
+                    new SplittableRandom(new SecureRandom().nextLong()),
+                    loops.getLoop(shard),
+                    loops.getTransport(shard),
+                    wal,
+                    files,
+                    remoteFiles,
+                    workers::wakeWorkers,
+                    stageRunner));
     faults.set(node.getFaults()::isPeerBlocked);
     peers.setAdmission(node.getPeerAdmission(), FatalErrors::haltRetiredProcess);
 
     shutdown = new GracefulShutdown(node, loop, fileLoops);
-    loop.startNode(this::runDutyCycle);
+    loops.startNode(node, this::publishMetadata);
     workers.startWorkers(settings.workerCount(), node.getScheduler());
     Future<?> _ =
         fileLoops.scheduleWithFixedDelay(
@@ -157,17 +168,19 @@ public final class NodeServer {
         fileLoops.scheduleWithFixedDelay(
             clock::sampleCpuLoad, 0, CPU_LOAD_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
     NodeEndpoint endpoint = config.endpoint();
-    transport.bindListener(
+    loops.bindPeerListener(
         getListenAddress(endpoint.getPeerPort()),
-        node::decodePeerFrame,
         new FileServer(
             files,
             createTransferLoops(usesPriorities),
             isPeerBlocked,
             workers::yieldToLiveLookups));
     FreshpipeClient client = createClient(isPeerBlocked);
+    NodeLoop clientLoop = loops.createClientLoop();
+    BiConsumer<Request, Consumer<Response>> requestHandler =
+        loops.createRequestHandler(node, clientLoop.getEventLoop());
     ClientListener.bindListener(
-        loop,
+        clientLoop,
         getListenAddress(endpoint.getClientPort()),
         config.clusterId(),
         security,
@@ -178,9 +191,9 @@ public final class NodeServer {
             var _ =
                 client
                     .forwardWrite(write)
-                    .thenAccept(response -> loop.execute(() -> reply.accept(response)));
+                    .thenAccept(response -> clientLoop.execute(() -> reply.accept(response)));
           } else {
-            node.onClientRequest(request, reply);
+            requestHandler.accept(request, reply);
           }
         });
     WalDamageMarker damageMarker = new WalDamageMarker(directory.getWalDirectory());
@@ -218,16 +231,12 @@ public final class NodeServer {
     shutdown.prepareExit();
   }
 
-  /** Also publishes the node's metadata to other threads. */
-  private long runDutyCycle() {
-    // The loop runs a cycle on every tick, so it is never idle for long.
-    loopMonitor.beginStep();
-    long nextCycle = node.runDutyCycle();
+  /** Runs after each duty cycle of the control loop. */
+  private void publishMetadata() {
     publishedMetadata = node.getMetadata();
     if (topicReaders != null && publishedMetadata != null) {
       topicReaders.updateReaders(publishedMetadata);
     }
-    return nextCycle;
   }
 
   private ClientBackend startKafkaServer(

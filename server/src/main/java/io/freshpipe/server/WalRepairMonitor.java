@@ -25,11 +25,13 @@ record WalRepairMonitor(
   private void scheduleCheck() {
     var _ =
         fileExecutor.schedule(
-            () -> loop.execute(this::checkRepair), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            () -> loop.execute(() -> node.areLogsRecovered(this::finishCheck)),
+            POLL_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
-  private void checkRepair() {
-    if (node.areLogsRecovered()) {
+  private void finishCheck(boolean areLogsRecovered) {
+    if (areLogsRecovered) {
       node.runWhenDurable(() -> fileExecutor.execute(this::deleteMarker));
     } else {
       scheduleCheck();

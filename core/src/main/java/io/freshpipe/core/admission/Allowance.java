@@ -14,6 +14,11 @@ public record Allowance(double workers, double bytesPerSecond) {
     return new Allowance(workers * factor, bytesPerSecond * factor);
   }
 
+  Allowance limitTo(Allowance maximum) {
+    return new Allowance(
+        Math.min(workers, maximum.workers), Math.min(bytesPerSecond, maximum.bytesPerSecond));
+  }
+
   Allowance raiseTo(Allowance minimum) {
     return new Allowance(
         Math.max(workers, minimum.workers), Math.max(bytesPerSecond, minimum.bytesPerSecond));

@@ -3,23 +3,27 @@ package io.freshpipe.core.admission;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Queues background work by class, and divides the admission controller's allowance. Each class has
  * its own workers, so a slice that blocks on a peer, or is descheduled, delays no other class.
- * Workers call {@link #runNextSlice}; the event loop calls the rest.
+ * Workers call {@link #runNextSlice}; the event loop calls the rest. Each shard has an instance,
+ * and all share the queues.
  */
 public final class BackgroundScheduler implements TaskExecutor {
   static final Allowance MAINTENANCE_MINIMUM = new Allowance(0.1, 4e6);
@@ -35,12 +39,19 @@ public final class BackgroundScheduler implements TaskExecutor {
 
   private final NodeClock clock;
   private final Consumer<WorkClass> workerWakeup;
-  private final Map<WorkClass, WorkQueue> queues = new EnumMap<>(WorkClass.class);
+  private final Executor eventLoop;
+  private final ShardWeight weight;
+  private final Map<WorkClass, WorkQueue> queues;
+  // The schedulers of all shards, this one included.
+  private final List<BackgroundScheduler> siblings;
+  private final AtomicLong lastSequence;
   private final Permits backfillPermits = new Permits();
   // In submission order. The event loop owns the queue.
   private final ArrayDeque<ScheduledTask<?>> liveTasks = new ArrayDeque<>();
   private Allowance allowance = Allowance.NONE;
-  private long lastSequence;
+  // What the slack of this shard allows. The lowest values of all shards apply.
+  private volatile Allowance shardAllowance = Allowance.NONE;
+  private volatile double shardByteFraction = 1;
 
   public BackgroundScheduler(
       NodeClock clock,
@@ -49,6 +60,11 @@ public final class BackgroundScheduler implements TaskExecutor {
       HeapBudget heapBudget) {
     this.clock = clock;
     this.workerWakeup = workerWakeup;
+    this.eventLoop = eventLoop;
+    weight = new ShardWeight();
+    queues = new EnumMap<>(WorkClass.class);
+    siblings = new ArrayList<>(List.of(this));
+    lastSequence = new AtomicLong();
     for (WorkClass workClass : WorkClass.values()) {
       Allowance minimum =
           switch (workClass) {
@@ -60,12 +76,25 @@ public final class BackgroundScheduler implements TaskExecutor {
       queues.put(
           workClass,
           new WorkQueue(
-              clock,
-              eventLoop,
-              minimum,
-              heapBudget.getAccount(HeapShare.selectForTasks(workClass))));
+              clock, minimum, heapBudget.getAccount(HeapShare.selectForTasks(workClass))));
     }
     setAllowance(Allowance.NONE);
+  }
+
+  private BackgroundScheduler(BackgroundScheduler first, Executor eventLoop, ShardWeight weight) {
+    this.eventLoop = eventLoop;
+    this.weight = weight;
+    clock = first.clock;
+    workerWakeup = first.workerWakeup;
+    queues = first.queues;
+    siblings = first.siblings;
+    lastSequence = first.lastSequence;
+  }
+
+  /** Returns the scheduler of a further shard. No event loop may be running yet. */
+  public BackgroundScheduler addShard(Executor shardLoop, ShardWeight shardWeight) {
+    siblings.add(new BackgroundScheduler(this, shardLoop, shardWeight));
+    return siblings.getLast();
   }
 
   @Override
@@ -77,7 +106,13 @@ public final class BackgroundScheduler implements TaskExecutor {
       Consumer<Exception> onFailure) {
     ScheduledTask<T> task =
         new ScheduledTask<>(
-            jobId, ++lastSequence, clock.getMonotonicNanos(), work, onSuccess, onFailure);
+            eventLoop,
+            jobId,
+            lastSequence.incrementAndGet(),
+            clock.getMonotonicNanos(),
+            work,
+            onSuccess,
+            onFailure);
     if (workClass == WorkClass.LIVE) {
       liveTasks.addLast(task);
     }
@@ -129,7 +164,8 @@ public final class BackgroundScheduler implements TaskExecutor {
   /** Returns whether backfill work may start. It then pays with {@link #chargeBackfill}. */
   public boolean hasBackfillPermit() {
     // Waiting writes ask again only once a tick, so a tick's permits are given in advance.
-    return backfillPermits.computeWaitNanos(allowance, clock.getMonotonicNanos())
+    return backfillPermits.computeWaitNanos(
+            allowance.scale(weight.getFraction()), clock.getMonotonicNanos())
         <= MAX_BACKFILL_DEBT_NANOS;
   }
 
@@ -140,7 +176,7 @@ public final class BackgroundScheduler implements TaskExecutor {
 
   /** Sets or, with null, removes the throttle of a {@link WorkClass#REPLAY} job. */
   public void setReplayThrottle(int jobId, @Nullable JobThrottle throttle) {
-    getQueue(WorkClass.REPLAY).setThrottle(jobId, throttle);
+    getQueue(WorkClass.REPLAY).setThrottle(new ScheduledTask.JobKey(eventLoop, jobId), throttle);
   }
 
   /** Returns whether a task of {@code workClass} waits for heap that others have reserved. */
@@ -160,7 +196,7 @@ public final class BackgroundScheduler implements TaskExecutor {
 
   /** Returns the sequence number of the newest task. */
   public long getLastSequence() {
-    return lastSequence;
+    return lastSequence.get();
   }
 
   /**
@@ -185,7 +221,11 @@ public final class BackgroundScheduler implements TaskExecutor {
 
   /** Each class has its own permits. The feedback acts on their sum. */
   void setAllowance(Allowance newAllowance) {
+    shardAllowance = newAllowance;
     allowance = newAllowance;
+    for (BackgroundScheduler sibling : siblings) {
+      allowance = allowance.limitTo(sibling.shardAllowance);
+    }
     getQueue(WorkClass.REPLAY).setAllowance(allowance);
     getQueue(WorkClass.REPLAY_COPY).setAllowance(allowance);
     // Reads wait for recovery, which needs the same network and CPUs as repair.
@@ -195,7 +235,12 @@ public final class BackgroundScheduler implements TaskExecutor {
   }
 
   /** Scales the minimum byte rates of the metered classes. */
-  void setMinimumByteFraction(double fraction) {
+  void setMinimumByteFraction(double shardFraction) {
+    shardByteFraction = shardFraction;
+    double fraction = shardFraction;
+    for (BackgroundScheduler sibling : siblings) {
+      fraction = Math.min(fraction, sibling.shardByteFraction);
+    }
     for (WorkClass workClass : METERED_CLASSES) {
       getQueue(workClass).setMinimumByteFraction(fraction);
     }

@@ -4,12 +4,15 @@ import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A submitted {@link SlicedTask} with its callbacks. */
 final class ScheduledTask<T> {
+  final Executor eventLoop;
   final int jobId;
+  final JobKey jobKey;
   final long sequence;
   final long submittedNanos;
   // Guarded by the lock of the task's WorkQueue.
@@ -22,7 +25,11 @@ final class ScheduledTask<T> {
   private final Consumer<T> onSuccess;
   private final Consumer<Exception> onFailure;
 
+  /** Each shard has its own jobs and throttles. */
+  record JobKey(Executor eventLoop, int jobId) {}
+
   ScheduledTask(
+      Executor eventLoop,
       int jobId,
       long sequence,
       long submittedNanos,
@@ -30,6 +37,8 @@ final class ScheduledTask<T> {
       Consumer<T> onSuccess,
       Consumer<Exception> onFailure) {
     this.jobId = jobId;
+    this.eventLoop = eventLoop;
+    jobKey = new JobKey(eventLoop, jobId);
     this.sequence = sequence;
     this.submittedNanos = submittedNanos;
     this.work = work;

@@ -1,5 +1,6 @@
 package io.freshpipe.core.admission;
 
+import io.freshpipe.core.admission.ScheduledTask.JobKey;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +38,10 @@ final class WorkQueue {
   private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final NodeClock clock;
-  private final Executor eventLoop;
+
   private final Allowance minimum;
   private final Queue<Runnable> pendingChanges = new ConcurrentLinkedQueue<>();
-  private final Map<Integer, JobThrottle> throttles = new ConcurrentHashMap<>();
+  private final Map<JobKey, JobThrottle> throttles = new ConcurrentHashMap<>();
   private final AtomicLong usedNanos = new AtomicLong();
   private final AtomicLong sliceCount = new AtomicLong();
   private final AtomicLong taskCount = new AtomicLong();
@@ -49,7 +49,7 @@ final class WorkQueue {
   private volatile Allowance allowance = Allowance.UNLIMITED;
   private volatile double minimumByteFraction = 1;
   // The rest is guarded by this.
-  private final Map<Integer, Job> jobs = new LinkedHashMap<>();
+  private final Map<JobKey, Job> jobs = new LinkedHashMap<>();
   private final ArrayDeque<ScheduledTask<?>> cancelledTasks = new ArrayDeque<>();
   private final HeapReservations heap;
   private final Permits permits = new Permits();
@@ -73,11 +73,10 @@ final class WorkQueue {
     }
   }
 
-  WorkQueue(
-      NodeClock clock, Executor eventLoop, Allowance minimum, HeapBudget.Account heapAccount) {
+  WorkQueue(NodeClock clock, Allowance minimum, HeapBudget.Account heapAccount) {
     heap = new HeapReservations(heapAccount);
     this.clock = clock;
-    this.eventLoop = eventLoop;
+
     this.minimum = minimum;
   }
 
@@ -95,7 +94,7 @@ final class WorkQueue {
     taskCount.incrementAndGet();
     pendingChanges.add(
         () -> {
-          jobs.computeIfAbsent(task.jobId, _ -> new Job()).tasks.add(task);
+          jobs.computeIfAbsent(task.jobKey, _ -> new Job()).tasks.add(task);
           heap.requestBytes(task, task.estimateHeapBytes());
         });
   }
@@ -113,8 +112,8 @@ final class WorkQueue {
     minimumByteFraction = fraction;
   }
 
-  void setThrottle(int jobId, @Nullable JobThrottle throttle) {
-    throttles.compute(jobId, (_, _) -> throttle);
+  void setThrottle(JobKey jobKey, @Nullable JobThrottle throttle) {
+    throttles.compute(jobKey, (_, _) -> throttle);
   }
 
   long getUsedNanos() {
@@ -159,7 +158,7 @@ final class WorkQueue {
     }
     finishSlice(task, callback != null);
     if (callback != null) {
-      eventLoop.execute(callback);
+      task.eventLoop.execute(callback);
     }
     return 0;
   }
@@ -174,7 +173,7 @@ final class WorkQueue {
     long nowNanos = clock.getMonotonicNanos();
     return jobs.values().stream()
         .map(job -> job.tasks.getFirst())
-        .anyMatch(task -> task.sequence <= sequence && !isThrottled(task.jobId, nowNanos));
+        .anyMatch(task -> task.sequence <= sequence && !isThrottled(task.jobKey, nowNanos));
   }
 
   private @Nullable ScheduledTask<?> selectTask(boolean isGuaranteeOnly, long nowNanos) {
@@ -191,7 +190,7 @@ final class WorkQueue {
       // A job that was absent or throttled gets little credit for that time.
       job.virtualNanos = Math.max(job.virtualNanos, virtualNanos - MAX_CREDIT_NANOS);
       ScheduledTask<?> task = job.virtualNanos < selectedVirtualNanos ? job.findIdleTask() : null;
-      if (task != null && !isThrottled(task.jobId, nowNanos)) {
+      if (task != null && !isThrottled(task.jobKey, nowNanos)) {
         selected = task;
         selectedVirtualNanos = job.virtualNanos;
       }
@@ -219,8 +218,8 @@ final class WorkQueue {
     }
   }
 
-  private boolean isThrottled(int jobId, long nowNanos) {
-    JobThrottle throttle = throttles.get(jobId);
+  private boolean isThrottled(JobKey jobKey, long nowNanos) {
+    JobThrottle throttle = throttles.get(jobKey);
     return throttle != null && !isDue(throttle.computeWaitNanos(nowNanos));
   }
 
@@ -238,7 +237,7 @@ final class WorkQueue {
     sliceCount.incrementAndGet();
     permits.chargeUsage(cpuNanos, byteCount, nowNanos);
     guaranteedPermits.chargeUsage(cpuNanos, byteCount, nowNanos);
-    Job job = jobs.get(task.jobId);
+    Job job = jobs.get(task.jobKey);
     if (job != null) {
       virtualNanos = Math.max(virtualNanos, job.virtualNanos);
       job.virtualNanos +=
@@ -266,12 +265,12 @@ final class WorkQueue {
   }
 
   private boolean removeTask(ScheduledTask<?> task) {
-    Job job = jobs.get(task.jobId);
+    Job job = jobs.get(task.jobKey);
     if (job == null || !job.tasks.remove(task)) {
       return false;
     }
     if (job.tasks.isEmpty()) {
-      jobs.remove(task.jobId);
+      jobs.remove(task.jobKey);
     }
     return true;
   }

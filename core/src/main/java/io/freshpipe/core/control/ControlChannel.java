@@ -58,4 +58,8 @@ final class ControlChannel {
       }
     }
   }
+
+  long getOwnVersion() {
+    return versionSupplier.getAsLong();
+  }
 }

@@ -31,6 +31,14 @@ public interface ControlHost {
    */
   long computeStateHash();
 
+  /**
+   * Asks the other event loops for their parts of {@link #collectReport}, and then runs {@code
+   * onRefreshed}.
+   */
+  default void refreshReport(Runnable onRefreshed) {
+    onRefreshed.run();
+  }
+
   /** Describes the node's replicas and views. */
   NodeReport collectReport();
 }

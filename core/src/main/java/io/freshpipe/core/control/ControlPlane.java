@@ -24,7 +24,6 @@ import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.MalformedDataException;
-import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
@@ -257,10 +256,9 @@ public final class ControlPlane {
     return store.getMetadata();
   }
 
-  /** Returns an earlier version, or null unless it is recent and has {@code historyId}. */
-  public @Nullable ClusterMetadata findEarlierMetadata(
-      long version, @Nullable HistoryId historyId) {
-    return store.findEarlierVersion(version, historyId);
+  /** Returns the recent versions before the current one. */
+  public List<ClusterMetadata> listEarlierMetadata() {
+    return store.listEarlierVersions();
   }
 
   /**
@@ -399,6 +397,10 @@ public final class ControlPlane {
    */
   public void getClusterStatus(boolean includesTopology, Consumer<ClusterStatus> callback) {
     long nowNanos = runtime.clock().getMonotonicNanos();
+    if (!hasLeaderContact()) {
+      // The local status needs the reports, which no heartbeat requests now.
+      host.refreshReport(() -> {});
+    }
     long requestId = runtime.random().nextLong();
     statusRequests.addRequest(
         requestId,

@@ -7,7 +7,6 @@ import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.message.ClusterHistory;
-import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -82,13 +81,9 @@ final class MetadataStore {
     }
   }
 
-  /** Returns an earlier version, or null unless it is recent and has {@code historyId}. */
-  @Nullable ClusterMetadata findEarlierVersion(long version, @Nullable HistoryId historyId) {
-    return recentBases.stream()
-        .filter(
-            base -> base.version() == version && base.history().getCurrentId().equals(historyId))
-        .findFirst()
-        .orElse(null);
+  /** Returns the recent versions before the current one. */
+  List<ClusterMetadata> listEarlierVersions() {
+    return List.copyOf(recentBases);
   }
 
   /** Returns what a node at {@code peerVersion} lacks, or null if it lacks nothing. */

@@ -57,6 +57,7 @@ final class NodeReporter {
   private long pollDeadlineNanos;
   private long historyDeadlineNanos;
   private long polledStateHash;
+  private boolean isRefreshingReport;
   private int replicaCount;
   private long reportedDigest;
   private long reportedVersion;
@@ -140,7 +141,7 @@ final class NodeReporter {
     if (leaderId == NodeAddress.NO_NODE || metadata == null) {
       return;
     }
-    if (nowNanos >= pollDeadlineNanos) {
+    if (nowNanos >= pollDeadlineNanos && !isRefreshingReport) {
       sendReportIfNeeded(metadata, nowNanos);
     }
     if (nowNanos >= historyDeadlineNanos) {
@@ -220,6 +221,26 @@ final class NodeReporter {
       return;
     }
     polledStateHash = stateHash;
+    isRefreshingReport = true;
+    long requestedTerm = term;
+    long requestedRound = round;
+    host.refreshReport(
+        () -> {
+          isRefreshingReport = false;
+          if (leaderId != NodeAddress.NO_NODE
+              && term == requestedTerm
+              && round == requestedRound
+              && channel.getOwnVersion() == metadata.version()) {
+            sendReport(metadata, nowNanos);
+          } else {
+            // The parts are older than the round or the version that the report would name.
+            reportDeadlineNanos = 0;
+            pollDeadlineNanos = 0;
+          }
+        });
+  }
+
+  private void sendReport(ClusterMetadata metadata, long nowNanos) {
     NodeReport report = removeReadyViews(host.collectReport(), metadata.catalog());
     replicaCount = report.replicas().size();
     long digest = computeDigest(report);

@@ -46,7 +46,8 @@ public sealed interface FeedMessage {
    *
    * @param delayNanos the worst index watermark age among the copies that the receiver feeds, with
    *     the sender's queueing delay, capped at the budget
-   * @param acknowledgments one for each subscription at the receiver; the others have ended
+   * @param acknowledgments one for each subscription at the receiver; the others of the sending
+   *     shard have ended
    */
   record Progress(long delayNanos, List<Acknowledgment> acknowledgments) implements Upstream {}
 

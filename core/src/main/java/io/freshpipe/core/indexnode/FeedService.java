@@ -2,6 +2,7 @@ package io.freshpipe.core.indexnode;
 
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.core.view.ViewPrograms;
@@ -84,13 +85,15 @@ public final class FeedService {
           source.stages().log().getGroup().requestProof();
         }
       }
-      case FeedMessage.Progress progress -> onProgress(subscriber, progress);
+      case FeedMessage.Progress progress -> onProgress(subscriber, stamp.senderShard(), progress);
       case FeedMessage.ProofRequest request -> {
         Source source = sources.get(request.partition());
         if (source != null) {
           source.stages().log().getGroup().requestProof();
         }
       }
+      case FeedMessage.BaseRequest request
+          when !host.getShardId().ownsGroup(request.partition()) -> {}
       case FeedMessage.BaseRequest request -> {
         Source source = sources.get(request.partition());
         BaseOffer offer =
@@ -143,8 +146,9 @@ public final class FeedService {
     exporter.removeExpiredRequests(nowNanos);
   }
 
-  private void onProgress(Subscriber subscriber, FeedMessage.Progress progress) {
-    subscriber.setReportedDelay(progress.delayNanos());
+  private void onProgress(
+      Subscriber subscriber, ShardId senderShard, FeedMessage.Progress progress) {
+    subscriber.setReportedDelay(senderShard, progress.delayNanos());
     Set<Integer> partitions = new HashSet<>();
     // Catch-up is paced by these messages, so an index node that is starved gets none.
     int remainingRecords = CATCH_UP_RECORDS_PER_TICK;
@@ -157,7 +161,8 @@ public final class FeedService {
         Objects.requireNonNull(sources.get(acknowledgment.partition())).scheduleStages().run();
       }
     }
-    subscriber.removeSubscriptions(partition -> !partitions.contains(partition));
+    subscriber.removeSubscriptions(
+        partition -> senderShard.ownsGroup(partition) && !partitions.contains(partition));
     subscriber.getWorkers().startWaitingTasks();
   }
 

@@ -121,7 +121,8 @@ public final class IndexService {
           && appliedMetadata.getRecordedStart(partition).lossCount() != lossCount) {
         copies.remove(partition).delete();
       }
-      if (placement.indexCopies().getHosts().contains(nodeId)) {
+      if (host.getShardId().ownsGroup(partition)
+          && placement.indexCopies().getHosts().contains(nodeId)) {
         copies
             .computeIfAbsent(
                 partition,

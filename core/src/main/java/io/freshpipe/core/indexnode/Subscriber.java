@@ -3,6 +3,8 @@ package io.freshpipe.core.indexnode;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.processor.ProjectionWorkers;
 import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.runtime.ShardId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +25,8 @@ final class Subscriber {
   private final TreeMap<Long, Long> claims = new TreeMap<>();
   private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
   private long receivedNanos;
-  private long reportedDelayNanos;
+  // For each of the index node's shards, its last reported delay minus the instant of that report.
+  private final Map<ShardId, Long> delayOffsetsNanos = new HashMap<>();
 
   Subscriber(int nodeId, ServingHost host) {
     this.nodeId = nodeId;
@@ -81,8 +84,8 @@ final class Subscriber {
         claim == null ? Watermark.NO_PROOF : claim.getValue());
   }
 
-  void setReportedDelay(long delayNanos) {
-    reportedDelayNanos = delayNanos;
+  void setReportedDelay(ShardId shard, long delayNanos) {
+    delayOffsetsNanos.put(shard, delayNanos - receivedNanos);
   }
 
   long getSilenceNanos(long nowNanos) {
@@ -91,6 +94,12 @@ final class Subscriber {
 
   /** Returns the index node's delay. Silence counts in full, since it is never progress. */
   long computeDelayNanos(long nowNanos) {
-    return subscriptions.isEmpty() ? 0 : reportedDelayNanos + getSilenceNanos(nowNanos);
+    long worstNanos = subscriptions.isEmpty() ? 0 : getSilenceNanos(nowNanos);
+    for (Map.Entry<ShardId, Long> offset : delayOffsetsNanos.entrySet()) {
+      if (subscriptions.keySet().stream().anyMatch(offset.getKey()::ownsGroup)) {
+        worstNanos = Math.max(worstNanos, offset.getValue() + nowNanos);
+      }
+    }
+    return worstNanos;
   }
 }

@@ -4,18 +4,24 @@ import io.freshpipe.core.control.PeerGate;
 import io.freshpipe.core.transport.PeerAdmission;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.core.transport.PeerNetwork;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses the processes that {@code network} has retired, and those that {@code gate} refuses. */
-record NodeAdmission(PeerNetwork network, PeerGate gate) implements PeerAdmission {
+/** Refuses the processes that any shard has retired, and those that {@code gate} refuses. */
+record NodeAdmission(List<PeerNetwork> networks, PeerGate gate) implements PeerAdmission {
   @Override
   public PeerIdentity getIdentity() {
-    return gate.createIdentity(network.getIncarnation());
+    return gate.createIdentity(networks.getFirst().getIncarnation());
   }
 
   @Override
   public boolean isRetired(int peerId, long incarnation) {
-    return network.isRetired(peerId, incarnation);
+    for (PeerNetwork network : networks) {
+      if (network.isRetired(peerId, incarnation)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -35,7 +35,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Describes a node: its readiness, its metrics, and its report to the control plane. */
+/**
+ * Describes one shard of a node: its readiness, its metrics, and its report to the control plane.
+ */
 final class NodeMonitor {
   private final ShardContext context;
   private final NodeInfo self;
@@ -137,7 +139,10 @@ final class NodeMonitor {
 
   private Stream<ViewEntry> streamCompilingVersions() {
     return context.getCatalog().views().stream()
-        .filter(view -> context.getComposers().isCompiling(view.definition().id()));
+        .filter(
+            view ->
+                context.getShardId().hasPartitions()
+                    && context.getComposers().isCompiling(view.definition().id()));
   }
 
   NodeMetrics collectMetrics() {

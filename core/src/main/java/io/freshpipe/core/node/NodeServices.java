@@ -1,24 +1,40 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.partition.NodeLimits;
+import io.freshpipe.core.raft.WalMultiplexer;
+import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ShardWeight;
+import io.freshpipe.core.transport.PeerNetwork;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** What all shards of a node share. Any thread may use each part. */
 final class NodeServices {
   private final NodeSettings settings;
+  private final long historyNonce;
+  private final long incarnation;
   private final NetworkFaults faults;
   private final RowMemory rowMemory;
   private final HeapBudget heapBudget;
+  private final NodeLimits limits;
+  private final WalMultiplexer wal;
   private final BackgroundScheduler scheduler;
+  private final AtomicInteger partitionCount = new AtomicInteger();
   private volatile boolean isShuttingDown;
 
+  /** {@code runtime} is that of the control plane's shard. */
   NodeServices(NodeSettings settings, NodeRuntime runtime) {
     this.settings = settings;
+    historyNonce = runtime.random().nextLong();
+    incarnation = PeerNetwork.drawIncarnation(runtime.random());
     faults = new NetworkFaults(runtime.clock());
     heapBudget = new HeapBudget(settings.heapBytes());
     rowMemory = new RowMemory(settings.rowMemoryLimitBytes(), heapBudget);
+    limits = new NodeLimits(heapBudget, settings.tuning());
+    wal = new WalMultiplexer(runtime.wal());
     scheduler =
         new BackgroundScheduler(
             runtime.clock(), runtime.eventLoop(), runtime.workerWakeup(), heapBudget);
@@ -30,6 +46,18 @@ final class NodeServices {
 
   NodeSettings getSettings() {
     return settings;
+  }
+
+  LocalHistory createLocalHistory() {
+    return new LocalHistory(historyNonce);
+  }
+
+  ShardWeight createWeight() {
+    return new ShardWeight(partitionCount);
+  }
+
+  long getIncarnation() {
+    return incarnation;
   }
 
   NetworkFaults getFaults() {
@@ -44,6 +72,15 @@ final class NodeServices {
     return heapBudget;
   }
 
+  NodeLimits getLimits() {
+    return limits;
+  }
+
+  WalMultiplexer getWal() {
+    return wal;
+  }
+
+  /** Returns the scheduler of the control plane's shard. */
   BackgroundScheduler getScheduler() {
     return scheduler;
   }

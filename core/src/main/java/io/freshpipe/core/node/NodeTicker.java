@@ -3,7 +3,6 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.admission.WatermarkAggregator;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.indexnode.FeedService;
 import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.raft.RaftGroup;
@@ -37,7 +36,7 @@ final class NodeTicker {
       IndexService indexes,
       DeferredScheduler deferredScheduler,
       AdmissionController admission,
-      ControlPlane control,
+      ControlLink control,
       RoutingService routing,
       ScanService scans,
       SourceGossip sources) {}

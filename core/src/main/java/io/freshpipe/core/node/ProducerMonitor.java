@@ -6,9 +6,12 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /** Tracks the producers that were recently blocked on this node, and since when. */
@@ -30,6 +33,18 @@ final class ProducerMonitor {
 
   ProducerMonitor(NodeClock clock) {
     this.clock = clock;
+  }
+
+  /** Lists each producer of several shards once, with its longest period. */
+  static List<BlockedProducer> mergeProducers(List<BlockedProducer> producers) {
+    Map<ProducerKey, BlockedProducer> producersByKey = new LinkedHashMap<>();
+    for (BlockedProducer producer : producers) {
+      producersByKey.merge(
+          new ProducerKey(producer.protocol(), producer.name(), producer.stream()),
+          producer,
+          BinaryOperator.maxBy(Comparator.comparingLong(BlockedProducer::blockedMillis)));
+    }
+    return List.copyOf(producersByKey.values());
   }
 
   void recordBlockedProducer(BlockedProducer producer) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The groups that a node hosts. It creates and deletes them as the placement changes. */
+/** The groups that a shard hosts. It creates and deletes them as the placement changes. */
 final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
   private static final long DELETION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -127,7 +127,9 @@ final class ReplicaSet {
     if (!isMetadataCurrent) {
       isMetadataCurrent = true;
       applyPlacement();
-      IntStream.range(0, context.getPartitionCount()).forEach(orphanPartitions::add);
+      IntStream.range(0, context.getPartitionCount())
+          .filter(context.getShardId()::ownsGroup)
+          .forEach(orphanPartitions::add);
     }
     if (!orphanPartitions.isEmpty() && context.getNowNanos() >= nextDeletionNanos) {
       deleteOrphanFiles();
@@ -140,6 +142,9 @@ final class ReplicaSet {
     for (int groupId = ClusterMetadata.METADATA_GROUP;
         groupId < metadata.getPartitionCount();
         groupId++) {
+      if (!context.getShardId().ownsGroup(groupId)) {
+        continue;
+      }
       Placement placement = metadata.getPlacement(groupId);
       boolean isHost = placement.hosts().contains(nodeId);
       if (isHost && !groups.containsKey(groupId) && !deletingPartitions.contains(groupId)) {
@@ -159,9 +164,13 @@ final class ReplicaSet {
       group.setTarget(placement.target(), placement.epoch());
       group.setHosts(placement.hosts());
     }
-    context.getLimits().setReplicaCount(replicas.size());
+    if (context.getServices().getSettings().self().role() == NodeRole.REPLICA) {
+      context.getWeight().setPartitionCount(replicas.size());
+    }
     NodeEntry self = metadata.findNode(nodeId);
-    if (!metadata.hasIndexNodes() || (self != null && self.info().role() == NodeRole.REPLICA)) {
+    if (context.getShardId().hasPartitions()
+        && (!metadata.hasIndexNodes()
+            || (self != null && self.info().role() == NodeRole.REPLICA))) {
       views.applyCatalog();
     }
   }

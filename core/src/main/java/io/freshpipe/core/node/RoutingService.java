@@ -29,7 +29,7 @@ final class RoutingService {
   private static final int MAX_DELAYED_COUNT = 4096;
 
   private final ShardContext context;
-  private final ControlPlane control;
+  private final ControlLink control;
   private final ReplicaSet replicaSet;
   private final RoutingUpdates updates = new RoutingUpdates();
   private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
@@ -39,7 +39,7 @@ final class RoutingService {
 
   private record DelayedRequest(GetRouting request, Consumer<Response> reply, long arrivalNanos) {}
 
-  RoutingService(ShardContext context, ControlPlane control, ReplicaSet replicaSet) {
+  RoutingService(ShardContext context, ControlLink control, ReplicaSet replicaSet) {
     this.replicaSet = replicaSet;
     this.context = context;
     this.control = control;

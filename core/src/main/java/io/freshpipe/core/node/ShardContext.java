@@ -21,6 +21,8 @@ import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ShardId;
+import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.core.serving.AnswerComposers;
 import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.core.transport.ClusterClock;
@@ -35,6 +37,7 @@ import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +47,9 @@ final class ShardContext implements PartitionHost, ServingHost {
   private static final long READY_PROPAGATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final NodeServices services;
+  private final ShardId shardId;
+  private final ShardWeight weight;
+  private final BackgroundScheduler scheduler;
   private final LocalHistory localHistory;
   private final NodeRuntime runtime;
   private final ShardReplication replication;
@@ -65,27 +71,39 @@ final class ShardContext implements PartitionHost, ServingHost {
   private volatile @Nullable ClusterMetadata metadata;
   private long readyPropagationDeadlineNanos;
 
-  ShardContext(NodeServices services, NodeRuntime runtime) {
+  ShardContext(NodeServices services, ShardId shardId, NodeRuntime runtime) {
+    this.shardId = shardId;
+    weight = services.createWeight();
     this.services = services;
-    localHistory = new LocalHistory(runtime.random().nextLong());
+    localHistory = services.createLocalHistory();
     this.runtime = IoMeter.meterRuntime(runtime);
     NodeSettings settings = services.getSettings();
-    BackgroundScheduler scheduler = services.getScheduler();
+    scheduler =
+        shardId.hasControlPlane()
+            ? services.getScheduler()
+            : services.getScheduler().addShard(runtime.eventLoop(), weight);
     HeapBudget heapBudget = services.getHeapBudget();
-    RowMemory rowMemory = services.getRowMemory();
+    RowMemory rowMemory = services.getRowMemory().createShardMemory(weight);
     largeAnswerBudget = new LargeAnswerBudget(runtime.clock().getMonotonicNanos());
-    network = new PeerNetwork(services.getNodeId(), runtime, services.getFaults()::isPeerBlocked);
+    network =
+        new PeerNetwork(
+            services.getNodeId(),
+            services.getIncarnation(),
+            shardId,
+            runtime,
+            services.getFaults()::isPeerBlocked);
     suspensionBound = new SuspensionBound(network);
     replication = new ShardReplication(services, runtime, network);
     backlogScheduler = new BacklogScheduler(scheduler);
     projectionWorkers = new ProjectionWorkers(scheduler);
     HeapBudget.Account lookupCache = heapBudget.getAccount(HeapShare.LOOKUP_CACHE);
+    AtomicLong lookupCacheBytes = new AtomicLong();
     historyResources =
         new HistoryResources(
             scheduler,
             usedBytes -> {
-              lookupCache.setUsedBytes(usedBytes);
-              return lookupCache.computeTargetBytes();
+              lookupCache.addBytes(usedBytes - lookupCacheBytes.getAndSet(usedBytes));
+              return weight.computePart(lookupCache.computeTargetBytes());
             },
             HistoryResources.DEFAULT_MIN_FREE_BYTES,
             heapBudget.getAccount(HeapShare.HISTORY_MERGES)::computeIdleLimitBytes);
@@ -98,7 +116,16 @@ final class ShardContext implements PartitionHost, ServingHost {
             settings.tuning().deriveMergeTuning(settings.computeMaxFoldCount() / 2 + 1));
     limits =
         new ResourceLimits(
-            heapBudget, settings.tuning(), rowMemory, replication.getWal(), runtime.files());
+            services.getLimits(), weight, rowMemory, replication.getWal(), runtime.files());
+  }
+
+  @Override
+  public ShardId getShardId() {
+    return shardId;
+  }
+
+  ShardWeight getWeight() {
+    return weight;
   }
 
   NodeServices getServices() {
@@ -142,7 +169,7 @@ final class ShardContext implements PartitionHost, ServingHost {
 
   @Override
   public BackgroundScheduler getScheduler() {
-    return services.getScheduler();
+    return scheduler;
   }
 
   @Override
@@ -215,7 +242,9 @@ final class ShardContext implements PartitionHost, ServingHost {
 
     this.metadata = metadata;
     network.getClusterClock().setVoters(ClockVoters.selectVoters(metadata, getNodeId()));
-    composers.applyCatalog(metadata.catalog(), getScheduler());
+    if (shardId.hasPartitions()) {
+      composers.applyCatalog(metadata.catalog(), getScheduler());
+    }
   }
 
   @Override

@@ -41,7 +41,7 @@ final class ShardReplication implements RaftHost {
     this.services = services;
     this.runtime = runtime;
     this.network = network;
-    wal = new SharedWal(runtime.wal(), runtime.clock());
+    wal = services.getWal().openWal(runtime.clock(), runtime.eventLoop());
     catchUpBudget = new CatchUpBudget(runtime.clock().getMonotonicNanos());
   }
 

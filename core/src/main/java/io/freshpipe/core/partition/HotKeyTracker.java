@@ -2,6 +2,8 @@ package io.freshpipe.core.partition;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,21 @@ public final class HotKeyTracker {
 
   /** The busiest key of the last complete window. {@code share} is of this node's records. */
   public record Estimate(int partition, double share, double recordsPerSecond) {}
+
+  /** Returns the busiest key of several shards, with its share of all their records; or null. */
+  public static @Nullable Estimate mergeEstimates(List<Estimate> estimates) {
+    double totalRate =
+        estimates.stream().mapToDouble(each -> each.recordsPerSecond() / each.share()).sum();
+    return estimates.stream()
+        .max(Comparator.comparingDouble(Estimate::recordsPerSecond))
+        .map(
+            busiest ->
+                new Estimate(
+                    busiest.partition(),
+                    busiest.recordsPerSecond() / totalRate,
+                    busiest.recordsPerSecond()))
+        .orElse(null);
+  }
 
   /** Returns null if the last complete window had no sampled record. */
   public @Nullable Estimate findEstimate(long nowMillis) {

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * <p>Most of the capacity is released evenly over the window, and the rest is for bursts. So any
  * steady rate that fits passes, and {@link #steadyShare} of the highest such rate passes at all
  * times. Each of the node's partitions is guaranteed an equal part of that; see {@link
- * LiveAdmission}.
+ * LiveAdmission}. Thread-safe.
  */
 final class RecentIdPacer {
   static final String REASON =
@@ -43,14 +43,14 @@ final class RecentIdPacer {
   }
 
   /** Counts ids of live records that the node has stored, as a leader or as a follower. */
-  void addIds(int idCount, long nowNanos) {
+  synchronized void addIds(int idCount, long nowNanos) {
     advanceTime(nowNanos);
     countsBySecond[Math.floorMod(currentSecond, WINDOW_SECONDS)] += idCount;
     allowedCount -= idCount;
   }
 
   /** Counts ids that the node has loaded, and whose records were stored {@code ageMillis} ago. */
-  void addLoadedIds(long idCount, long ageMillis, long nowNanos) {
+  synchronized void addLoadedIds(long idCount, long ageMillis, long nowNanos) {
     advanceTime(nowNanos);
     long ageSeconds = Math.max(0, ageMillis) / 1000;
     if (ageSeconds < WINDOW_SECONDS) {
@@ -59,12 +59,12 @@ final class RecentIdPacer {
   }
 
   /** Returns the number of ids in the resend window, as of the last update. */
-  long getWindowIdCount() {
+  synchronized long getWindowIdCount() {
     return windowIdCount;
   }
 
   /** Returns the number of ids that were added in the last complete second. */
-  long getRate(long nowNanos) {
+  synchronized long getRate(long nowNanos) {
     advanceTime(nowNanos);
     return countsBySecond[Math.floorMod(currentSecond - 1, WINDOW_SECONDS)];
   }
@@ -72,7 +72,7 @@ final class RecentIdPacer {
   /**
    * Takes {@code idCount} ids from the allowance that all partitions share, if it has that many.
    */
-  boolean tryReserveIds(int idCount, long nowNanos) {
+  synchronized boolean tryReserveIds(int idCount, long nowNanos) {
     advanceTime(nowNanos);
     if (allowedCount < idCount) {
       limitingUntilNanos = nowNanos + SECOND;
@@ -89,7 +89,7 @@ final class RecentIdPacer {
   }
 
   /** Returns whether a write was not allowed within the last second. */
-  boolean isLimiting(long nowNanos) {
+  synchronized boolean isLimiting(long nowNanos) {
     return nowNanos < limitingUntilNanos;
   }
 

@@ -5,11 +5,13 @@ import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.runtime.ShardWeight;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's use of memory and disk against its limits. As usage approaches a limit, backfill stops
- * first, and live writes last. Rows never stop a live write.
+ * first, and live writes last. Rows never stop a live write. Each shard has an instance. The limits
+ * on the heap apply to their sum, since one key can take most of it.
  */
 public final class ResourceLimits {
   private static final double BACKGROUND_STOP_FRACTION = 0.85;
@@ -30,11 +32,11 @@ public final class ResourceLimits {
   private final SharedWal wal;
   private final FileStore files;
   private final LogTuning tuning;
-  private long tailBytes;
-  private long recentIdBytes;
-  private long releasableIdBytes;
+  private final HeapBudget.Account tailAccount;
+  private final ShardWeight weight;
+
   private int requestedBackfillIdCount;
-  private int replicaCount;
+
   private int overflowingPartition = -1;
   // The tail when that partition was admitted. A node can also start above its limits.
   private long overflowTailBytes = Long.MAX_VALUE;
@@ -42,20 +44,17 @@ public final class ResourceLimits {
   private boolean hasSlack;
 
   public ResourceLimits(
-      HeapBudget heapBudget,
-      LogTuning tuning,
-      RowMemory rowMemory,
-      SharedWal wal,
-      FileStore files) {
+      NodeLimits node, ShardWeight weight, RowMemory rowMemory, SharedWal wal, FileStore files) {
+    HeapBudget heapBudget = node.heapBudget;
+    this.weight = weight;
+    tailAccount = heapBudget.getAccount(HeapShare.LOG_TAIL);
     tailLimitBytes = heapBudget.getBytes(HeapShare.LOG_TAIL);
     walLimitBytes = heapBudget.getBytes(HeapShare.WAL_BACKLOG);
     overflowLimitBytes = heapBudget.getBytes(HeapShare.FOLLOWER_OVERFLOW);
     recentIdAccount = heapBudget.getAccount(HeapShare.RECENT_IDS);
     recentIdLimitBytes = recentIdAccount.getMaxBytes();
-    idPacer =
-        new RecentIdPacer(
-            (long) (recentIdLimitBytes * LIVE_STOP_FRACTION / RecentIds.BYTES_PER_ID));
-    this.tuning = tuning;
+    idPacer = node.idPacer;
+    tuning = node.tuning;
     this.rowMemory = rowMemory;
     this.wal = wal;
     this.files = files;
@@ -66,20 +65,20 @@ public final class ResourceLimits {
   }
 
   public long getTailBytes() {
-    return tailBytes;
+    return tailAccount.getUsedBytes();
   }
 
   public long getRecentIdBytes() {
-    return recentIdBytes;
+    return recentIdAccount.getUsedBytes();
   }
 
   public void setHasSlack(boolean hasSlack) {
     this.hasSlack = hasSlack;
   }
 
-  /** Returns how many live records the node stored in the last complete second. */
+  /** Returns the shard's part of the live records that the node stored in the last second. */
   public long getLiveRecordRate(long nowNanos) {
-    return idPacer.getRate(nowNanos);
+    return (long) Math.ceil(idPacer.getRate(nowNanos) * weight.getFraction());
   }
 
   /** Returns why the node is slowing live writes, or null. */
@@ -93,26 +92,25 @@ public final class ResourceLimits {
 
   /** Returns the live records a second that each partition may add whatever the others do. */
   double getGuaranteedRecordRate() {
-    return idPacer.getGuaranteedRate() / Math.max(1, replicaCount);
+    return idPacer.getGuaranteedRate() / Math.max(1, weight.getNodePartitionCount());
   }
 
   void addUsage(long tailDeltaBytes, long recentIdDeltaBytes) {
-    tailBytes += tailDeltaBytes;
-    recentIdBytes += recentIdDeltaBytes;
-    recentIdAccount.addBytes(recentIdDeltaBytes);
-    // The ids of a backfill, and the expired ones.
-    long releasableBytes =
-        Math.max(0, recentIdBytes - idPacer.getWindowIdCount() * RecentIds.BYTES_PER_ID);
-    recentIdAccount.addReleasableBytes(releasableBytes - releasableIdBytes);
-    releasableIdBytes = releasableBytes;
+    tailAccount.addBytes(tailDeltaBytes);
+    if (recentIdDeltaBytes != 0) {
+      // The rest is for the ids of a backfill, and the expired ones.
+      long liveIdBytes = idPacer.getWindowIdCount() * RecentIds.BYTES_PER_ID;
+      recentIdAccount.setReleasableBytes(
+          Math.max(0, recentIdAccount.addBytes(recentIdDeltaBytes) - liveIdBytes));
+    }
   }
 
   /** Returns whether memory pressure requires a log with this much unsealed data to seal now. */
   boolean isEarlySealDue(long unsealedBytes) {
     // The ids of a backfill can be released only once their records are sealed.
-    boolean areIdsRecalled = releasableIdBytes > 0 && recentIdAccount.isRecalled();
-    return (tailBytes > tailLimitBytes / 3 || areIdsRecalled)
-        && unsealedBytes * replicaCount >= tailBytes;
+    boolean areIdsRecalled = recentIdAccount.isRecalled();
+    return (getTailBytes() > tailLimitBytes / 3 || areIdsRecalled)
+        && unsealedBytes * weight.getNodePartitionCount() >= getTailBytes();
   }
 
   /**
@@ -120,12 +118,12 @@ public final class ResourceLimits {
    * busy, so a second one runs only when the first cannot keep up.
    */
   boolean canStartSeal() {
-    return activeSealCount < (tailBytes > tailLimitBytes / 2 ? 2 : 1);
+    return activeSealCount < (getTailBytes() > tailLimitBytes / 2 ? 2 : 1);
   }
 
   /** Returns whether {@link RecentEntries} may keep entries that are in history. */
   boolean canKeepCompactedEntries() {
-    return tailBytes <= tailLimitBytes / 2;
+    return getTailBytes() <= tailLimitBytes / 2;
   }
 
   /**
@@ -133,15 +131,11 @@ public final class ResourceLimits {
    * only in its housekeeping, so it starts below the limit at which live writes are refused.
    */
   boolean isCompactionUrgent() {
-    return tailBytes > tailLimitBytes * BACKGROUND_STOP_FRACTION;
+    return getTailBytes() > tailLimitBytes * BACKGROUND_STOP_FRACTION;
   }
 
   void addActiveSeals(int delta) {
     activeSealCount += delta;
-  }
-
-  public void setReplicaCount(int replicaCount) {
-    this.replicaCount = replicaCount;
   }
 
   /** Returns why the node admits no more writes, or null. */
@@ -161,12 +155,12 @@ public final class ResourceLimits {
    */
   boolean tryAdmitOverflow(int partition) {
     long excessBytes =
-        Math.max(0, tailBytes - tailLimitBytes)
-            + Math.max(0, wal.getPendingBytes() - walLimitBytes)
-            + Math.max(0, recentIdBytes - recentIdLimitBytes);
-    if (excessBytes < overflowLimitBytes || tailBytes < overflowTailBytes) {
+        Math.max(0, getTailBytes() - tailLimitBytes)
+            + Math.max(0, wal.getPendingBytes() - weight.computePart(walLimitBytes))
+            + Math.max(0, getRecentIdBytes() - recentIdLimitBytes);
+    if (excessBytes < overflowLimitBytes || getTailBytes() < overflowTailBytes) {
       overflowingPartition = partition;
-      overflowTailBytes = tailBytes;
+      overflowTailBytes = getTailBytes();
     }
     return overflowingPartition == partition;
   }
@@ -186,20 +180,20 @@ public final class ResourceLimits {
   }
 
   private boolean fitsBackfillIds(int idCount) {
-    return recentIdBytes + idCount * RecentIds.BYTES_PER_ID
+    return getRecentIdBytes() + idCount * RecentIds.BYTES_PER_ID
         <= Math.min(
             (long) (recentIdLimitBytes * BACKGROUND_STOP_FRACTION),
             recentIdAccount.computeTargetBytes());
   }
 
   private @Nullable String findExceededLimitAt(double fraction) {
-    if (tailBytes > tailLimitBytes * fraction) {
+    if (getTailBytes() > tailLimitBytes * fraction) {
       return "unsealed log entries have reached their memory limit; the disk is slow or full";
     }
-    if (wal.getPendingBytes() > walLimitBytes * fraction) {
+    if (wal.getPendingBytes() > weight.computePart(walLimitBytes) * fraction) {
       return "the write-ahead log is behind; the disk is slow or full";
     }
-    if (recentIdBytes > recentIdLimitBytes * fraction) {
+    if (getRecentIdBytes() > recentIdLimitBytes * fraction) {
       return "recent event ids have reached their memory limit; the event rate is too high";
     }
     return null;
@@ -216,7 +210,7 @@ public final class ResourceLimits {
     if (isUnderRecentIdMemoryPressure()) {
       return "free memory is down to the reserve for live writes";
     }
-    if (tailBytes > tailLimitBytes * 2 / 3
+    if (getTailBytes() > tailLimitBytes * 2 / 3
         || wal.getPendingBytes() > MAX_BACKFILL_WAL_BACKLOG_BYTES) {
       return "the disk is behind";
     }

@@ -82,6 +82,7 @@ final class FollowerProgress {
       stableSinceNanos = stamp.receivedNanos();
     }
     reply = newReply;
+    attachment.selectSender(stamp);
     attachment.attach();
     recordContact(stamp);
     matchIndex = Math.max(matchIndex, newReply.matchIndex());

@@ -1,9 +1,12 @@
 package io.freshpipe.core.raft;
 
+import io.freshpipe.core.runtime.ShardId;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Heartbeat}s between this node and one peer. */
+/** The {@link Heartbeat}s between this shard and one peer. */
 final class HeartbeatLink {
   /** A cold JVM or a lossy link shows in longer gaps between heartbeats. */
   private static final long MAX_STABLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -20,13 +23,26 @@ final class HeartbeatLink {
   private long answerDeadlineNanos;
   private long gapCount;
   private Heartbeat received = new Heartbeat(0, 0, 0, 0, false, false, false);
+  private final Map<ShardId, PeerShard> peerShards = new HashMap<>();
   private FrameStamp stamp;
   private long receivedCount;
-  // The first heartbeat since which no frame is known to be lost, in either direction.
+  // The first heartbeat since which no frame from the peer is known to be lost.
   private long firstLosslessCount;
   private long stableSinceNanos;
   // The last heartbeat at which this node's round trips were not far longer than the peer's.
   private long comparableLinkNanos;
+
+  /**
+   * The heartbeats of one of the peer's shards, which repeat only the messages of its own groups.
+   */
+  private static final class PeerShard {
+    long sequence;
+    long gapCount;
+    // The link's receivedCount at the last heartbeat, and at the last one that reported a loss.
+    long lastCount;
+    long firstLosslessCount;
+    @Nullable FrameStamp stamp;
+  }
 
   /**
    * One group's use of the link. While it is attached, heartbeats repeat the group's last message.
@@ -36,6 +52,12 @@ final class HeartbeatLink {
 
     private long attachedCount = DETACHED;
     private long polledCount;
+    private PeerShard sender = new PeerShard();
+
+    /** Must precede {@link #attach}, with the stamp of the same frame. */
+    void selectSender(FrameStamp messageStamp) {
+      sender = getPeerShard(messageStamp);
+    }
 
     /** Must be called for a message in the current frame, whose heartbeat is still to come. */
     void attach() {
@@ -48,7 +70,7 @@ final class HeartbeatLink {
     }
 
     boolean isAttached() {
-      return attachedCount >= firstLosslessCount;
+      return attachedCount >= Math.max(firstLosslessCount, sender.firstLosslessCount);
     }
 
     /**
@@ -57,11 +79,11 @@ final class HeartbeatLink {
      */
     @Nullable FrameStamp pollStamp(long nowNanos) {
       lastUsedNanos = nowNanos;
-      if (!isAttached() || polledCount >= receivedCount) {
+      if (!isAttached() || polledCount >= sender.lastCount) {
         return null;
       }
-      polledCount = receivedCount;
-      return stamp;
+      polledCount = sender.lastCount;
+      return sender.stamp;
     }
   }
 
@@ -95,11 +117,21 @@ final class HeartbeatLink {
    */
   boolean receiveHeartbeat(Heartbeat heartbeat, FrameStamp newStamp) {
     int ownRoundTripMillis = roundTrips.getMinMillis();
-    boolean hasGap = heartbeat.sequence() != received.sequence() + 1;
-    boolean hasLoss = hasGap || heartbeat.gapCount() != received.gapCount();
+    PeerShard sender = getPeerShard(newStamp);
+    boolean hasGap =
+        heartbeat.sequence() != sender.sequence + 1
+            || (receivedCount > 0
+                && newStamp.senderShard().shardCount() != stamp.senderShard().shardCount());
+    boolean hasLoss = hasGap || heartbeat.gapCount() != sender.gapCount;
     gapCount += hasGap ? 1 : 0;
     receivedCount++;
-    firstLosslessCount = hasLoss ? receivedCount : firstLosslessCount;
+    // All of the peer's shards see a new gapCount, so a gap detaches the groups of all.
+    firstLosslessCount = hasGap ? receivedCount : firstLosslessCount;
+    sender.firstLosslessCount = hasLoss ? receivedCount : sender.firstLosslessCount;
+    sender.sequence = heartbeat.sequence();
+    sender.gapCount = heartbeat.gapCount();
+    sender.lastCount = receivedCount;
+    sender.stamp = newStamp;
 
     long nowNanos = newStamp.receivedNanos();
     long gapNanos = nowNanos - stamp.receivedNanos();
@@ -115,6 +147,10 @@ final class HeartbeatLink {
     received = heartbeat;
     stamp = newStamp;
     return hasLoss;
+  }
+
+  private PeerShard getPeerShard(FrameStamp frameStamp) {
+    return peerShards.computeIfAbsent(frameStamp.senderShard(), _ -> new PeerShard());
   }
 
   /** Returns since when the peer has sent heartbeats promptly, and rebuilt no replica. */

@@ -612,6 +612,7 @@ public final class RaftGroup {
     if (follower == null) {
       return;
     }
+    follower.getAttachment().selectSender(stamp);
     follower.storeEntries(append, Math.max(commitIndex, storage.getStoredCommitIndex()));
     if (append.reachesAllFollowers()) {
       followersReachedNanos = stamp.echoNanos();

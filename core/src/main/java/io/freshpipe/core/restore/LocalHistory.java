@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one process knows of the cluster's history id. Its partitions and its control plane share
- * it, on the event loop.
+ * What one process knows of the cluster's history id. The control plane keeps it, and each shard
+ * has a copy.
  *
  * <p>The history is <em>open</em> once the process knows that its id was added after the last full
  * stop: it added the id, or heard from a running process whose history is open. Only then are
@@ -71,6 +71,20 @@ public final class LocalHistory {
         .removeIf(loss -> loss.getValue() != getRecordedStart(loss.getKey()).lossCount());
   }
 
+  public State getState() {
+    return new State(id, recordedStarts, isOpen, isStored, isSuperseded, isMarkedRestored);
+  }
+
+  /** Updates a shard's copy, which keeps what its own peers have reported of the same id. */
+  public void applyState(State state) {
+    isSuperseded = state.isSuperseded() || (isSuperseded && id.equals(state.id()));
+    id = state.id();
+    recordedStarts = state.recordedStarts();
+    isOpen |= state.isOpen();
+    isStored = state.isStored();
+    isMarkedRestored = state.isMarkedRestored();
+  }
+
   /** Notes the metadata version that a restart would load. */
   public void recordStoredVersion(long version) {
     isStored = version >= id.metadataVersion();
@@ -116,6 +130,15 @@ public final class LocalHistory {
     unrecordedStarts.clear();
     return report;
   }
+
+  /** What the control plane passes to the shards. */
+  public record State(
+      HistoryId id,
+      Map<Integer, RecordedStart> recordedStarts,
+      boolean isOpen,
+      boolean isStored,
+      boolean isSuperseded,
+      boolean isMarkedRestored) {}
 
   /**
    * A node's requests to the metadata leader, by partition.

@@ -3,11 +3,12 @@ package io.freshpipe.core.rowstore;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.runtime.ShardWeight;
 import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A node's off-heap pages, and the account of its row memory. It takes no lock. */
+/** A node's off-heap pages, and the account of one shard's row memory. It takes no lock. */
 public final class RowMemory implements AutoCloseable {
   public static final String CHAIN_BACKLOG_REASON = "merges of feature rows are behind";
 
@@ -24,7 +25,10 @@ public final class RowMemory implements AutoCloseable {
   /** The indexes of bases may take this fraction of the limit before leaves are evicted. */
   private static final double FULL_BASE_INDEX_FRACTION = 0.25;
 
-  private final PagePool pool = new PagePool();
+  private final PagePool pool;
+  private final ShardWeight weight;
+  private final AtomicLong shardHeapBytes = new AtomicLong();
+  private final AtomicLong shardIndexBytes = new AtomicLong();
   private final AtomicLong pageBytes = new AtomicLong();
   private final HeapBudget heapBudget;
   private final HeapBudget.Account heapBytes;
@@ -33,7 +37,7 @@ public final class RowMemory implements AutoCloseable {
   private final HeapBudget.Account chainIndexBytes;
   private final AtomicLong baseIndexBytes = new AtomicLong();
   private final HeapBudget.Account journalBytes;
-  private final long limitBytes;
+  private final long nodeLimitBytes;
   private final long maxRowBytes;
 
   /** Creates the memory of a process that has no other use for {@code javaHeapBytes}. */
@@ -41,13 +45,14 @@ public final class RowMemory implements AutoCloseable {
     this(limitBytes, new HeapBudget(javaHeapBytes));
   }
 
-  /**
-   * Creates the memory of a node.
-   *
-   * @param limitBytes the node's {@code memory_limit}
-   */
   public RowMemory(long limitBytes, HeapBudget heapBudget) {
-    this.limitBytes = limitBytes;
+    this(limitBytes, heapBudget, new PagePool(), new ShardWeight());
+  }
+
+  private RowMemory(long nodeLimitBytes, HeapBudget heapBudget, PagePool pool, ShardWeight weight) {
+    this.nodeLimitBytes = nodeLimitBytes;
+    this.pool = pool;
+    this.weight = weight;
     this.heapBudget = heapBudget;
     heapBytes = heapBudget.getAccount(HeapShare.CACHED_ROWS);
     chainIndexBytes = heapBudget.getAccount(HeapShare.CHAIN_INDEXES);
@@ -56,7 +61,12 @@ public final class RowMemory implements AutoCloseable {
         Math.clamp(heapBudget.getHeapBytes() / HEAP_BYTES_PER_ROW_BYTE, 1 << 20, 256 << 20);
   }
 
-  /** Returns the limit of cached rows now. */
+  /** Returns a shard's part of this memory. */
+  public RowMemory createShardMemory(ShardWeight shardWeight) {
+    return new RowMemory(nodeLimitBytes, heapBudget, pool, shardWeight);
+  }
+
+  /** Returns the limit of the cached rows of all shards now. Each shard must fit a maximal row. */
   long getHeapLimitBytes() {
     return Math.max(2 * maxRowBytes, heapBytes.computeTargetBytes());
   }
@@ -66,12 +76,12 @@ public final class RowMemory implements AutoCloseable {
   }
 
   public long getLimitBytes() {
-    return limitBytes;
+    return weight.computePart(nodeLimitBytes);
   }
 
   /** Returns the space for further images of bases, which may be negative. */
   long getFreeImageBytes() {
-    return (long) (limitBytes * IMAGE_FRACTION) - getUsedBytes();
+    return (long) (getLimitBytes() * IMAGE_FRACTION) - getUsedBytes();
   }
 
   /**
@@ -79,7 +89,7 @@ public final class RowMemory implements AutoCloseable {
    * more.
    */
   boolean hasSpaceForLeaves(long addedBytes) {
-    return baseIndexBytes.get() + addedBytes <= limitBytes * FULL_BASE_INDEX_FRACTION;
+    return baseIndexBytes.get() + addedBytes <= getLimitBytes() * FULL_BASE_INDEX_FRACTION;
   }
 
   /** Returns the size limit of one decoded row; see {@link RowState#isOversized}. */
@@ -99,7 +109,8 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the size of all chains above which the largest are merged. */
   long getTargetChainBytes() {
-    return Math.min(limitBytes, computeIndexableChainBytes(chainIndexBytes.computeTargetBytes()))
+    return Math.min(
+            getLimitBytes(), computeIndexableChainBytes(chainIndexBytes.computeTargetBytes()))
         / 4;
   }
 
@@ -126,21 +137,20 @@ public final class RowMemory implements AutoCloseable {
   /** Returns the size of all chains above which the largest are discarded. */
   public long getMaxChainBytes() {
     return Math.min(
-        Math.max(limitBytes, heapBudget.getHeapBytes() / 5),
+        weight.computePart(Math.max(nodeLimitBytes, heapBudget.getHeapBytes() / 5)),
         computeIndexableChainBytes(chainIndexBytes.computeLimitBytes()));
   }
 
   /**
-   * Returns the size at which the chains' key indexes would take {@code indexBytes} of heap. An
-   * index is at most about a quarter of its chains.
+   * Returns the size at which the chains' key indexes would take the shard's part of {@code
+   * indexBytes}. An index is at most about a quarter of its chains.
    */
   private long computeIndexableChainBytes(long indexBytes) {
-    double bytesPerIndexByte =
-        (double) getChainBytes() / Math.max(1, chainIndexBytes.getUsedBytes());
-    return (long) (indexBytes * Math.max(4, bytesPerIndexByte));
+    double bytesPerIndexByte = (double) getChainBytes() / Math.max(1, getIndexBytes());
+    return (long) (weight.computePart(indexBytes) * Math.max(4, bytesPerIndexByte));
   }
 
-  /** Returns {@link #getHeapBytes} as a fraction of its limit. */
+  /** Returns the heap of all shards' cached rows, as a fraction of its limit. */
   public double getHeapFraction() {
     return (double) heapBytes.getUsedBytes() / getHeapLimitBytes();
   }
@@ -156,17 +166,22 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the bytes that bases, chains and cached rows hold, on and off the heap. */
   public long getUsedBytes() {
-    return pageBytes.get() + heapBytes.getUsedBytes() + getIndexBytes();
+    return pageBytes.get() + getHeapBytes() + getIndexBytes();
   }
 
   /** Returns the part of {@link #getUsedBytes} that cached rows take on the heap. */
   public long getHeapBytes() {
+    return shardHeapBytes.get();
+  }
+
+  /** Returns the heap that the cached rows of all shards take. */
+  long getNodeHeapBytes() {
     return heapBytes.getUsedBytes();
   }
 
   /** Returns the part of {@link #getUsedBytes} that the indexes of chains take on the heap. */
   public long getIndexBytes() {
-    return chainIndexBytes.getUsedBytes();
+    return shardIndexBytes.get();
   }
 
   /** Returns the off-heap bytes taken from the operating system, including pooled pages. */
@@ -216,6 +231,7 @@ public final class RowMemory implements AutoCloseable {
   /** Accounts for the heap of the key index of chains. */
   void addChainIndexBytes(long delta) {
     chainIndexBytes.addBytes(delta);
+    shardIndexBytes.addAndGet(delta);
   }
 
   boolean hasSpaceForJournals() {
@@ -232,6 +248,7 @@ public final class RowMemory implements AutoCloseable {
     // cache.
     if (delta != 0) {
       heapBytes.addBytes(delta);
+      shardHeapBytes.addAndGet(delta);
     }
   }
 }

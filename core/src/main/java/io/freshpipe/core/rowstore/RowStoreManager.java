@@ -387,8 +387,9 @@ public final class RowStoreManager {
     long limitBytes = (long) (memory.getHeapLimitBytes() * HEAP_EVICTION_FRACTION);
     evictCachedRows(
         store -> store.isActive() ? 0 : store.getCache().getHeapBytes(),
-        memory.getHeapBytes() - limitBytes);
-    evictCachedRows(store -> store.getCache().getHeapBytes(), memory.getHeapBytes() - limitBytes);
+        memory.getNodeHeapBytes() - limitBytes);
+    evictCachedRows(
+        store -> store.getCache().getHeapBytes(), memory.getNodeHeapBytes() - limitBytes);
   }
 
   private void evictToLimit() {

@@ -32,7 +32,7 @@ public final class HeapBudget {
     private final long minBytes;
     private final long maxBytes;
     private final AtomicLong usedBytes = new AtomicLong();
-    private final AtomicLong releasableBytes = new AtomicLong();
+    private volatile long releasableBytes;
 
     private Account(HeapShare share) {
       this.share = share;
@@ -53,11 +53,9 @@ public final class HeapBudget {
       return usedBytes.addAndGet(byteCount);
     }
 
-    /**
-     * Changes the part of the usage that its owner frees on a recall. Only ids need to state it.
-     */
-    public void addReleasableBytes(long byteCount) {
-      releasableBytes.addAndGet(byteCount);
+    /** Sets the part of the usage that its owner frees on a recall. Only ids need to state it. */
+    public void setReleasableBytes(long byteCount) {
+      releasableBytes = byteCount;
     }
 
     /** Returns the limit while no other share borrows. */
@@ -87,9 +85,9 @@ public final class HeapBudget {
       return limitLoan(computeFreeBytes(false) - requests.computeLoan(requestDemandBytes));
     }
 
-    /** Returns whether a waiting request needs some of the used bytes. */
+    /** Returns whether a waiting request needs some of the releasable bytes. */
     public boolean isRecalled() {
-      return requestDemandBytes > 0 && getUsedBytes() > computeTargetBytes();
+      return requestDemandBytes > 0 && releasableBytes > 0 && getUsedBytes() > computeTargetBytes();
     }
 
     private long computeLimit(boolean countsWork) {
@@ -144,7 +142,7 @@ public final class HeapBudget {
   public long computeRecallLimitBytes() {
     Account ids = getAccount(HeapShare.RECENT_IDS);
     return requests.limitLoan(
-        unassignedBytes - ids.computeLoan(ids.getUsedBytes() - ids.releasableBytes.get()));
+        unassignedBytes - ids.computeLoan(ids.getUsedBytes() - ids.releasableBytes));
   }
 
   public long getHeapBytes() {

@@ -1,6 +1,7 @@
 package io.freshpipe.core.transport;
 
 import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -9,13 +10,15 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The exchange of frames with one peer, and the choice of its accepted incarnation.
+ * One shard's exchange of frames with one peer, and the choice of its accepted incarnation. Each of
+ * the peer's shards that overlaps this one gets all of its frames.
  *
  * <pre>
  * byte    format version
+ * ...     sender's {@link ShardId}
  * varint  sender id
  * int64   sender incarnation
- * varint  sequence number
+ * varint  sequence number among that shard's frames
  * varint  sender's monotonic clock
  * int64   sender's wall clock
  * ...     sender's {@link MetadataStamp}
@@ -36,7 +39,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * so, in an optional field of each frame's last message.
  */
 final class PeerLink {
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
   static final long NO_INCARNATION = 0;
 
   /** The tag of that field, which has no value. A message's own fields have lower tags. */
@@ -44,6 +47,7 @@ final class PeerLink {
 
   private final int peerId;
   private final long ownIncarnation;
+  private final ShardId ownShard;
   private final ByteWriter messages = new ByteWriter();
   private final Set<Long> retiredIncarnations = ConcurrentHashMap.newKeySet();
   private final ClockHistory clockHistory = new ClockHistory();
@@ -53,7 +57,8 @@ final class PeerLink {
   private long adoptedIncarnation = NO_INCARNATION;
   private long adoptedNanos;
   private long receivedEchoNanos;
-  private long receivedSequence;
+  // By the index of the peer's shard.
+  private long[] receivedSequences = new long[0];
   private long echoIncarnation = NO_INCARNATION;
   private long echoNanos;
 
@@ -74,6 +79,7 @@ final class PeerLink {
 
   /** The fields that precede a frame's messages. */
   record Header(
+      ShardId shard,
       int senderId,
       long incarnation,
       long sequence,
@@ -83,7 +89,8 @@ final class PeerLink {
       long echoIncarnation,
       long echoNanos,
       boolean needsAnswer) {
-    static Header readFrom(ByteReader reader) {
+    /** Reads the start of a frame. */
+    static ShardId readShard(ByteReader reader) {
       int version = reader.readByte();
       if (version != FORMAT_VERSION) {
         throw new MalformedDataException(
@@ -92,7 +99,12 @@ final class PeerLink {
                 + ", but this release reads "
                 + FORMAT_VERSION);
       }
+      return ShardId.readFrom(reader);
+    }
+
+    static Header readFrom(ByteReader reader) {
       return new Header(
+          readShard(reader),
           reader.readVarInt(),
           reader.readLong(),
           reader.readVarLong(),
@@ -105,7 +117,8 @@ final class PeerLink {
     }
   }
 
-  PeerLink(int peerId, long ownIncarnation) {
+  PeerLink(int peerId, long ownIncarnation, ShardId ownShard) {
+    this.ownShard = ownShard;
     this.peerId = peerId;
     this.ownIncarnation = ownIncarnation;
   }
@@ -150,6 +163,11 @@ final class PeerLink {
     return receivedEchoNanos;
   }
 
+  /** Returns the latest clock reading of the incarnation that sent the last frame. */
+  long getPeerNanos() {
+    return echoNanos;
+  }
+
   long getAdoptedIncarnation() {
     return adoptedIncarnation;
   }
@@ -173,20 +191,31 @@ final class PeerLink {
 
   Receipt receiveHeader(Header header, long nowNanos) {
     boolean isAdopted = header.incarnation() == adoptedIncarnation;
-    if (isAdopted && header.sequence() <= receivedSequence) {
+    int shardIndex = header.shard().index();
+    if (shardIndex >= receivedSequences.length) {
+      receivedSequences = Arrays.copyOf(receivedSequences, shardIndex + 1);
+    }
+    if (isAdopted && header.sequence() <= receivedSequences[shardIndex]) {
       return Receipt.IGNORED;
     }
     if (!isAdopted && isRetired(header.incarnation())) {
       return Receipt.IGNORED;
     }
+    // The frames of different shards arrive in any order.
+    echoNanos =
+        header.incarnation() == echoIncarnation
+            ? Math.max(echoNanos, header.senderNanos())
+            : header.senderNanos();
     echoIncarnation = header.incarnation();
-    echoNanos = header.senderNanos();
     if (header.echoIncarnation() != ownIncarnation
         || (!isAdopted && header.echoNanos() <= adoptedNanos)) {
       return Receipt.CHALLENGED;
     }
-    receivedSequence = header.sequence();
-    receivedEchoNanos = header.echoNanos();
+    if (!isAdopted) {
+      Arrays.fill(receivedSequences, 0);
+    }
+    receivedSequences[shardIndex] = header.sequence();
+    receivedEchoNanos = Math.max(receivedEchoNanos, header.echoNanos());
     if (isAdopted) {
       return Receipt.ACCEPTED;
     }
@@ -227,6 +256,7 @@ final class PeerLink {
     }
     ByteWriter header = new ByteWriter(64);
     header.writeByte(FORMAT_VERSION);
+    ownShard.writeTo(header);
     header.writeVarLong(ownId);
     header.writeLong(ownIncarnation);
     header.writeVarLong(++sentFrameCount);

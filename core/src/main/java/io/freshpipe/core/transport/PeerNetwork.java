@@ -4,6 +4,7 @@ import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.PeerTransport;
+import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ClockBaselines;
@@ -15,10 +16,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Coalesces all of a node's messages into one frame for each peer and flush. */
+/** Coalesces all of a shard's messages into one frame for each peer and flush. */
 public final class PeerNetwork {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
   private static final int MAX_FRAME_ENTRY_BYTES = 4 << 20;
@@ -27,6 +29,7 @@ public final class PeerNetwork {
 
   private final int nodeId;
   private final long incarnation;
+  private final ShardId shard;
   private final NodeClock clock;
   private final PeerTransport transport;
   private final IntPredicate isPeerBlocked;
@@ -58,13 +61,28 @@ public final class PeerNetwork {
     Consumer<FrameStamp> decodeMessage(PeerChannel channel, ByteReader reader);
   }
 
-  public PeerNetwork(int nodeId, NodeRuntime runtime, IntPredicate isPeerBlocked) {
+  public PeerNetwork(
+      int nodeId,
+      long incarnation,
+      ShardId shard,
+      NodeRuntime runtime,
+      IntPredicate isPeerBlocked) {
     this.nodeId = nodeId;
-    this.incarnation = runtime.random().nextLong(PeerLink.NO_INCARNATION + 1, Long.MAX_VALUE);
+    this.incarnation = incarnation;
+    this.shard = shard;
     this.clock = runtime.clock();
     this.transport = runtime.transport();
     this.isPeerBlocked = isPeerBlocked;
     this.clusterClock = new ClusterClock(clock);
+  }
+
+  /** Returns the incarnation of a new process, for all of its shards. */
+  public static long drawIncarnation(RandomGenerator random) {
+    return random.nextLong(PeerLink.NO_INCARNATION + 1, Long.MAX_VALUE);
+  }
+
+  public static ShardId readSenderShard(byte[] frame) {
+    return PeerLink.Header.readShard(new ByteReader(frame));
   }
 
   public long getIncarnation() {
@@ -257,7 +275,8 @@ public final class PeerNetwork {
         }
       }
     }
-    FrameStamp stamp = new FrameStamp(peerId, header.senderNanos(), header.echoNanos(), nowNanos);
+    FrameStamp stamp =
+        new FrameStamp(peerId, header.shard(), link.getPeerNanos(), header.echoNanos(), nowNanos);
     clusterClock.addSample(stamp, header.wallMillis());
     link.getClockHistory().addReading(stamp);
     if (link.getSuspensionDetector().recordFrame(stamp)) {
@@ -283,7 +302,7 @@ public final class PeerNetwork {
   }
 
   private PeerLink getLink(int peerId) {
-    return links.computeIfAbsent(peerId, id -> new PeerLink(id, incarnation));
+    return links.computeIfAbsent(peerId, id -> new PeerLink(id, incarnation, shard));
   }
 
   private void scheduleFrame(PeerLink link) {

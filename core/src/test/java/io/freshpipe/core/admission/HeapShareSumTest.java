@@ -91,7 +91,7 @@ class HeapShareSumTest {
     HeapReservations reservations = new HeapReservations(budget.getAccount(share));
     for (int index = 0; index < heapBytes / taskBytes; index++) {
       reservations.requestBytes(
-          new ScheduledTask<>(1, index, 0, () -> true, _ -> {}, _ -> {}), taskBytes);
+          new ScheduledTask<>(Runnable::run, 1, index, 0, () -> true, _ -> {}, _ -> {}), taskBytes);
     }
   }
 

@@ -7,43 +7,51 @@ import io.freshpipe.core.raft.LeaderEligibility;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStoreManager;
+import io.freshpipe.core.runtime.ShardId;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
 
-/** Shows the simulator's invariants what a node keeps to itself. */
+/**
+ * Shows the simulator's invariants what a node keeps to itself. State that each shard has is that
+ * of the owner of partition 0.
+ */
 public final class NodeInspector {
   private NodeInspector() {}
 
   public static boolean hasSeenNewerMetadata(Node node) {
-    return node.getContext().hasNewerMetadataSince(0);
+    return node.getShards().stream().anyMatch(shard -> shard.getContext().hasNewerMetadataSince(0));
   }
 
   public static long getClusterTimeMillis(Node node) {
-    return node.getContext().getClusterClock().getTimeMillis();
+    return getOwner(node, 0).getContext().getClusterClock().getTimeMillis();
   }
 
   public static Collection<RaftGroup> getGroups(Node node) {
-    return node.getReplicaSet().getGroups();
+    return collectFromShards(node, shard -> shard.getReplicaSet().getGroups());
   }
 
   public static Collection<IndexCopy> getIndexCopies(Node node) {
-    return node.getIndexService().getCopies();
+    return collectFromShards(node, shard -> shard.getIndexService().getCopies());
   }
 
   /** Returns the watermark of a partition's index, or null if the node has no such replica. */
   public static Watermark findIndexWatermark(Node node, int partition) {
-    Replica replica = node.getReplicaSet().findReplica(partition);
+    Replica replica = getOwner(node, partition).getReplicaSet().findReplica(partition);
     return replica == null ? null : replica.getIndexWatermark();
   }
 
-  public static String describeNode(Node node) {
+  public static String describeNode(Node node, String unreadyReason, NodeMetrics metrics) {
     StringBuilder text =
         new StringBuilder(
             "readiness "
-                + node.findUnreadyReason()
+                + unreadyReason
                 + ", metadata "
                 + (node.getMetadata() == null ? 0 : node.getMetadata().version()));
     for (RaftGroup group : getGroups(node)) {
-      Replica replica = node.getReplicaSet().findReplica(group.getGroupId());
+      Replica replica =
+          getOwner(node, group.getGroupId()).getReplicaSet().findReplica(group.getGroupId());
       text.append(
           "\n  group %d: term %d, leader %d, base %d, commit %d, last %d, %s, %s, blocked: %s"
               .formatted(
@@ -59,20 +67,22 @@ public final class NodeInspector {
                       : replica.getLog().getEligibility() + " " + replica.collectMetrics(),
                   group.getBlockedReason()));
     }
-    return text + "\n  " + node.collectMetrics().report().views();
+    return text + "\n  " + metrics.report().views();
   }
 
   public static boolean holdsAllData(Node node) {
-    return node.getReplicaSet().getReplicas().stream()
+    return collectFromShards(node, shard -> shard.getReplicaSet().getReplicas()).stream()
         .allMatch(replica -> replica.getLog().getEligibility() == LeaderEligibility.SERVING);
   }
 
   public static RaftGroup findGroup(Node node, int groupId) {
-    return node.getReplicaSet().findGroup(groupId);
+    return getOwner(node, groupId).getReplicaSet().findGroup(groupId);
   }
 
   public static long getLocallyFoldedCount(Node node, int viewId) {
-    return node.getViews().getFoldedCount(viewId);
+    return node.getShards().stream()
+        .mapToLong(shard -> shard.getViews().getFoldedCount(viewId))
+        .sum();
   }
 
   public static RowMemory getRowMemory(Node node) {
@@ -80,24 +90,44 @@ public final class NodeInspector {
   }
 
   public static RowStoreManager getRowStores(Node node) {
-    return node.getContext().getRowStores();
+    return getOwner(node, 0).getContext().getRowStores();
   }
 
   public static long getPendingWalBytes(Node node) {
-    return node.getContext().getReplication().getWal().getPendingBytes();
+    return getOwner(node, 0).getContext().getReplication().getWal().getPendingBytes();
   }
 
   public static ResourceLimits getLimits(Node node) {
-    return node.getContext().getLimits();
+    return getOwner(node, 0).getContext().getLimits();
   }
 
   /** Charges the inactive groups for {@code nanos} of event loop time, as costly expressions do. */
   public static void chargeInactiveGroups(Node node, long nanos) {
-    node.getLiveScheduler().getDeferredScheduler().getPermits().charge((double) nanos);
+    node.getShards()
+        .forEach(
+            shard ->
+                shard
+                    .getLiveScheduler()
+                    .getDeferredScheduler()
+                    .getPermits()
+                    .charge((double) nanos));
     chargeInactiveFeeds(node, nanos);
   }
 
   public static void chargeInactiveFeeds(Node node, long nanos) {
-    node.getFeedService().getInactivePermits().charge((double) nanos);
+    node.getShards()
+        .forEach(shard -> shard.getFeedService().getInactivePermits().charge((double) nanos));
+  }
+
+  static Shard getOwner(Node node, int groupId) {
+    return node.getShards()
+        .get(ShardId.selectOwnerIndex(groupId, node.getShards().getFirst().getId().shardCount()));
+  }
+
+  private static <T> Collection<T> collectFromShards(
+      Node node, Function<Shard, Collection<T>> getItems) {
+    List<T> items = new ArrayList<>();
+    node.getShards().forEach(shard -> items.addAll(getItems.apply(shard)));
+    return items;
   }
 }

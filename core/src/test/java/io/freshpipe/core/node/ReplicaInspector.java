@@ -10,13 +10,15 @@ public final class ReplicaInspector {
 
   /** Returns null if the node has no replica of {@code partition}. */
   public static Watermark findLogWatermark(Node node, int partition) {
-    Replica replica = node.getReplicaSet().findReplica(partition);
+    Replica replica =
+        NodeInspector.getOwner(node, partition).getReplicaSet().findReplica(partition);
     return replica == null ? null : replica.getLog().getMark().watermark();
   }
 
   public static NodeReport.Replica createReport(Node node, int partition) {
-    return node.getReplicaSet()
+    return NodeInspector.getOwner(node, partition)
+        .getReplicaSet()
         .findReplica(partition)
-        .createReport(node.getContext().getNowNanos(), Map.of());
+        .createReport(NodeInspector.getOwner(node, partition).getContext().getNowNanos(), Map.of());
   }
 }

@@ -6,6 +6,7 @@ import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.runtime.ShardWeight;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,12 @@ class FollowerOverflowTest {
   private final HeapBudget budget = new HeapBudget(1 << 30);
   @AutoClose private final RowMemory memory = new RowMemory(0, budget);
   private final ResourceLimits limits =
-      new ResourceLimits(budget, LogTuning.DEFAULT, memory, new SharedWal(null, null), null);
+      new ResourceLimits(
+          new NodeLimits(budget, LogTuning.DEFAULT),
+          new ShardWeight(),
+          memory,
+          new SharedWal(null, null),
+          null);
 
   @Test
   void onlyTheResendThatFillsTheAllowanceExceedsIt() {

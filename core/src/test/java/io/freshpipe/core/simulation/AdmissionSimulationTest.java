@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.node.Fault;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.SlicedTask;
@@ -112,7 +111,7 @@ class AdmissionSimulationTest {
         .anyMatch(stages -> stages.getLast().ageMillis() > stages.getFirst().ageMillis());
   }
 
-  private Node getNode(int nodeId) {
+  private SimulatedNode getNode(int nodeId) {
     return cluster.findProcess(nodeId).getNode();
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -25,7 +24,7 @@ class BlockedMoveTest {
 
     test.timeline.runFor(5 * SECOND);
 
-    Node node = machine.getProcess().getNode();
+    SimulatedNode node = machine.getProcess().getNode();
     assertThat(node.findUnreadyReason()).contains("metadata leader, node 1,");
     test.restoreLinks();
     test.waitUntil(() -> node.findUnreadyReason() == null);
@@ -49,7 +48,7 @@ class BlockedMoveTest {
 
     test.timeline.runFor(20 * SECOND);
 
-    Node leader = test.cluster.findProcess(1).getNode();
+    SimulatedNode leader = test.cluster.findProcess(1).getNode();
     NodeReport.Replica report = leader.collectMetrics().report().replicas().getFirst();
     assertThat(report.blockedReason()).isEqualTo(expectedReason);
     assertThat(report.serving()).isTrue();

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -81,7 +80,7 @@ final class CatalogProbe {
     viewExistsSinceNanos = Long.MAX_VALUE;
   }
 
-  private void sendRead(Node node, boolean isLatest) {
+  private void sendRead(SimulatedNode node, boolean isLatest) {
     byte[] key = KEY.getBytes(UTF_8);
     int partition = Partitioner.computePartition(1, key, cluster.getShape().partitionCount());
     long sentNanos = timeline.getNowNanos();
@@ -104,7 +103,7 @@ final class CatalogProbe {
   }
 
   /** Half of the writes are duplicates, which append nothing. */
-  private void sendWrite(Node node) {
+  private void sendWrite(SimulatedNode node) {
     ClusterMetadata metadata = node.getMetadata();
     StreamSchema stream = metadata == null ? null : metadata.catalog().findStream(NAME);
     if (stream == null) {

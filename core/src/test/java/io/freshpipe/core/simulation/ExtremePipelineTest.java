@@ -8,7 +8,6 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.rowstore.RowMemory;
@@ -159,7 +158,7 @@ class ExtremePipelineTest {
     assertThat(result.features().getValues()).containsEntry("payment_count", expectedCount);
   }
 
-  private Stream<Node> listNodes() {
+  private Stream<SimulatedNode> listNodes() {
     return directed.cluster.getMachines().stream().map(machine -> machine.getProcess().getNode());
   }
 

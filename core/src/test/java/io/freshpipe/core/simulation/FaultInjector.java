@@ -61,6 +61,7 @@ final class FaultInjector {
     IO_ERRORS,
     LOST_ROW_FILES,
     SHARED_CPU,
+    STALLED_SHARD,
     SLOW_STAGE,
     COSTLY_INACTIVE_GROUPS,
     SLOW_CLIENT,
@@ -206,6 +207,11 @@ final class FaultInjector {
       case LOST_ROW_FILES -> {
         restartAfter(machine, durationNanos);
         machine.getDisk().deleteRowFiles();
+      }
+      case STALLED_SHARD -> {
+        if (process != null) {
+          cluster.pickOne(process.getLoops()).stallFor(durationNanos);
+        }
       }
       case SHARED_CPU -> {
         if (process != null) {

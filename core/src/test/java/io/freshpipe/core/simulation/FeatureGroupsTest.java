@@ -9,7 +9,6 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.WorkClass;
@@ -302,7 +301,7 @@ final class FeatureGroupsTest {
     return test.cluster.getMachines().getLast();
   }
 
-  private Node getNode() {
+  private SimulatedNode getNode() {
     return getMachine().getProcess().getNode();
   }
 }

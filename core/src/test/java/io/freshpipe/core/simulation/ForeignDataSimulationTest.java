@@ -204,7 +204,7 @@ class ForeignDataSimulationTest {
         .hasMessageContaining("files from after the backup");
   }
 
-  private Node getNode(int nodeId) {
+  private SimulatedNode getNode(int nodeId) {
     return test.cluster.findProcess(nodeId).getNode();
   }
 

@@ -10,7 +10,6 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -189,7 +188,7 @@ class IndexCopyAvailabilityTest {
     return NodeInspector.findGroup(getNode(1), 0).getLeaderId();
   }
 
-  private Node getNode(int nodeId) {
+  private SimulatedNode getNode(int nodeId) {
     return fixture.cluster.findProcess(nodeId).getNode();
   }
 

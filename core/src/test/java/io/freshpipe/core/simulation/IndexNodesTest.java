@@ -17,7 +17,6 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.node.Fault;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.WorkClass;
@@ -281,7 +280,7 @@ class IndexNodesTest {
     assertThat(readNode(4).boundNanos()).isBetween(290 * MILLISECOND, 350 * MILLISECOND);
   }
 
-  private Node getNode(int nodeId) {
+  private SimulatedNode getNode(int nodeId) {
     return cluster.findProcess(nodeId).getNode();
   }
 

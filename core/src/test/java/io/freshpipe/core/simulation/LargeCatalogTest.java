@@ -7,7 +7,6 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.feature.ProgramCompiler;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -163,7 +162,7 @@ class LargeCatalogTest {
         .collect(Collectors.joining(", "));
   }
 
-  private Node getNode() {
+  private SimulatedNode getNode() {
     return test.cluster.findProcess(1).getNode();
   }
 

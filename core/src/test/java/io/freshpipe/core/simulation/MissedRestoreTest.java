@@ -132,7 +132,7 @@ class MissedRestoreTest {
         .findRefusal(peerId, getNode(peerId).getPeerAdmission().getIdentity());
   }
 
-  private Node getNode(int nodeId) {
+  private SimulatedNode getNode(int nodeId) {
     return test.cluster.findProcess(nodeId).getNode();
   }
 }

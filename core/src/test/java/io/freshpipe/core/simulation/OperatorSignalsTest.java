@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.FeatureLevels;
-import io.freshpipe.core.node.Node;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +17,7 @@ class OperatorSignalsTest {
     try (DirectedCluster fixture = new DirectedCluster(4, 1)) {
       List<Integer> hostIds = fixture.cluster.getNewestMetadata().getPlacement(0).hosts();
       List<Integer> spareIds = fixture.listNodesExcept(hostIds);
-      Node spare = fixture.cluster.findProcess(spareIds.getFirst()).getNode();
+      SimulatedNode spare = fixture.cluster.findProcess(spareIds.getFirst()).getNode();
       fixture.waitUntil(() -> spare.findUnreadyReason() == null);
 
       fixture.cutLinks(spareIds, hostIds);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.UnmigratedMetadata;
 import io.freshpipe.core.migration.CatalogMigration;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -47,7 +46,7 @@ class PendingCatalogMigrationTest {
       machine.startProcess();
       directed.timeline.runFor(5 * SECOND);
 
-      Node node = machine.getProcess().getNode();
+      SimulatedNode node = machine.getProcess().getNode();
       assertThat(node.getMetadata().catalog()).matches(CatalogMigration::isPending);
       assertThat(node.findUnreadyReason()).contains("its views");
       Request read = new Request.Read(1, 0, "card", 2, new byte[] {'c'}, 0, false, 0);

@@ -5,7 +5,6 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import java.util.List;
@@ -119,7 +118,7 @@ class RecoveryOrderTest {
     return NodeInspector.getLocallyFoldedCount(getNode(), 1);
   }
 
-  private Node getNode() {
+  private SimulatedNode getNode() {
     return follower.getProcess().getNode();
   }
 }

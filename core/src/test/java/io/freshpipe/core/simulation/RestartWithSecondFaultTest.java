@@ -37,7 +37,7 @@ class RestartWithSecondFaultTest {
   void shutdownWaitOutlastsAPauseOfTheHealthyPeer(int healthyId, int stoppingId, int failedId)
       throws TimeoutException {
     long deadlineNanos = timeline.getNowNanos() + VoterRemovalCheck.TIMEOUT.toNanos();
-    VoterRemovalCheck check = startShutdown(stoppingId, failedId);
+    SimulatedNode.RemovalCheck check = startShutdown(stoppingId, failedId);
 
     cluster.findProcess(healthyId).pause();
     assertThat(waitForRemoval(check, 700 * MILLISECOND)).isFalse();
@@ -51,7 +51,7 @@ class RestartWithSecondFaultTest {
 
   @Test
   void shutdownWaitEndsWhenTheHealthyPeerExits() {
-    VoterRemovalCheck check = startShutdown(2, 3);
+    SimulatedNode.RemovalCheck check = startShutdown(2, 3);
 
     getMachine(1).killProcess();
 
@@ -62,7 +62,7 @@ class RestartWithSecondFaultTest {
   void shutdownWaitOutlastsAPauseAtItsStart() throws TimeoutException {
     cluster.findProcess(3).pause();
     cluster.findProcess(1).pause();
-    VoterRemovalCheck check = cluster.findProcess(2).getNode().createVoterRemovalCheck();
+    SimulatedNode.RemovalCheck check = cluster.findProcess(2).getNode().createVoterRemovalCheck();
 
     boolean hasEnded = waitForRemoval(check, 700 * MILLISECOND);
     cluster.findProcess(1).resume();
@@ -113,14 +113,15 @@ class RestartWithSecondFaultTest {
   }
 
   /** Pauses {@code failedId}, and runs the first 4 s of the wait of {@code stoppingId}. */
-  private VoterRemovalCheck startShutdown(int stoppingId, int failedId) {
+  private SimulatedNode.RemovalCheck startShutdown(int stoppingId, int failedId) {
     cluster.findProcess(failedId).pause();
-    VoterRemovalCheck check = cluster.findProcess(stoppingId).getNode().createVoterRemovalCheck();
+    SimulatedNode.RemovalCheck check =
+        cluster.findProcess(stoppingId).getNode().createVoterRemovalCheck();
     assertThat(waitForRemoval(check, 4 * SECOND)).isFalse();
     return check;
   }
 
-  private boolean waitForRemoval(VoterRemovalCheck check, long timeoutNanos) {
+  private boolean waitForRemoval(SimulatedNode.RemovalCheck check, long timeoutNanos) {
     return timeline.runUntil(() -> !check.isRemovalPending(), timeoutNanos, 20 * MILLISECOND);
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.rowstore.RowStoreManager;
@@ -240,7 +239,7 @@ class RowStoreFaultTest {
     return machine.getDisk().getFiles();
   }
 
-  private Node getNode() {
+  private SimulatedNode getNode() {
     return machine.getProcess().getNode();
   }
 }

@@ -14,7 +14,6 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.FileStore;
@@ -419,7 +418,7 @@ class SharedReplayTest {
     return cluster.getMachines().get(nodeId - 1);
   }
 
-  private Node getNode(int nodeId) {
+  private SimulatedNode getNode(int nodeId) {
     return cluster.findProcess(nodeId).getNode();
   }
 

@@ -7,7 +7,9 @@ import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.WireCodec;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,24 +116,19 @@ final class SimulatedClient implements ClientTransport {
                 id,
                 () -> runOnLoop(() -> core.onDisconnected(connectionId, "connection reset")));
           }
-          process.runOnLoop(
-              () -> {
-                for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
-                  process
-                      .getNode()
-                      .onClientRequest(
-                          WireCodec.readRequest(reader),
-                          response -> {
-                            ByteWriter writer = new ByteWriter();
-                            WireCodec.writeResponse(response, writer);
-                            transmit(
-                                nodeId,
-                                id,
-                                () ->
-                                    runOnLoop(
-                                        () -> core.onFrame(connectionId, writer.toByteArray())));
-                          });
-                }
+          List<Request> requests = new ArrayList<>();
+          for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
+            requests.add(WireCodec.readRequest(reader));
+          }
+          process.submitRequests(
+              requests,
+              response -> {
+                ByteWriter writer = new ByteWriter();
+                WireCodec.writeResponse(response, writer);
+                transmit(
+                    nodeId,
+                    id,
+                    () -> runOnLoop(() -> core.onFrame(connectionId, writer.toByteArray())));
               });
         });
   }

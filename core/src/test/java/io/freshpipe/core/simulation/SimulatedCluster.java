@@ -29,6 +29,7 @@ final class SimulatedCluster implements AutoCloseable {
   private final RandomGenerator random;
   private final Shape shape;
   private final IntUnaryOperator machineNumbers;
+  private final IntUnaryOperator shardCounts;
   private final Timeline timeline = new Timeline();
   private final SimulatedNetwork network;
   private final LogObserver observer = new LogObserver(timeline);
@@ -55,6 +56,16 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** {@code machineNumbers} maps a node id to the number in its {@code machine} setting. */
   SimulatedCluster(RandomGenerator random, Shape shape, IntUnaryOperator machineNumbers) {
+    this(random, shape, machineNumbers, _ -> Integer.getInteger("shards", 1));
+  }
+
+  /** {@code shardCounts} maps a node id to its shard count, at each start. */
+  SimulatedCluster(
+      RandomGenerator random,
+      Shape shape,
+      IntUnaryOperator machineNumbers,
+      IntUnaryOperator shardCounts) {
+    this.shardCounts = shardCounts;
     this.machineNumbers = machineNumbers;
     this.random = random;
     this.shape = shape;
@@ -151,6 +162,10 @@ final class SimulatedCluster implements AutoCloseable {
   /** Returns the newest metadata that any node has. */
   ClusterMetadata getNewestMetadata() {
     return observer.getNewestMetadata();
+  }
+
+  int drawShardCount(int nodeId) {
+    return shardCounts.applyAsInt(nodeId);
   }
 
   NodeSettings createSettings(int nodeId, int workerCount) {

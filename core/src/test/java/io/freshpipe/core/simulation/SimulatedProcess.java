@@ -6,16 +6,25 @@ import io.freshpipe.core.runtime.ForwardingReader;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.core.runtime.RemoteFiles;
+import io.freshpipe.core.runtime.ShardId;
+import io.freshpipe.core.runtime.WalDevice;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.transport.NextReleaseFrames;
+import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** One incarnation of a node: the production {@link Node} on a simulated runtime. */
 final class SimulatedProcess implements PeerTransport, RemoteFiles {
@@ -26,7 +35,8 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private final Timeline timeline;
   private final SimulatedClock clock;
   private final FileStore files;
-  private final Node node;
+  private final SimulatedNode node;
+  private final List<SimulatedLoop> loops = new ArrayList<>();
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
   private final ArrayDeque<Runnable> stalledSyncs = new ArrayDeque<>();
   private PeerTraffic traffic = new PeerTraffic();
@@ -35,7 +45,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private boolean isWalStalled;
   private boolean isCpuBusy;
   private final Set<WorkClass> stalledClasses = EnumSet.noneOf(WorkClass.class);
-  private long timerDueNanos = Long.MAX_VALUE;
+  private boolean isRunningInline;
   private long workerDueNanos = Long.MAX_VALUE;
   private long lastSyncNanos;
   private long syncDurationNanos;
@@ -47,25 +57,38 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     timeline = cluster.getTimeline();
     clock = new SimulatedClock(timeline, cluster.getRandom(), machine::getWallErrorMillis);
     files = machine.openFiles();
-    NodeRuntime runtime =
-        new NodeRuntime(
-            clock,
-            new SplittableRandom(cluster.getRandom().nextLong()),
-            action -> timeline.schedule(0, () -> runOnLoop(action)),
-            this,
-            machine.getDisk().openWal(this::scheduleSync),
-            files,
-            this,
-            _ -> scheduleWorker(0));
+    WalDevice wal = machine.getDisk().openWal(this::scheduleSync);
     try {
-      node = new Node(cluster.createSettings(machine.getId(), WORKER_COUNT), runtime);
+      node =
+          new SimulatedNode(
+              this,
+              cluster.createSettings(machine.getId(), WORKER_COUNT),
+              cluster.drawShardCount(machine.getId()),
+              shard -> createRuntime(shard, wal));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     runOnLoop(() -> {});
   }
 
-  Node getNode() {
+  private NodeRuntime createRuntime(ShardId shard, WalDevice wal) {
+    loops.add(new SimulatedLoop(cluster, this, shard));
+    return new NodeRuntime(
+        clock,
+        new SplittableRandom(cluster.getRandom().nextLong()),
+        loops.getLast(),
+        this,
+        wal,
+        files,
+        this,
+        _ -> scheduleWorker(0));
+  }
+
+  List<SimulatedLoop> getLoops() {
+    return loops;
+  }
+
+  SimulatedNode getNode() {
     return node;
   }
 
@@ -132,7 +155,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   private void finishSyncs() {
     while (!isWalStalled && !machine.getDisk().isWalExhausted() && !stalledSyncs.isEmpty()) {
-      runOnLoop(stalledSyncs.removeFirst());
+      runInProcess(stalledSyncs.removeFirst());
     }
   }
 
@@ -147,26 +170,37 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     }
   }
 
-  /** Runs an action on the event loop, and then the node's duty cycle. */
+  /** Runs an action while all event loops wait, and then the duty cycle of each. */
   void runOnLoop(Runnable action) {
     runInProcess(
         () -> {
           action.run();
           cluster.getObserver().observeNode(this);
-          long dueNanos = clock.convertToTrueNanos(node.runDutyCycle()) + 1000;
-          cluster.getObserver().observeNode(this);
-          chargeQuota(CpuQuota.LOOP_STEP_NANOS);
-          if (dueNanos < timerDueNanos) {
-            timerDueNanos = dueNanos;
-            timeline.schedule(
-                dueNanos - timeline.getNowNanos(),
-                () -> {
-                  if (timerDueNanos == dueNanos) {
-                    runOnLoop(() -> timerDueNanos = Long.MAX_VALUE);
-                  }
-                });
-          }
+          loops.forEach(SimulatedLoop::runDutyCycle);
         });
+  }
+
+  /** Passes the requests of one frame to the loops of their shards. */
+  void submitRequests(List<Request> requests, Consumer<Response> reply) {
+    requests.stream()
+        .collect(Collectors.groupingBy(node::selectShard, LinkedHashMap::new, Collectors.toList()))
+        .forEach(
+            (shard, batch) ->
+                loops
+                    .get(shard.getId().index())
+                    .submitAction(
+                        () -> batch.forEach(request -> shard.onClientRequest(request, reply))));
+  }
+
+  /** Runs {@code action}, and with it all that the shards ask of each other. */
+  void runInline(Runnable action) {
+    isRunningInline = true;
+    action.run();
+    isRunningInline = false;
+  }
+
+  boolean isRunningInline() {
+    return isRunningInline;
   }
 
   @Override
@@ -197,7 +231,11 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
               SimulatedProcess peer = findPeer(nodeId);
               if (peer != null) {
                 peer.traffic.recordReceivedFrame(frame);
-                peer.runOnLoop(() -> peer.node.decodePeerFrame(frame).run());
+                int index = PeerNetwork.readSenderShard(frame).index() % peer.loops.size();
+                peer.loops
+                    .get(index)
+                    .submitAction(
+                        () -> peer.node.getShards().get(index).decodePeerFrame(frame).run());
               }
             });
   }
@@ -256,7 +294,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     return totalNanos;
   }
 
-  private void chargeQuota(long cpuNanos) {
+  void chargeQuota(long cpuNanos) {
     long throttledNanos = clock.getQuota() == null ? 0 : clock.getQuota().chargeCpuTime(cpuNanos);
     if (throttledNanos > 0) {
       occupyCpu(throttledNanos);

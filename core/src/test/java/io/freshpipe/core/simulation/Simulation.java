@@ -10,7 +10,6 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.control.Placement;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -55,8 +55,14 @@ final class Simulation {
   static Summary runScenario(Scenario scenario, long seed, Consumer<String> output) {
     RandomGenerator random = new SplittableRandom(seed);
     SimulatedCluster.Shape shape = scenario.createShape(random, seed % 5 == 0);
-    output.accept(scenario + " on " + shape);
-    try (SimulatedCluster cluster = new SimulatedCluster(random, shape)) {
+    int maxShardCount = Integer.getInteger("shards", seed % 3 == 0 ? 3 : 1);
+    output.accept(scenario + " with up to " + maxShardCount + " shards on " + shape);
+    try (SimulatedCluster cluster =
+        new SimulatedCluster(
+            random,
+            shape,
+            IntUnaryOperator.identity(),
+            _ -> maxShardCount == 1 ? 1 : 1 + random.nextInt(maxShardCount))) {
       return new Simulation(cluster, output).run(scenario);
     }
   }
@@ -132,7 +138,7 @@ final class Simulation {
 
   private boolean isHealthy(SimulatedMachine machine) {
     NodeEntry entry = cluster.getNewestMetadata().findNode(machine.getId());
-    Node node = machine.getProcess() == null ? null : machine.getProcess().getNode();
+    SimulatedNode node = machine.getProcess() == null ? null : machine.getProcess().getNode();
     return node != null
         && entry != null
         && (entry.state() == NodeState.REMOVED
@@ -173,7 +179,7 @@ final class Simulation {
                 + ": "
                 + (machine.getProcess() == null
                     ? "down"
-                    : NodeInspector.describeNode(machine.getProcess().getNode())));
+                    : machine.getProcess().getNode().describeState()));
       }
       throw new InvariantViolation("progress", "timed out waiting until " + goal);
     }

@@ -3,7 +3,6 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.node.VoterRemovalCheck;
 import io.freshpipe.core.raft.RaftGroup;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
@@ -19,7 +18,7 @@ class StoppedPairVoterTest {
   @BeforeEach
   void stopNodeBesidePausedPeer() {
     test.cluster.findProcess(3).pause();
-    VoterRemovalCheck check = stopped.getProcess().getNode().createVoterRemovalCheck();
+    SimulatedNode.RemovalCheck check = stopped.getProcess().getNode().createVoterRemovalCheck();
     test.waitUntil(() -> !check.isRemovalPending());
     stopped.killProcess();
     test.timeline.runFor(SECOND);

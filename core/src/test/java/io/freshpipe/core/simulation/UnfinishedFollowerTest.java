@@ -5,7 +5,6 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import java.util.List;
@@ -52,7 +51,7 @@ class UnfinishedFollowerTest {
 
   @Test
   void followerFinishesOnSlackAndStaysReady() {
-    Node node = follower.getNode();
+    SimulatedNode node = follower.getNode();
     assertThat(NodeInspector.getLocallyFoldedCount(node, 2)).isZero();
     assertThat(node.findUnreadyReason()).isNull();
 

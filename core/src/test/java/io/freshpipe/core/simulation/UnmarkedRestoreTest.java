@@ -8,7 +8,6 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.message.HistoryId;
@@ -387,7 +386,7 @@ class UnmarkedRestoreTest {
     return fixture.readKey(reader, session, key);
   }
 
-  private Node getNode(int nodeId) {
+  private SimulatedNode getNode(int nodeId) {
     return test.cluster.findProcess(nodeId).getNode();
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.node.VoterRemovalCheck;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.List;
@@ -111,7 +110,8 @@ class UnresponsiveVoterTest {
 
   private long measureShutdownWaitNanos(int nodeId) {
     long startNanos = timeline.getNowNanos();
-    VoterRemovalCheck check = cluster.findProcess(nodeId).getNode().createVoterRemovalCheck();
+    SimulatedNode.RemovalCheck check =
+        cluster.findProcess(nodeId).getNode().createVoterRemovalCheck();
     timeline.runUntil(() -> !check.isRemovalPending(), 30 * SECOND, 20 * MILLISECOND);
     return timeline.getNowNanos() - startNanos;
   }

@@ -7,7 +7,6 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.message.Request;
@@ -243,7 +242,7 @@ class WrongClocksTest {
         .isBetween(-100L, 100L);
   }
 
-  private Node getNode(int nodeId) {
+  private SimulatedNode getNode(int nodeId) {
     return nodes.cluster.findProcess(nodeId).getNode();
   }
 

@@ -6,6 +6,7 @@ import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.runtime.ManualClock;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.PeerTransport;
+import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.ArrayList;
@@ -45,7 +46,13 @@ class PeerHandshakeTest {
       NodeRuntime runtime =
           new NodeRuntime(
               clock, new SplittableRandom(nodeId), Runnable::run, this, null, null, null, _ -> {});
-      network = new PeerNetwork(nodeId, runtime, _ -> false);
+      network =
+          new PeerNetwork(
+              nodeId,
+              PeerNetwork.drawIncarnation(runtime.random()),
+              ShardId.SINGLE,
+              runtime,
+              _ -> false);
     }
 
     void flushTo(Endpoint peer) {

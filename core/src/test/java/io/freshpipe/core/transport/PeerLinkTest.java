@@ -3,17 +3,18 @@ package io.freshpipe.core.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.ManualClock;
+import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.core.transport.PeerLink.Receipt;
 import io.freshpipe.protocol.ByteReader;
 import org.junit.jupiter.api.Test;
 
 class PeerLinkTest {
   private final ManualClock clock = new ManualClock();
-  private final PeerLink local = new PeerLink(2, 100);
+  private final PeerLink local = new PeerLink(2, 100, ShardId.SINGLE);
 
   @Test
   void adoptsIncarnationOnlyAfterItEchoesAChallenge() {
-    PeerLink peer = new PeerLink(1, 200);
+    PeerLink peer = new PeerLink(1, 200, ShardId.SINGLE);
 
     assertThat(deliverFrame(takeFrame(peer), local)).isEqualTo(Receipt.CHALLENGED);
     assertThat(deliverFrame(takeFrame(local), peer)).isEqualTo(Receipt.ADOPTED);
@@ -34,7 +35,7 @@ class PeerLinkTest {
   }
 
   private PeerLink connectPeer(long incarnation) {
-    PeerLink peer = new PeerLink(1, incarnation);
+    PeerLink peer = new PeerLink(1, incarnation, ShardId.SINGLE);
     deliverFrame(takeFrame(peer), local);
     deliverFrame(takeFrame(local), peer);
     assertThat(deliverFrame(takeFrame(peer), local)).isEqualTo(Receipt.ADOPTED);

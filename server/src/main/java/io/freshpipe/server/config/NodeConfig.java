@@ -28,6 +28,7 @@ public record NodeConfig(
     List<NodeEndpoint> foundingNodes,
     long memoryLimitBytes,
     long diskReserveBytes,
+    int shardCount,
     boolean faultInjection,
     AdmissionPolicy admissionPolicy,
     Duration replacementDelay,

@@ -5,6 +5,7 @@ import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.runtime.ShardId;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -55,6 +56,7 @@ public final class NodeConfigFile {
           "founding_nodes",
           "memory_limit",
           "disk_reserve",
+          "shards",
           "fault_injection",
           "admission_policy",
           "replacement_delay_seconds",
@@ -172,6 +174,7 @@ public final class NodeConfigFile {
         foundingNodes,
         section.getSize("memory_limit", MIN_MEMORY_LIMIT_BYTES, getMachineMemoryBytes() / 2),
         section.getSize("disk_reserve", 0, DEFAULT_DISK_RESERVE_BYTES),
+        section.hasKey("shards") ? section.getInteger("shards", 1, ShardId.MAX_SHARD_COUNT) : 1,
         section.getFlag("fault_injection"),
         parseAdmissionPolicy(section.getString("admission_policy", "slack")),
         section.hasKey("replacement_delay_seconds")

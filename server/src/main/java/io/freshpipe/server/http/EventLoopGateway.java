@@ -31,9 +31,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Calls a node on the event loop that owns it. */
+/** Calls a node on its control loop. */
 public final class EventLoopGateway implements NodeGateway {
   private static final long LOCAL_TIMEOUT_SECONDS = 5;
 
@@ -76,23 +75,24 @@ public final class EventLoopGateway implements NodeGateway {
 
   @Override
   public CompletableFuture<Optional<String>> getUnreadyReason() {
-    return callNode(
-        LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(Optional.ofNullable(findUnreadyReason())));
+    return callNode(LOCAL_TIMEOUT_SECONDS, this::findUnreadyReason);
   }
 
   /** A load balancer must leave a node before its removal, when its peers start to refuse it. */
-  private @Nullable String findUnreadyReason() {
+  private void findUnreadyReason(Consumer<Optional<String>> reply) {
     ClusterMetadata metadata = node.getMetadata();
     NodeEntry entry = metadata == null ? null : metadata.findNode(config.getNodeId());
-    return entry != null
-            && (entry.state() == NodeState.DRAINING || entry.state() == NodeState.REMOVED)
-        ? "the node is " + entry.state() + ", and takes no new clients"
-        : node.findUnreadyReason();
+    if (entry != null
+        && (entry.state() == NodeState.DRAINING || entry.state() == NodeState.REMOVED)) {
+      reply.accept(Optional.of("the node is " + entry.state() + ", and takes no new clients"));
+    } else {
+      node.findUnreadyReason(reply);
+    }
   }
 
   @Override
   public CompletableFuture<Boolean> injectFault(Fault fault) {
-    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.injectFault(fault)));
+    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> node.injectFault(fault, reply));
   }
 
   @Override
@@ -102,7 +102,7 @@ public final class EventLoopGateway implements NodeGateway {
       return CompletableFuture.failedFuture(
           new ApiException(HttpResponseStatus.CONFLICT, damage.get()));
     }
-    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.trustDisk(isGroupSelected)));
+    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> node.trustDisk(isGroupSelected, reply));
   }
 
   @Override
@@ -124,7 +124,7 @@ public final class EventLoopGateway implements NodeGateway {
 
   @Override
   public CompletableFuture<NodeMetrics> collectMetrics() {
-    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.collectMetrics()));
+    return callNode(LOCAL_TIMEOUT_SECONDS, node::collectMetrics);
   }
 
   /**

@@ -49,16 +49,7 @@ public final class FileServer {
       return;
     }
     ChannelFuture _ = channel.closeFuture().addListener(_ -> connectionPermits.release());
-    ChannelFuture _ =
-        channel
-            .deregister()
-            .addListener(
-                _ -> {
-                  ChannelFuture _ =
-                      eventLoops
-                          .register(channel)
-                          .addListener(_ -> startServing(channel, peerId, reply));
-                });
+    Sockets.moveChannel(channel, eventLoops.next(), () -> startServing(channel, peerId, reply));
   }
 
   private void startServing(Channel channel, int peerId, PeerHello.Reply reply) {

@@ -1,13 +1,12 @@
 package io.freshpipe.server.network;
 
 import io.freshpipe.core.runtime.PeerTransport;
-import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -18,20 +17,31 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** A {@link PeerTransport} over TCP, on the node's event loop. */
+/**
+ * A {@link PeerTransport} over TCP, on a shard's event loop. Each shard index has its own
+ * connections.
+ */
 public final class NettyPeerTransport implements PeerTransport {
   static final int TICK_MILLIS = 100;
-  private static final int MAX_CONNECTION_COUNT = 8192;
+
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
-  private static final long HELLO_TIMEOUT_SECONDS = 10;
 
   private final NodeLoop loop;
   private final PeerDirectory directory;
   private final Bootstrap bootstrap;
-  private final Map<Integer, PeerSession> sessions = new HashMap<>();
+  private final int shardIndex;
+  private final Map<SessionKey, PeerSession> sessions = new HashMap<>();
   private Function<byte[], Runnable> decoder = _ -> () -> {};
 
+  private record SessionKey(int peerId, int shardIndex) {}
+
+  /** Creates the transport of a node with one shard. */
   public NettyPeerTransport(NodeLoop loop, PeerDirectory directory) {
+    this(loop, directory, 0);
+  }
+
+  NettyPeerTransport(NodeLoop loop, PeerDirectory directory, int shardIndex) {
+    this.shardIndex = shardIndex;
     this.loop = loop;
     this.directory = directory;
 
@@ -45,26 +55,22 @@ public final class NettyPeerTransport implements PeerTransport {
     RetransmissionOptions.getSupportedOptions().forEach(bootstrap::option);
   }
 
+  /** Starts receiving, and listens on the peer port of a node with one shard. */
+  public Channel bindListener(
+      InetSocketAddress address, Function<byte[], Runnable> frameDecoder, FileServer fileServer)
+      throws IOException {
+    startReceiving(frameDecoder);
+    return PeerListener.bindListener(address, List.of(this), fileServer);
+  }
+
   /**
-   * Listens on the peer port.
+   * Starts the maintenance of connections.
    *
    * @param frameDecoder returns the action that applies a frame. If it throws, the connection
    *     closes; if the action does, the node halts.
    */
-  public Channel bindListener(
-      InetSocketAddress address, Function<byte[], Runnable> frameDecoder, FileServer fileServer)
-      throws IOException {
+  void startReceiving(Function<byte[], Runnable> frameDecoder) {
     loop.getEventLoop().execute(() -> decoder = frameDecoder);
-    Channel listener =
-        Sockets.bindListener(
-            loop.getEventLoop(),
-            address,
-            Sockets.limitConnections(
-                MAX_CONNECTION_COUNT,
-                channel -> {
-                  directory.getSecurity().acceptPeerConnection(channel.pipeline());
-                  channel.pipeline().addLast(new HelloHandler(channel, fileServer));
-                }));
     Future<?> _ =
         loop.getEventLoop()
             .scheduleWithFixedDelay(
@@ -72,7 +78,6 @@ public final class NettyPeerTransport implements PeerTransport {
                 TICK_MILLIS,
                 TICK_MILLIS,
                 TimeUnit.MILLISECONDS);
-    return listener;
   }
 
   @Override
@@ -142,71 +147,18 @@ public final class NettyPeerTransport implements PeerTransport {
     return bootstrap.connect(address);
   }
 
-  private PeerSession getSession(int nodeId) {
-    return sessions.computeIfAbsent(nodeId, id -> new PeerSession(id, this));
+  EventLoop getEventLoop() {
+    return loop.getEventLoop();
   }
 
-  /** Reads the hello of an accepted connection, and hands the connection to its owner. */
-  private final class HelloHandler extends FrameHandler {
-    private final FileServer fileServer;
-    private final Future<?> timeout;
+  /** A session of another shard index than this one only receives. */
+  PeerSession getSession(int nodeId, int sessionShardIndex) {
+    return sessions.computeIfAbsent(
+        new SessionKey(nodeId, sessionShardIndex),
+        key -> new PeerSession(key.peerId(), key.shardIndex(), this));
+  }
 
-    HelloHandler(Channel channel, FileServer fileServer) {
-      super(channel);
-      this.fileServer = fileServer;
-      this.timeout =
-          channel
-              .eventLoop()
-              .schedule(this::closeConnection, HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      ChannelFuture _ = channel.closeFuture().addListener(_ -> timeout.cancel(false));
-      ConnectionLimiter.setAuthenticated(channel, channel.pipeline().get(SslHandler.class) == null);
-    }
-
-    @Override
-    int getMaxFrameBytes() {
-      return MAX_HANDSHAKE_BYTES;
-    }
-
-    @Override
-    void onFrame(byte[] payload) {
-      PeerHello hello;
-      try {
-        hello = directory.acceptHello(channel, payload);
-      } catch (MalformedDataException exception) {
-        sendLastFrame(PeerHello.encodeReply(String.valueOf(exception.getMessage())));
-        return;
-      }
-      PeerSession session = getSession(hello.sender().id());
-      String refusal = directory.findRefusal(hello.sender().id(), hello.identity());
-      if (refusal == null) {
-        refusal = session.findDuplicateRefusal(hello.identity());
-      }
-      if (refusal == null && !hello.fileTransfer() && session.needsProbe(hello)) {
-        refusal = session.probeLastProcess(hello.identity());
-      }
-      if (refusal != null) {
-        session.reportFailure(
-            "refused the process at " + hello.sender().peerAddress() + ": " + refusal);
-        sendLastFrame(directory.createRefusal(hello, refusal).encodeReply());
-        return;
-      }
-      if (!hello.fileTransfer() || !session.isNewProcess(hello.identity())) {
-        directory.updateAddress(hello.sender());
-      }
-      timeout.cancel(false);
-      ConnectionLimiter.setAuthenticated(channel, true);
-      // The dialer sends nothing before the reply, so no bytes are buffered here.
-      channel.pipeline().remove(this);
-      if (hello.fileTransfer()) {
-        fileServer.acceptConnection(channel, hello.sender().id(), directory.createAcceptance());
-        return;
-      }
-
-      PeerConnection connection = new PeerConnection(channel, session, true, hello.connectMillis());
-      connection.setIdentity(hello.identity());
-      channel.pipeline().addLast(connection);
-      connection.sendFrame(directory.createAcceptance().encodeReply());
-      session.acceptConnection(connection);
-    }
+  private PeerSession getSession(int nodeId) {
+    return getSession(nodeId, shardIndex);
   }
 }

@@ -72,7 +72,7 @@ public final class NodeLoop implements Executor {
     eventLoop.execute(() -> enqueueCallback(callback));
   }
 
-  EventLoop getEventLoop() {
+  public EventLoop getEventLoop() {
     return eventLoop;
   }
 

@@ -23,6 +23,7 @@ public final class PeerDirectory {
   private final NodeAddress self;
   private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
   private final Map<Integer, String> seedAddresses;
+  private final Map<Integer, PeerIdentity> lastIdentities = new ConcurrentHashMap<>();
   private volatile @Nullable PeerAdmission admission;
   private volatile Consumer<String> onRetired = _ -> {};
 
@@ -80,6 +81,15 @@ public final class PeerDirectory {
         && !isSeedAddress(peer);
   }
 
+  /** Returns the process of a peer with which any shard has last connected. */
+  @Nullable PeerIdentity findLastIdentity(int peerId) {
+    return lastIdentities.get(peerId);
+  }
+
+  void recordIdentity(int peerId, @Nullable PeerIdentity identity) {
+    lastIdentities.compute(peerId, (_, _) -> identity);
+  }
+
   void updateAddress(NodeAddress node) {
     peerAddresses.put(node.id(), node.peerAddress());
   }
@@ -110,6 +120,7 @@ public final class PeerDirectory {
         targetId,
         fileTransfer,
         connectMillis,
+        0,
         findIdentity());
   }
 

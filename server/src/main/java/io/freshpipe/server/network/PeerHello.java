@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -24,6 +25,7 @@ record PeerHello(
     int targetId,
     boolean fileTransfer,
     int connectMillis,
+    int shardIndex,
     @Nullable PeerIdentity identity) {
   private static final long MAGIC = 0x5245455050524646L;
   // Later versions append fields. Those of frames and files follow the feature level instead.
@@ -63,7 +65,19 @@ record PeerHello(
       int targetId,
       boolean fileTransfer,
       int connectMillis) {
-    this(clusterId, foundingDescription, sender, targetId, fileTransfer, connectMillis, null);
+    this(clusterId, foundingDescription, sender, targetId, fileTransfer, connectMillis, 0, null);
+  }
+
+  PeerHello withShardIndex(int index) {
+    return new PeerHello(
+        clusterId,
+        foundingDescription,
+        sender,
+        targetId,
+        fileTransfer,
+        connectMillis,
+        index,
+        identity);
   }
 
   static PeerHello decodeHello(byte[] payload) {
@@ -87,7 +101,17 @@ record PeerHello(
         reader.readVarInt(),
         reader.readBoolean(),
         reader.readVarInt(),
+        readShardIndex(reader),
         readIdentity(reader));
+  }
+
+  private static int readShardIndex(ByteReader reader) {
+    int index = reader.readVarInt();
+    if (index > ShardId.MAX_SHARD_COUNT) {
+      throw new MalformedDataException(
+          "shard index " + index + " exceeds the limit of " + ShardId.MAX_SHARD_COUNT);
+    }
+    return index;
   }
 
   static ByteWriter encodeReply(String refusalReason) {
@@ -109,6 +133,7 @@ record PeerHello(
     writer.writeVarLong(targetId);
     writer.writeBoolean(fileTransfer);
     writer.writeVarLong(connectMillis);
+    writer.writeVarLong(shardIndex);
     writeIdentity(identity, writer);
     return writer;
   }

@@ -18,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The connections with one peer. If both nodes dial, both send on the connection that the lower id
- * dialed, so that TCP acknowledgments travel with the replies. Owned by the event loop.
+ * The connections of one shard index with one peer. If both nodes dial, both send on the connection
+ * that the lower id dialed, so that TCP acknowledgments travel with the replies. Owned by the event
+ * loop.
  */
 final class PeerSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerSession.class);
@@ -30,13 +31,14 @@ final class PeerSession {
   private static final int DIAL_INTERVAL_TICKS = 2;
 
   private final int peerId;
+  private final int shardIndex;
   private final NettyPeerTransport transport;
   private final List<Channel> dialAttempts = new ArrayList<>();
   private final List<byte[]> queuedFrames = new ArrayList<>();
   private final ArrayDeque<String> recentFailures = new ArrayDeque<>();
   // For each new incarnation, the ticks left for the last connected process to answer a dial.
   private final Map<Long, Integer> probeTicksByIncarnation = new HashMap<>();
-  private @Nullable PeerIdentity lastIdentity;
+
   private @Nullable PeerConnection dialed;
   private @Nullable PeerConnection accepted;
   private int queuedBytes;
@@ -47,7 +49,8 @@ final class PeerSession {
   private boolean isDialedAtFormerAddress;
   private boolean isRefused;
 
-  PeerSession(int peerId, NettyPeerTransport transport) {
+  PeerSession(int peerId, int shardIndex, NettyPeerTransport transport) {
+    this.shardIndex = shardIndex;
     this.peerId = peerId;
     this.transport = transport;
   }
@@ -135,8 +138,12 @@ final class PeerSession {
         : null;
   }
 
-  /** Returns whether the last connection was with another process than {@code identity}. */
+  /**
+   * Returns whether the last connection of any shard was with another process than {@code
+   * identity}.
+   */
   boolean isNewProcess(@Nullable PeerIdentity identity) {
+    PeerIdentity lastIdentity = transport.getDirectory().findLastIdentity(peerId);
     return identity != null
         && lastIdentity != null
         && identity.incarnation() != lastIdentity.incarnation();
@@ -144,7 +151,7 @@ final class PeerSession {
 
   /** Returns whether another process than the sender may be running at the peer's known address. */
   boolean needsProbe(PeerHello hello) {
-    return lastIdentity == null
+    return transport.getDirectory().findLastIdentity(peerId) == null
         ? transport.getDirectory().mayBelongToCopy(hello.sender())
         : isNewProcess(hello.identity());
   }
@@ -175,7 +182,7 @@ final class PeerSession {
   }
 
   void onEstablished(@Nullable PeerIdentity identity) {
-    lastIdentity = identity;
+    transport.getDirectory().recordIdentity(peerId, identity);
     probeTicksByIncarnation.clear();
     streamOtherConnections(identity).forEach(PeerConnection::closeConnection);
     isRefused = false;
@@ -286,6 +293,10 @@ final class PeerSession {
     dialed = connection;
     channel.pipeline().addLast(connection);
     connection.sendFrame(
-        transport.getDirectory().createHello(peerId, false, connectMillis).encodeHello());
+        transport
+            .getDirectory()
+            .createHello(peerId, false, connectMillis)
+            .withShardIndex(shardIndex)
+            .encodeHello());
   }
 }

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -72,6 +73,31 @@ public final class Sockets {
         ChannelFuture _ = channel.close();
       }
     };
+  }
+
+  /**
+   * Moves {@code channel} from the calling loop to {@code target}, and runs {@code onMoved} there.
+   */
+  static void moveChannel(Channel channel, EventLoop target, Runnable onMoved) {
+    if (target.inEventLoop()) {
+      onMoved.run();
+      return;
+    }
+    var _ =
+        channel
+            .deregister()
+            .addListener(
+                _ -> {
+                  var _ =
+                      target
+                          .register(channel)
+                          .addListener(
+                              registration -> {
+                                if (registration.isSuccess()) {
+                                  onMoved.run();
+                                }
+                              });
+                });
   }
 
   static Class<? extends SocketChannel> getSocketChannelClass() {

@@ -13,6 +13,7 @@ import io.freshpipe.server.kafka.KafkaBackend;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,8 @@ public final class TopicReaders {
   private final Map<ReaderId, RunningReader> readers = new ConcurrentHashMap<>();
   private List<ReaderAssignment> assignments = List.of();
   private long metadataVersion;
+  private Set<Integer> ledGroupIds = Set.of();
+  private boolean isQueryPending;
   private long updateNanos = System.nanoTime();
 
   /**
@@ -66,8 +69,18 @@ public final class TopicReaders {
       return;
     }
     updateNanos = System.nanoTime();
+    if (!isQueryPending) {
+      isQueryPending = true;
+      services
+          .node()
+          .listLedGroupIds(
+              groupIds -> {
+                isQueryPending = false;
+                ledGroupIds = Set.copyOf(groupIds);
+              });
+    }
     for (ReaderAssignment assignment : assignments) {
-      if (services.node().isPartitionLeader(assignment.anchorPartition())) {
+      if (ledGroupIds.contains(assignment.anchorPartition())) {
         runAssignment(assignment.stream(), assignment.part());
       }
     }

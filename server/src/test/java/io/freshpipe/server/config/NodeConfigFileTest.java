@@ -35,6 +35,7 @@ class NodeConfigFileTest {
                 List.of(),
                 NodeConfigFile.getMachineMemoryBytes() / 2,
                 512L << 20,
+                1,
                 false,
                 AdmissionPolicy.SLACK,
                 Duration.ofMinutes(10),
@@ -74,6 +75,7 @@ class NodeConfigFileTest {
         zone: east
         memory_limit: 3GiB
         disk_reserve: 0B
+        shards: 3
         fault_injection: true
         admission_policy: static-rate
         replacement_delay_seconds: 5
@@ -93,6 +95,7 @@ class NodeConfigFileTest {
                 List.of(endpoint),
                 3L << 30,
                 0,
+                3,
                 true,
                 AdmissionPolicy.STATIC_RATE,
                 Duration.ofSeconds(5),

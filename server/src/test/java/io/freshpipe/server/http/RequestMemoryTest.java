@@ -100,7 +100,7 @@ class RequestMemoryTest {
   void requestNearTheLimitRecallsTheHeapOfResidentData(HeapShare share) {
     HeapBudget.Account resident = budget.getAccount(share);
     resident.setUsedBytes(resident.getMaxBytes());
-    resident.addReleasableBytes(resident.getMaxBytes());
+    resident.setReleasableBytes(resident.getMaxBytes());
     long requestBytes = halfShareBytes * 2 * 9 / 10;
 
     TestRequest large = new TestRequest(requestBytes, requestBytes);

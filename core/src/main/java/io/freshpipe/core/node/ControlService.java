@@ -1,0 +1,179 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.ControlHost;
+import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.control.PeerGate;
+import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.restore.LocalHistory;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.transport.MetadataStamp;
+import io.freshpipe.core.transport.PeerChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the {@link ControlPlane} on the loop of shard 0, and publishes its state to all shards. */
+final class ControlService implements ControlHost {
+  private final ShardSet shards;
+  private final Executor eventLoop;
+  private final long memoryLimitBytes;
+  private final LocalHistory localHistory;
+  private final ControlPlane plane;
+  private volatile ControlState state;
+  private @Nullable ClusterMetadata metadata;
+  private List<ClusterMetadata> earlierMetadata = List.of();
+  private long confirmationRoundCount;
+  // The last results of the other shards.
+  private List<NodeReport> otherReports = List.of();
+  private long otherStateHash;
+  private boolean isHashPending;
+
+  /** Loads the cached metadata, blocking. {@code shards} may still be empty. */
+  ControlService(NodeServices services, NodeRuntime runtime, ShardSet shards) {
+    NodeSettings settings = services.getSettings();
+    this.shards = shards;
+    eventLoop = runtime.eventLoop();
+    memoryLimitBytes = settings.rowMemoryLimitBytes();
+    localHistory = services.createLocalHistory();
+    plane =
+        new ControlPlane(
+            settings.self(),
+            settings.clusterId(),
+            settings.seedIds(),
+            runtime,
+            services.getScheduler(),
+            this,
+            Duration.ofMillis(settings.replacementDelayMillis()));
+    metadata = plane.getMetadata();
+    state = createState();
+  }
+
+  /** Any thread may call this. */
+  ControlState getState() {
+    return state;
+  }
+
+  /** Any thread may call this. */
+  Executor getEventLoop() {
+    return eventLoop;
+  }
+
+  /** Any thread may call this. */
+  PeerGate getPeerGate() {
+    return plane.getPeerGate();
+  }
+
+  ControlPlane getPlane() {
+    return plane;
+  }
+
+  void onTick() {
+    plane.onTick();
+    publishState();
+  }
+
+  void onMessage(int senderId, byte[] payload) {
+    plane.onMessage(senderId, payload);
+    publishState();
+  }
+
+  void onPeerMetadata(FrameStamp frame, MetadataStamp stamp) {
+    plane.onPeerMetadata(frame.senderId(), stamp, frame.hasRecentEcho());
+    publishState();
+  }
+
+  @Override
+  public void sendControlMessage(int nodeId, byte[] payload) {
+    shards
+        .getControlShard()
+        .getContext()
+        .getNetwork()
+        .beginMessage(nodeId, PeerChannel.CONTROL)
+        .writeBytes(payload);
+  }
+
+  @Override
+  public void onMetadataChanged(ClusterMetadata newMetadata) {
+    metadata = newMetadata;
+    earlierMetadata = plane.listEarlierMetadata();
+    publishState();
+  }
+
+  @Override
+  public void onConfirmationRound() {
+    confirmationRoundCount++;
+    publishState();
+  }
+
+  @Override
+  public long getTrustedTimeMillis() {
+    return shards.getControlShard().getContext().getTrustedTimeMillis();
+  }
+
+  @Override
+  public @Nullable RaftGroup getMetadataGroup() {
+    return shards.getControlShard().getReplicaSet().findGroup(ClusterMetadata.METADATA_GROUP);
+  }
+
+  @Override
+  public LocalHistory getLocalHistory() {
+    return localHistory;
+  }
+
+  /** The part of the other shards is from the previous call. */
+  @Override
+  public long computeStateHash() {
+    if (!isHashPending) {
+      isHashPending = true;
+      shards.queryOtherShards(
+          shard -> shard.getMonitor().computeStateHash(),
+          hashes -> {
+            isHashPending = false;
+            otherStateHash = hashes.stream().mapToLong(Long::longValue).sum();
+          });
+    }
+    return shards.getControlShard().getMonitor().computeStateHash() + otherStateHash;
+  }
+
+  @Override
+  public void refreshReport(Runnable onRefreshed) {
+    shards.queryOtherShards(
+        shard -> shard.getMonitor().createReport(),
+        reports -> {
+          otherReports = reports;
+          onRefreshed.run();
+        });
+  }
+
+  @Override
+  public NodeReport collectReport() {
+    List<NodeReport> reports = new ArrayList<>(otherReports);
+    reports.addFirst(shards.getControlShard().getMonitor().createReport());
+    return ShardReports.mergeReports(reports, memoryLimitBytes);
+  }
+
+  private void publishState() {
+    ControlState current = createState();
+    if (!current.equals(state)) {
+      state = current;
+      shards.getControlShard().applyControlState();
+    }
+  }
+
+  private ControlState createState() {
+    return new ControlState(
+        metadata,
+        earlierMetadata,
+        localHistory.getState(),
+        plane.isSynchronized(),
+        plane.hasLeaderContact(),
+        plane.findAddressProblem(),
+        plane.getReplayTotals(),
+        confirmationRoundCount);
+  }
+}

@@ -1,0 +1,525 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.admission.AdmissionController;
+import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.freshness.StageGate;
+import io.freshpipe.core.indexnode.FeedMessage;
+import io.freshpipe.core.indexnode.FeedMessageCodec;
+import io.freshpipe.core.indexnode.FeedService;
+import io.freshpipe.core.indexnode.IndexCopy;
+import io.freshpipe.core.indexnode.IndexService;
+import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.raft.Heartbeat;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.raft.RaftMessage;
+import io.freshpipe.core.raft.RaftMessageCodec;
+import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ShardId;
+import io.freshpipe.core.scan.ScanService;
+import io.freshpipe.core.transport.MetadataStamp;
+import io.freshpipe.core.transport.PeerChannel;
+import io.freshpipe.core.transport.PeerNetwork;
+import io.freshpipe.core.view.BuildStatus;
+import io.freshpipe.core.view.ViewManager;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Stage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One event loop's part of a {@link Node}: the groups of its {@link ShardId}, with their own peer
+ * links, WAL batches and rows. That loop calls every method, unless it says otherwise.
+ */
+public final class Shard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
+
+  private final ShardContext context;
+  private final LiveScheduler liveScheduler;
+  private final ViewManager views;
+  private final FeedService feeds;
+  private final IndexService indexes;
+  private final NodeRole role;
+  private final ReplicaSet replicaSet;
+  private final AdmissionController admission;
+  private final ShardSet shards;
+  private final ControlService controlService;
+  private final ControlLink control;
+  private final RoutingService routing;
+  private final SourceGossip sources;
+  private final SequenceTable sequences = new SequenceTable();
+  private final PeerNetwork.Receiver receiver = new FrameReceiver();
+  private final NodeMonitor monitor;
+  private final CyclePacer pacer;
+  private final CommitPoller commitPoller;
+  private final NodeTicker ticker;
+  private final ScanService scans;
+
+  Shard(ShardContext context, ShardSet shards, ControlService controlService) throws IOException {
+    this.context = context;
+    this.shards = shards;
+    this.controlService = controlService;
+    NodeSettings settings = context.getServices().getSettings();
+    NodeRuntime runtime = context.getRuntime();
+    sources = new SourceGossip(context);
+    liveScheduler =
+        new LiveScheduler(
+            runtime.clock(),
+            runtime.stageRunner(),
+            settings.admissionPolicy() == AdmissionPolicy.NONE ? context.getScheduler() : null);
+    views = new ViewManager(context, this::sendBuildStatus, settings.computeMaxFoldCount());
+    feeds = new FeedService(context, views);
+    indexes =
+        new IndexService(context, views.getPrograms(), source -> new ReadQueue(context, source));
+    role = settings.self().role();
+    replicaSet = new ReplicaSet(context, views, feeds, liveScheduler);
+    admission =
+        new AdmissionController(
+            settings.admissionPolicy(), context.getScheduler(), settings.workerCount());
+    monitor =
+        new NodeMonitor(
+            context,
+            settings.self(),
+            replicaSet,
+            views,
+            indexes,
+            admission,
+            this::listRejectedUsages);
+    control = new ControlLink(controlService, context, this::applyMetadata);
+    routing = new RoutingService(context, control, replicaSet);
+
+    pacer = new CyclePacer(context.getNowNanos());
+    scans =
+        new ScanService(
+            context,
+            views.getPrograms(),
+            context.getServices().getHeapBudget(),
+            context.getRowStores().getMemory().getMaxRowBytes());
+    ticker =
+        new NodeTicker(
+            context,
+            pacer,
+            new NodeTicker.Components(
+                replicaSet,
+                views,
+                feeds,
+                indexes,
+                liveScheduler.getDeferredScheduler(),
+                admission,
+                control,
+                routing,
+                scans,
+                sources));
+    commitPoller = new CommitPoller(context, replicaSet, pacer);
+  }
+
+  /** Any thread may call this. */
+  public ShardId getId() {
+    return context.getShardId();
+  }
+
+  /**
+   * Decodes a peer's frame, and returns the action that applies it in every shard that overlaps its
+   * sender. A sender's frames must all arrive at one shard. Decoding changes no state, so the node
+   * can continue after a {@link MalformedDataException}.
+   */
+  public Runnable decodePeerFrame(byte[] frame) {
+    ShardId sender = PeerNetwork.readSenderShard(frame);
+    Runnable ownAction =
+        sender.overlaps(getId()) ? context.getNetwork().decodeFrame(frame, receiver) : () -> {};
+    return () -> {
+      for (Shard shard : shards.getShards()) {
+        if (!shard.equals(this) && sender.overlaps(shard.getId())) {
+          shard.submitAction(() -> shard.applyForwardedFrame(frame));
+        }
+      }
+      control.applyState();
+      ownAction.run();
+    };
+  }
+
+  /** Serves a request for which {@link Node#selectShard} has returned this shard. */
+  public void onClientRequest(Request request, Consumer<Response> reply) {
+    control.applyState();
+    if (request instanceof Request.Read
+        || (request instanceof Request.Write write && !write.backfill())) {
+      admission.recordLiveRequest();
+    }
+    Response refusal = ForeignRequests.findRefusal(context, request);
+    if (refusal != null) {
+      reply.accept(refusal);
+      return;
+    }
+    if (indexes.tryHandleRequest(request, reply)) {
+      return;
+    }
+    switch (request) {
+      case Request.GetRouting getRouting -> routing.onRequest(getRouting, reply);
+      case Request.ReadClock read -> reply.accept(ClockCheck.readClock(context, read.requestId()));
+      case Request.ReportSource report -> onSourceReport(report, reply);
+      case Request.ListRejected list ->
+          withReplica(
+              list, list.partition(), reply, replica -> replica.listRejectedRecords(list, reply));
+      case Request.Scan scan ->
+          withReplica(
+              scan,
+              scan.partition(),
+              reply,
+              replica -> reply.accept(scans.pollScan(scan, replica.getLog())));
+      case Request.AdvanceSequence advance ->
+          reply.accept(
+              new Response.SequencePosition(
+                  advance.requestId(),
+                  sequences.advanceSequence(advance.sequence(), advance.position())));
+      case Request.Write write ->
+          withReplica(
+              write,
+              write.partition(),
+              reply,
+              replica ->
+                  replica.submitWrite(write, monitor.getProducers().observeWrite(write, reply)));
+      case Request.Read read ->
+          withReplica(
+              read,
+              read.partition(),
+              reply,
+              replica -> {
+                replica.submitRead(read, reply);
+                if (read.latest()) {
+                  commitPoller.requestPoll(replica);
+                }
+              });
+      case Request.Inspect inspect ->
+          withReplica(
+              inspect,
+              inspect.partition(),
+              reply,
+              replica ->
+                  reply.accept(
+                      new Response.ReplicaStatus(
+                          inspect.requestId(),
+                          replica.getGroup().getLeaderId(),
+                          replica.getGroup().getTerm(),
+                          replica.findBlockedReason(),
+                          replica.describeWatermarks(context.getNowNanos()))));
+    }
+  }
+
+  /** Does the work that is due, and returns the monotonic time by which to call it again. */
+  public long runDutyCycle() {
+    control.applyState();
+    long nowNanos = context.getNowNanos();
+    commitPoller.startDuePoll(nowNanos);
+    routing.completeConfirmations(nowNanos);
+    boolean hasTickSteps = ticker.runSlice(nowNanos);
+    if (pacer.canStartFlush(nowNanos) && context.getReplication().hasUnflushedWork()) {
+      pacer.startFlush(nowNanos);
+      context.getReplication().writeWalBatch();
+    }
+    if (pacer.isSendDue(
+        context.getReplication().getWal().getLatency().getPendingBatchCount(), nowNanos)) {
+      pacer.finishFlush(context.sendFrames(), context.getLimits().getLiveRecordRate(nowNanos));
+    }
+    boolean hasBackfill = context.getBackfillScheduler().runNextAppend();
+    if (liveScheduler.runCycle() || hasTickSteps || hasBackfill) {
+      return nowNanos;
+    }
+    return Math.min(
+        commitPoller.getDeadlineNanos(),
+        pacer.getNextDeadlineNanos(context.getReplication().hasUnflushedWork()));
+  }
+
+  /** Applies the cached metadata, once the WAL's groups are open. It blocks. */
+  void finishRecovery() throws IOException {
+    ClusterMetadata metadata = controlService.getState().metadata();
+    if (metadata != null) {
+      deleteUnassignedBases(metadata.catalog().nextViewId());
+    }
+    control.applyState();
+  }
+
+  /** Runs {@code action} on this shard's loop. Any thread may call this. */
+  void submitAction(Runnable action) {
+    context
+        .getRuntime()
+        .eventLoop()
+        .execute(
+            () -> {
+              control.applyState();
+              action.run();
+            });
+  }
+
+  void applyControlState() {
+    control.applyState();
+  }
+
+  RoutingService getRouting() {
+    return routing;
+  }
+
+  NodeMonitor getMonitor() {
+    return monitor;
+  }
+
+  /** Returns whether the shard has a stage that {@code fault} selects. */
+  boolean slowStages(Fault.SlowStage fault) {
+    List<StageGate<?>> gates =
+        findGates(
+            fault.stage(),
+            partition -> fault.partition() == null || fault.partition() == partition);
+    long endNanos = context.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(fault.durationMillis());
+    gates.forEach(
+        gate -> gate.injectDelay(TimeUnit.MILLISECONDS.toNanos(fault.delayMillis()), endNanos));
+    return !gates.isEmpty();
+  }
+
+  /** See {@link Node#trustDisk}. */
+  List<Integer> trustDisk(IntPredicate isGroupSelected) {
+    List<Integer> groupIds = new ArrayList<>();
+    for (RaftGroup group : replicaSet.getGroups()) {
+      if (isGroupSelected.test(group.getGroupId()) && group.trustDisk()) {
+        if (group.getGroupId() != ClusterMetadata.METADATA_GROUP) {
+          control.reportLoss(group.getGroupId());
+        }
+        groupIds.add(group.getGroupId());
+      }
+    }
+    return groupIds;
+  }
+
+  boolean isNeededByWarmingPeer() {
+    long nowNanos = context.getNowNanos();
+    return context.getLimits().getLiveRecordRate(nowNanos) > 0
+        && context.getReplication().getHeartbeats().hasWarmingPeer(nowNanos);
+  }
+
+  List<Integer> listLedGroupIds() {
+    return replicaSet.getGroups().stream()
+        .filter(RaftGroup::isLeader)
+        .map(RaftGroup::getGroupId)
+        .toList();
+  }
+
+  IndexService getIndexService() {
+    return indexes;
+  }
+
+  FeedService getFeedService() {
+    return feeds;
+  }
+
+  ShardContext getContext() {
+    return context;
+  }
+
+  ReplicaSet getReplicaSet() {
+    return replicaSet;
+  }
+
+  LiveScheduler getLiveScheduler() {
+    return liveScheduler;
+  }
+
+  ViewManager getViews() {
+    return views;
+  }
+
+  private List<RejectedStore.Usage> listRejectedUsages() {
+    return controlService.getPlane().getRejectedRecords().listUsages();
+  }
+
+  private void applyForwardedFrame(byte[] frame) {
+    Runnable action;
+    try {
+      action = context.getNetwork().decodeFrame(frame, receiver);
+    } catch (MalformedDataException exception) {
+      LOGGER.warn("Dropped a malformed peer frame: {}", exception.getMessage());
+      return;
+    }
+    action.run();
+  }
+
+  /** Each shard proves and spreads claims by itself, so all get the report. */
+  private void onSourceReport(Request.ReportSource report, Consumer<Response> reply) {
+    for (Shard shard : shards.getShards()) {
+      if (!shard.equals(this)) {
+        shard.submitAction(() -> shard.sources.getReports().onReport(report, _ -> {}));
+      }
+    }
+    sources.getReports().onReport(report, reply);
+  }
+
+  private void sendBuildStatus(int peerId, BuildStatus status) {
+    status.writeTo(context.getNetwork().beginMessage(peerId, PeerChannel.BUILD));
+  }
+
+  private List<StageGate<?>> findGates(Stage stage, IntPredicate isPartitionSelected) {
+    List<StageGate<?>> gates = new ArrayList<>();
+    for (Replica replica : replicaSet.getReplicas()) {
+      if (isPartitionSelected.test(replica.getGroup().getGroupId())) {
+        gates.add(replica.getGate(stage));
+      }
+    }
+    for (IndexCopy copy : indexes.getCopies()) {
+      if (stage == Stage.INDEX && isPartitionSelected.test(copy.partition())) {
+        gates.add(copy.index().getGate());
+      }
+    }
+    return gates;
+  }
+
+  private void applyMetadata(ClusterMetadata metadata) {
+    context.setMetadata(metadata);
+    replicaSet.applyPlacement();
+    if (role == NodeRole.INDEX && getId().hasPartitions()) {
+      indexes.applyMetadata(metadata);
+      context.getWeight().setPartitionCount(indexes.getCopies().size());
+    }
+
+    List<Integer> peerIds =
+        Stream.concat(
+                replicaSet.findPeerIds().stream(),
+                metadata.findFeedPeerIds(context.getNodeId()).stream())
+            .toList();
+    context.getNetwork().setPartitionPeers(peerIds);
+    sources.selectPeers(metadata, peerIds.isEmpty() ? findFallbackPeerIds(metadata) : peerIds);
+  }
+
+  /** A shard with no group uses the peers of another, or else the voters of the metadata group. */
+  private List<Integer> findFallbackPeerIds(ClusterMetadata metadata) {
+    int nodeId = context.getNodeId();
+    return metadata.partitions().stream()
+        .filter(placement -> placement.hosts().contains(nodeId))
+        .findFirst()
+        .orElse(metadata.metadataPlacement())
+        .target()
+        .stream()
+        .filter(id -> id != nodeId)
+        .toList();
+  }
+
+  /**
+   * A restore can have discarded the groups with these ids, which the catalog then assigns again.
+   */
+  private void deleteUnassignedBases(int nextViewId) throws IOException {
+    for (Replica replica : replicaSet.getReplicas()) {
+      BaseDirectory.forReplica(context.getRuntime().files(), replica.getGroup().getGroupId())
+          .createDeletion(file -> file.programId() >= nextViewId)
+          .runSlice();
+    }
+  }
+
+  private void withReplica(
+      Request request, int partition, Consumer<Response> reply, Consumer<Replica> action) {
+    Replica replica = replicaSet.findReplica(partition);
+    if (replica == null) {
+      reply.accept(
+          context.createFailure(
+              request,
+              ErrorCode.NOT_REPLICA,
+              "node " + context.getNodeId() + " has no replica of partition " + partition));
+    } else {
+      pacer.recordActivity();
+      action.accept(replica);
+    }
+  }
+
+  private final class FrameReceiver implements PeerNetwork.Receiver {
+    @Override
+    public boolean admitFrame(int peerId, MetadataStamp metadata) {
+      return controlService.getPeerGate().admitFrame(peerId, metadata);
+    }
+
+    @Override
+    public void onPeerRestarted(int peerId) {
+      replicaSet.getGroups().forEach(group -> group.onPeerRestarted(peerId));
+      feeds.onPeerRestarted(peerId);
+      indexes.onPeerRestarted(peerId);
+    }
+
+    @Override
+    public void onIncarnationConflict(int peerId) {
+      for (RaftGroup group : replicaSet.getGroups()) {
+        if (group.getHostPeerIds().contains(peerId)
+            || group.getMembership().getMembers().contains(peerId)) {
+          group.repeatRestartRule();
+        }
+      }
+    }
+
+    @Override
+    public void onPeerMetadata(FrameStamp stamp, MetadataStamp metadata) {
+      context
+          .getPeerVersions()
+          .recordFrame(stamp, metadata.version(), context.getMetadataVersion());
+      control.onPeerMetadata(stamp, metadata);
+    }
+
+    @Override
+    public Consumer<FrameStamp> decodeMessage(PeerChannel channel, ByteReader reader) {
+      return switch (channel) {
+        case REPLICATION -> {
+          long groupId = reader.readSignedVarLong();
+          if (groupId != (int) groupId) {
+            throw new MalformedDataException("group id " + groupId + " is outside the int range");
+          }
+          RaftMessage message = RaftMessageCodec.readMessage(reader);
+          yield stamp -> {
+            if (groupId == ClusterMetadata.METADATA_GROUP && getId().hasControlPlane()) {
+              controlService.getPlane().recordMetadataReplica(stamp.senderId());
+            }
+            RaftGroup group = replicaSet.findGroup((int) groupId);
+            // An old disk may have lost a command too, so the metadata must precede a report.
+            boolean isReportEarly =
+                message instanceof RaftMessage.Report
+                    && context.hasNewerMetadataSince(stamp.receivedNanos());
+            if (group != null && !isReportEarly) {
+              group.onMessage(message, stamp);
+            }
+          };
+        }
+        case FEED ->
+            switch (FeedMessageCodec.readMessage(reader, context.getUpdatePool())) {
+              case FeedMessage.Upstream message ->
+                  stamp -> feeds.onMessage(message, stamp, admission.getThrottleReason());
+              case FeedMessage.Downstream message -> stamp -> indexes.onMessage(message, stamp);
+            };
+        case HEARTBEAT -> {
+          Heartbeat heartbeat = Heartbeat.readFrom(reader);
+          yield stamp -> context.getReplication().getHeartbeats().onHeartbeat(heartbeat, stamp);
+        }
+        case CLUSTER_TIME -> context.getClusterClock().decodeTime(reader);
+        case COMMIT_POLL -> commitPoller.decodePoll(reader);
+        case COMMIT_REPORTS -> commitPoller.decodeReports(reader);
+        case BUILD -> {
+          BuildStatus status = BuildStatus.readFrom(reader);
+          yield stamp -> views.onBuildStatus(stamp.senderId(), status);
+        }
+        case SOURCE -> sources.decodeClaim(reader);
+        case CONTROL -> {
+          byte[] payload = reader.readBytes();
+          yield stamp -> {
+            if (getId().hasControlPlane()) {
+              controlService.onMessage(stamp.senderId(), payload);
+            }
+          };
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.freshpipe.server.network;
+
+import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.Shard;
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.ShardId;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.server.process.FatalErrors;
+import io.freshpipe.server.process.StallMonitor;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The event loop and the peer transport of each of a node's shards. */
+public final class ShardLoops {
+  private final NodeClock clock;
+  private final List<NodeLoop> loops = new ArrayList<>();
+  private final List<NettyPeerTransport> transports = new ArrayList<>();
+
+  public ShardLoops(int shardCount, NodeClock clock, PeerDirectory peers) {
+    this.clock = clock;
+    for (ShardId shard : ShardId.listShards(shardCount)) {
+      loops.add(createLoop(getThreadName(shard)));
+      transports.add(new NettyPeerTransport(loops.getLast(), peers, shard.index()));
+    }
+  }
+
+  public NodeLoop getControlLoop() {
+    return loops.getFirst();
+  }
+
+  public NodeLoop getLoop(ShardId shard) {
+    return loops.get(shard.index());
+  }
+
+  public NettyPeerTransport getTransport(ShardId shard) {
+    return transports.get(shard.index());
+  }
+
+  /**
+   * Starts the shards' duty cycles. {@code afterControlCycle} runs after each on the control loop.
+   */
+  public void startNode(Node node, Runnable afterControlCycle) {
+    for (Shard shard : node.getShards()) {
+      StallMonitor monitor = new StallMonitor(getThreadName(shard.getId()));
+      getTransport(shard.getId()).startReceiving(shard::decodePeerFrame);
+      getLoop(shard.getId())
+          .startNode(
+              () -> {
+                // A loop runs a cycle on every tick, so it is never idle for long.
+                monitor.beginStep();
+                long deadlineNanos = shard.runDutyCycle();
+                if (shard.getId().hasControlPlane()) {
+                  afterControlCycle.run();
+                }
+                return deadlineNanos;
+              });
+    }
+  }
+
+  public void bindPeerListener(InetSocketAddress address, FileServer fileServer)
+      throws IOException {
+    var _ = PeerListener.bindListener(address, transports, fileServer);
+  }
+
+  /**
+   * Returns the loop for the connections of clients. With several shards it is none of theirs, so
+   * that a request never waits for a shard that it does not need.
+   */
+  public NodeLoop createClientLoop() {
+    if (loops.size() == 1) {
+      return getControlLoop();
+    }
+    NodeLoop loop = createLoop("connections");
+    loop.startNode(() -> Long.MAX_VALUE);
+    return loop;
+  }
+
+  /** Returns a handler that only {@code callerLoop} may call, and that replies on that loop. */
+  public BiConsumer<Request, Consumer<Response>> createRequestHandler(
+      Node node, EventLoop callerLoop) {
+    return loops.size() == 1 && callerLoop.equals(getControlLoop().getEventLoop())
+        ? node.getShards().getFirst()::onClientRequest
+        : new RequestDispatcher(
+            callerLoop,
+            loops,
+            request -> node.selectShard(request).getId().index(),
+            index -> node.getShards().get(index)::onClientRequest);
+  }
+
+  private NodeLoop createLoop(String threadName) {
+    return new NodeLoop(
+        Sockets.createEventLoops(threadName, 1).next(), clock, FatalErrors::haltProcess);
+  }
+
+  private static String getThreadName(ShardId shard) {
+    return shard.hasControlPlane() ? "node" : "shard" + shard.index();
+  }
+}
