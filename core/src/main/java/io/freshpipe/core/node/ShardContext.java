@@ -226,7 +226,7 @@ final class ShardContext implements PartitionHost, ServingHost {
     if (services.isShuttingDown()) {
       return TransferReason.SHUTDOWN;
     }
-    return replication.getHeartbeats().hasPeerWithFasterWal() ? TransferReason.SLOW_WAL : null;
+    return replication.getHeartbeats().findImpairment();
   }
 
   @Override

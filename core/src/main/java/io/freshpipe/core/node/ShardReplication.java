@@ -31,7 +31,7 @@ final class ShardReplication implements RaftHost {
   private final PeerNetwork network;
   private final SharedWal wal;
   private final CatchUpBudget catchUpBudget;
-  private final Heartbeats heartbeats = new Heartbeats();
+  private final Heartbeats heartbeats;
   private final RecoveryMonitor recoveryMonitor = new RecoveryMonitor();
   private final Map<TransferReason, Long> transferCounts = new EnumMap<>(TransferReason.class);
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
@@ -40,6 +40,7 @@ final class ShardReplication implements RaftHost {
   ShardReplication(NodeServices services, NodeRuntime runtime, PeerNetwork network) {
     this.services = services;
     this.runtime = runtime;
+heartbeats = new Heartbeats(runtime.transport()::isLosingPackets);
     this.network = network;
     wal = services.getWal().openWal(runtime.clock(), runtime.eventLoop());
     catchUpBudget = new CatchUpBudget(runtime.clock().getMonotonicNanos());

@@ -15,6 +15,7 @@ import io.freshpipe.protocol.ByteWriter;
  * @param isRecovering whether the sender is rebuilding replicas, which leaves little CPU for
  *     leading
  * @param isWarmingUp whether the sender has started too recently to take over a peer's load
+ * @param isLosingPackets whether many of the sender's packets to the receiver are lost
  */
 public record Heartbeat(
     long sequence,
@@ -23,7 +24,7 @@ public record Heartbeat(
     long walPeakMillis,
     boolean isRecovering,
     boolean requestsAnswer,
-    boolean isWarmingUp) {
+    boolean isWarmingUp, boolean isLosingPackets) {
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(sequence);
     writer.writeVarLong(gapCount);
@@ -32,6 +33,7 @@ public record Heartbeat(
     writer.writeBoolean(isRecovering);
     writer.writeBoolean(requestsAnswer);
     writer.writeBoolean(isWarmingUp);
+writer.writeBoolean(isLosingPackets);
   }
 
   public static Heartbeat readFrom(ByteReader reader) {
@@ -42,6 +44,6 @@ public record Heartbeat(
         reader.readVarLong(),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(), reader.readBoolean());
   }
 }

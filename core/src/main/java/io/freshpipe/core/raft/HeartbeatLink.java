@@ -18,12 +18,13 @@ final class HeartbeatLink {
   private final RoundTripMonitor roundTrips;
   boolean isDue;
   long lastUsedNanos;
+boolean isLosingPackets;
 
   private long sentCount;
   private long answerDeadlineNanos;
   private long gapCount;
-  private Heartbeat received = new Heartbeat(0, 0, 0, 0, false, false, false);
   private final Map<ShardId, PeerShard> peerShards = new HashMap<>();
+  private Heartbeat received = new Heartbeat(0, 0, 0, 0, false, false, false, false);
   private FrameStamp stamp;
   private long receivedCount;
   // The first heartbeat since which no frame from the peer is known to be lost.
@@ -108,8 +109,7 @@ final class HeartbeatLink {
         roundTripMillis,
         walPeakMillis,
         isRecovering,
-        requestsAnswer,
-        isWarmingUp);
+        requestsAnswer, isWarmingUp, isLosingPackets);
   }
 
   /**
@@ -166,7 +166,12 @@ final class HeartbeatLink {
     return receivedCount > 0 && nowNanos - stamp.receivedNanos() < Heartbeats.UNUSED_LINK_NANOS;
   }
 
-  long getPeerWalPeakNanos() {
+  /** Returns whether packets are lost in either direction. */
+boolean isLossy() {
+return isLosingPackets || received.isLosingPackets();
+}
+
+long getPeerWalPeakNanos() {
     return TimeUnit.MILLISECONDS.toNanos(received.walPeakMillis());
   }
 

@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's {@link Heartbeat}s: one for each peer, whatever the number of groups that they share.
@@ -17,7 +19,11 @@ public final class Heartbeats {
   /** Two of the longest ticks, in which a running peer sends a heartbeat. */
   private static final long MAX_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final Map<Integer, HeartbeatLink> links = new HashMap<>();
+  /** A loss rate near the transport's threshold exceeds it only intermittently. */
+private static final long PACKET_LOSS_COOLDOWN_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+private final IntPredicate isLosingPackets;
+private final Map<Integer, HeartbeatLink> links = new HashMap<>();
   private final List<HeartbeatLink> dueLinks = new ArrayList<>();
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
   private long silenceEndNanos = Long.MAX_VALUE;
@@ -27,6 +33,13 @@ public final class Heartbeats {
   private boolean isWarmingUp;
   private long walPeakMillis;
   private boolean hasPeerWithFasterWal;
+private long packetLossExpiryNanos = Long.MIN_VALUE;
+private boolean hasRecentPacketLoss;
+
+/** {@code isLosingPackets} takes a peer's id. */
+public Heartbeats(IntPredicate isLosingPackets) {
+this.isLosingPackets = isLosingPackets;
+}
 
   public void setWarmingUp(boolean isWarmingUp) {
     this.isWarmingUp = isWarmingUp;
@@ -47,6 +60,7 @@ public final class Heartbeats {
 
   public void onTick(long nowNanos, long latenessNanos) {
     roundTrips.recordLoopLateness(latenessNanos);
+detectPacketLoss(nowNanos);
     for (HeartbeatLink link : links.values()) {
       if (nowNanos - link.lastUsedNanos < UNUSED_LINK_NANOS) {
         scheduleHeartbeat(link.peerId);
@@ -71,10 +85,13 @@ public final class Heartbeats {
     }
   }
 
-  /** Returns whether the WAL was stalled at the last comparison, and a peer's was far faster. */
-  public boolean hasPeerWithFasterWal() {
-    return hasPeerWithFasterWal;
-  }
+  /** Returns why the node's disk or network makes it a worse leader than a peer, or null. */
+public @Nullable TransferReason findImpairment() {
+if (hasPeerWithFasterWal) {
+return TransferReason.SLOW_WAL;
+}
+return hasRecentPacketLoss ? TransferReason.PACKET_LOSS : null;
+}
 
   public boolean hasDueHeartbeats() {
     return !dueLinks.isEmpty();
@@ -148,7 +165,23 @@ public final class Heartbeats {
     return roundTrips.computeTimeoutExtensionNanos();
   }
 
-  HeartbeatLink getLink(int peerId) {
+  /** Loss on most links is this node's own, and so affects its clients too. */
+private void detectPacketLoss(long nowNanos) {
+int linkCount = 0;
+int lossyCount = 0;
+for (HeartbeatLink link : links.values()) {
+boolean isActive = link.hasRecentHeartbeat(nowNanos);
+link.isLosingPackets = isActive && isLosingPackets.test(link.peerId);
+linkCount += isActive ? 1 : 0;
+lossyCount += isActive && link.isLossy() ? 1 : 0;
+}
+if (lossyCount > Math.max(1, linkCount / 2)) {
+packetLossExpiryNanos = nowNanos + PACKET_LOSS_COOLDOWN_NANOS;
+}
+hasRecentPacketLoss = nowNanos < packetLossExpiryNanos;
+}
+
+HeartbeatLink getLink(int peerId) {
     return links.computeIfAbsent(peerId, id -> new HeartbeatLink(id, roundTrips));
   }
 }

@@ -9,7 +9,8 @@ public enum TransferReason {
   SLOW_LOOKUP(LeaderEligibility.STALLED),
   INCOMPLETE_HISTORY(LeaderEligibility.INCOMPLETE),
   VIEWS_NOT_SERVED(LeaderEligibility.COMPLETE),
-  PREFERRED_LEADER(LeaderEligibility.SERVING),
+  PACKET_LOSS(LeaderEligibility.COMPLETE),
+PREFERRED_LEADER(LeaderEligibility.SERVING),
   FASTER_LINK(LeaderEligibility.SERVING),
   LOST_QUORUM(LeaderEligibility.SERVING);
 

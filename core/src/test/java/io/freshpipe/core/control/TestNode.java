@@ -68,7 +68,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   NodeHealth health = NodeHealth.HEALTHY;
 
   private final TestCluster cluster;
-  private final Heartbeats heartbeats = new Heartbeats();
+  private final Heartbeats heartbeats = new Heartbeats(_ -> false);
   private final Map<Integer, List<RaftMessage>> unsentMessages = new HashMap<>();
   private final CatchUpBudget catchUpBudget = new CatchUpBudget(0);
   private final SharedWal wal;

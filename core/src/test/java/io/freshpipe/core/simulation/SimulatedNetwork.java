@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,6 +21,7 @@ final class SimulatedNetwork {
   private final Map<Link, List<Runnable>> heldMessages = new HashMap<>();
   private double faultProbability;
   private boolean refusesCutLinks;
+private Set<Link> lossyLinks = Set.of();
 
   record Link(int fromId, int toId) {
     Link reverse() {
@@ -64,7 +66,16 @@ final class SimulatedNetwork {
         : isProcessDown;
   }
 
-  boolean isCut(int fromId, int toId) {
+  /** Makes the senders on {@code links} report retransmissions. Delivery does not change. */
+void setLossyLinks(Set<Link> links) {
+lossyLinks = links;
+}
+
+boolean isLossy(int fromId, int toId) {
+return lossyLinks.contains(new Link(fromId, toId));
+}
+
+boolean isCut(int fromId, int toId) {
     return cutCounts.containsKey(new Link(fromId, toId));
   }
 

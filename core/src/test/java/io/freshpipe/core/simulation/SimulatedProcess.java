@@ -214,7 +214,12 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   }
 
   @Override
-  public void sendFrame(int nodeId, byte[] encodedFrame) {
+public boolean isLosingPackets(int nodeId) {
+return cluster.getNetwork().isLossy(getNodeId(), nodeId);
+}
+
+@Override
+public void sendFrame(int nodeId, byte[] encodedFrame) {
     byte[] frame =
         machine.runsNextRelease() ? NextReleaseFrames.addUnknownFields(encodedFrame) : encodedFrame;
     lastSentFrame = frame;

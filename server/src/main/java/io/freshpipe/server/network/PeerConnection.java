@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -29,7 +30,8 @@ final class PeerConnection extends FrameHandler {
 
   private final PeerSession session;
   private final int roundTripTicks;
-  private boolean established;
+  private final RetransmissionRate retransmissions = new RetransmissionRate();
+private boolean established;
   private @Nullable PeerIdentity identity;
 
   /** Ticks since the first frame that the peer has not followed with any bytes, or -1. */
@@ -50,7 +52,12 @@ final class PeerConnection extends FrameHandler {
         Math.min(roundTripMillis, MAX_ROUND_TRIP_MILLIS) / NettyPeerTransport.TICK_MILLIS;
     this.silentTicks = established ? -1 : 0;
     channel.config().setWriteBufferWaterMark(WATER_MARK);
-  }
+RetransmissionOptions.selectCubic(channel);
+}
+
+boolean isLosingPackets() {
+return retransmissions.isHigh();
+}
 
   boolean isUsable() {
     return established && !isClosed();
@@ -80,8 +87,8 @@ final class PeerConnection extends FrameHandler {
     silentTicks = Math.max(silentTicks, 0);
     if (channel.bytesBeforeWritable() < MAX_UNSENT_BYTES) {
       unansweredTicks = -1;
-      sendBuffer(
-          allocateFrame(frame.length + Integer.BYTES)
+retransmissions.recordFrame(frame.length);
+sendBuffer(allocateFrame(frame.length + Integer.BYTES)
               .writeBytes(frame)
               .writeInt(computeChecksum(frame, frame.length)));
     }
@@ -93,7 +100,10 @@ final class PeerConnection extends FrameHandler {
     if (isClosed()) {
       return;
     }
-    if (++idleTicks >= IDLE_TIMEOUT_TICKS && silentTicks < 0) {
+    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+retransmissions.addSample(socket.tcpInfo().totalRetrans());
+}
+if (++idleTicks >= IDLE_TIMEOUT_TICKS && silentTicks < 0) {
       // Otherwise every node that ever sent a request to the metadata leader would stay connected.
       closeConnection();
     } else if (silentTicks >= 0 && ++silentTicks >= timeoutTicks) {

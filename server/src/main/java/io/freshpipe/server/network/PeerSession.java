@@ -67,7 +67,12 @@ final class PeerSession {
     return isRefused;
   }
 
-  void sendFrame(byte[] frame) {
+  boolean isLosingPackets() {
+PeerConnection connection = selectConnection();
+return connection != null && connection.isLosingPackets();
+}
+
+void sendFrame(byte[] frame) {
     PeerConnection connection = selectConnection();
     if (connection != null) {
       connection.sendPeerFrame(frame);

@@ -6,6 +6,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -28,7 +31,10 @@ final class RetransmissionOptions {
   static final ChannelOption<Integer> RTO_MIN_US =
       new IntegerUnixChannelOption("TCP_RTO_MIN_US", IPPROTO_TCP, 45);
 
-  /** Exceeds the 40 ms for which a Linux receiver usually delays an acknowledgment. */
+  private static final String CUBIC = "cubic";
+private static final ChannelOption<ByteBuffer> CONGESTION = new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, 13, CUBIC.length());
+
+/** Exceeds the 40 ms for which a Linux receiver usually delays an acknowledgment. */
   private static final int MIN_TIMEOUT_MICROS = 50_000;
 
   private static final Map<ChannelOption<Integer>, Integer> SUPPORTED_OPTIONS =
@@ -43,7 +49,19 @@ final class RetransmissionOptions {
     return SUPPORTED_OPTIONS;
   }
 
-  static Map<ChannelOption<Integer>, Integer> selectSupported(
+  /**
+ * Selects the CUBIC congestion control, if the kernel permits it. After a rise in delay, BBR keeps
+ * the window of the former round trip for up to 10 s (journal/bug-slow-network-elects-no-leader.md).
+ */
+static void selectCubic(Channel channel) {
+try {
+channel.config().setOption(CONGESTION, US_ASCII.encode(CUBIC));
+} catch (ChannelException e) {
+LOGGER.debug("The kernel does not permit the congestion control {}", CUBIC, e);
+}
+}
+
+static Map<ChannelOption<Integer>, Integer> selectSupported(
       Map<ChannelOption<Integer>, Integer> options) {
     Map<ChannelOption<Integer>, Integer> supported = new HashMap<>();
     Channel probe = new EpollSocketChannel();
