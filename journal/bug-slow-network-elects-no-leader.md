@@ -18,4 +18,15 @@ timeouts, so one slow node delays no failover. No safety rule depends on a timeo
 
 **Left.** In two runs after the fix, on six CPUs, leaders lost their quorum 0 and 1 times. But acknowledgments still took up to 10 and 14 s after the step in
 delay, and one replica was 15 s behind. `ss -ti` showed peer connections with BBR windows of 12 to 16 segments and up to 900 KB unsent. The windows grew to
-about 800 within 14 s. That is in the kernel, and the simulator has no TCP, so it has no test. Other congestion controls were not tried.
+about 800 within 14 s. That is in the kernel, and the simulator has no TCP, so it has no test.
+
+**CUBIC.** BBR sizes its window by the shortest round trip of the last 10 s. Peer connections now select CUBIC where the kernel permits it.
+Each row is one run of 20 s, on three processes at 4,000 events/s. Two commits take 0.8 s at this delay.
+
+| congestion control | slowest write | decisions refused or stale |
+| --- | --- | --- |
+| BBR | 5,296 ms | 753 of 4,192 |
+| CUBIC | 1,195 ms | 0 |
+| CUBIC, on connections that had lost 5 to 20% of their packets before | 6,055 ms | 995 |
+
+The last row remains: after a loss, a connection has left slow start. A new connection would be in it again; that was not tried.

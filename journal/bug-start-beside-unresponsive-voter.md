@@ -53,4 +53,10 @@ nothing, so `recover` on it is safe, and only the operator knows that it has nev
 Both cases still fail on separate processes, and both arguments hold. The last one covers any automatic rule, also with a fourth node and a running metadata group: B and C
 may have run before any other node started, so no surviving disk records it.
 
+## A fourth review
+
+The crash is one side of a [general choice](two-failures.md). That entry also takes a disk from before `recover` out of the fault model, so only the first argument
+for a first start remains, and it covers three nodes. With more, the metadata could select each partition's founding voters once. That is not built: every new
+cluster would wait for it, and in the reported case the absent node is a metadata voter.
+
 **Tests.** `UnresponsiveVoterTest`, with two expected failures, and `FaultIntegrationTest.cleanRestartJustAfterAPeerFailsNeedsNoOperator`.

@@ -93,6 +93,21 @@ What is left:
 Rejected by reasoning: a second connection for hedged writes doubles the connections, and its handshake meets the same
 loss. A fixed round-trip limit for leading would stop all transfers in a cluster that spans regions.
 
+## Packet loss
+
+With 20% loss on all of one node's links, the slowest write of each second took 324 to 1,176 ms throughout. Replication was not the cause:
+with loss on its peer links alone, none took over 203 ms. The Java client's sockets retransmit after 200 ms, and it cannot lower that.
+
+So the node must not lead. Gaps between heartbeats cannot tell loss from a busy event loop, but the kernel counts retransmissions. A node that has 10% on most
+of its peer links, in either direction, now yields. In three runs, the slowest write took 631, 422 and 565 ms, and none took over 250 ms after the first 2 s.
+With 5% on every link, no leadership moved. `PacketLossTest` has the rule.
+
+The same three processes, at 1,500 events/s, gave these slowest writes in one run each. Every decision was fresh.
+
+| SIGKILL | pause | cut off | cut from peers | cut from clients | syncs of 2 s |
+| --- | --- | --- | --- | --- | --- |
+| 448 ms | 417 ms | 453 ms | 444 ms | 637 ms | 71 ms |
+
 ## The hedge budget
 
 Without one, overload made each read go to all three replicas. In the fake cluster with every node 20 to 200 ms slow,

@@ -40,7 +40,7 @@ final class ShardReplication implements RaftHost {
   ShardReplication(NodeServices services, NodeRuntime runtime, PeerNetwork network) {
     this.services = services;
     this.runtime = runtime;
-heartbeats = new Heartbeats(runtime.transport()::isLosingPackets);
+    heartbeats = new Heartbeats(runtime.transport()::isLosingPackets);
     this.network = network;
     wal = services.getWal().openWal(runtime.clock(), runtime.eventLoop());
     catchUpBudget = new CatchUpBudget(runtime.clock().getMonotonicNanos());

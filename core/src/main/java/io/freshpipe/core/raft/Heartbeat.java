@@ -24,7 +24,8 @@ public record Heartbeat(
     long walPeakMillis,
     boolean isRecovering,
     boolean requestsAnswer,
-    boolean isWarmingUp, boolean isLosingPackets) {
+    boolean isWarmingUp,
+    boolean isLosingPackets) {
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(sequence);
     writer.writeVarLong(gapCount);
@@ -33,7 +34,7 @@ public record Heartbeat(
     writer.writeBoolean(isRecovering);
     writer.writeBoolean(requestsAnswer);
     writer.writeBoolean(isWarmingUp);
-writer.writeBoolean(isLosingPackets);
+    writer.writeBoolean(isLosingPackets);
   }
 
   public static Heartbeat readFrom(ByteReader reader) {
@@ -44,6 +45,7 @@ writer.writeBoolean(isLosingPackets);
         reader.readVarLong(),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.readBoolean(), reader.readBoolean());
+        reader.readBoolean(),
+        reader.readBoolean());
   }
 }

@@ -18,7 +18,7 @@ final class HeartbeatLink {
   private final RoundTripMonitor roundTrips;
   boolean isDue;
   long lastUsedNanos;
-boolean isLosingPackets;
+  boolean isLosingPackets;
 
   private long sentCount;
   private long answerDeadlineNanos;
@@ -109,7 +109,9 @@ boolean isLosingPackets;
         roundTripMillis,
         walPeakMillis,
         isRecovering,
-        requestsAnswer, isWarmingUp, isLosingPackets);
+        requestsAnswer,
+        isWarmingUp,
+        isLosingPackets);
   }
 
   /**
@@ -167,11 +169,11 @@ boolean isLosingPackets;
   }
 
   /** Returns whether packets are lost in either direction. */
-boolean isLossy() {
-return isLosingPackets || received.isLosingPackets();
-}
+  boolean isLossy() {
+    return isLosingPackets || received.isLosingPackets();
+  }
 
-long getPeerWalPeakNanos() {
+  long getPeerWalPeakNanos() {
     return TimeUnit.MILLISECONDS.toNanos(received.walPeakMillis());
   }
 

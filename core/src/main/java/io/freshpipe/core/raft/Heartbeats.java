@@ -20,10 +20,10 @@ public final class Heartbeats {
   private static final long MAX_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A loss rate near the transport's threshold exceeds it only intermittently. */
-private static final long PACKET_LOSS_COOLDOWN_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long PACKET_LOSS_COOLDOWN_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-private final IntPredicate isLosingPackets;
-private final Map<Integer, HeartbeatLink> links = new HashMap<>();
+  private final IntPredicate isLosingPackets;
+  private final Map<Integer, HeartbeatLink> links = new HashMap<>();
   private final List<HeartbeatLink> dueLinks = new ArrayList<>();
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
   private long silenceEndNanos = Long.MAX_VALUE;
@@ -33,13 +33,13 @@ private final Map<Integer, HeartbeatLink> links = new HashMap<>();
   private boolean isWarmingUp;
   private long walPeakMillis;
   private boolean hasPeerWithFasterWal;
-private long packetLossExpiryNanos = Long.MIN_VALUE;
-private boolean hasRecentPacketLoss;
+  private long packetLossExpiryNanos = Long.MIN_VALUE;
+  private boolean hasRecentPacketLoss;
 
-/** {@code isLosingPackets} takes a peer's id. */
-public Heartbeats(IntPredicate isLosingPackets) {
-this.isLosingPackets = isLosingPackets;
-}
+  /** {@code isLosingPackets} takes a peer's id. */
+  public Heartbeats(IntPredicate isLosingPackets) {
+    this.isLosingPackets = isLosingPackets;
+  }
 
   public void setWarmingUp(boolean isWarmingUp) {
     this.isWarmingUp = isWarmingUp;
@@ -60,7 +60,7 @@ this.isLosingPackets = isLosingPackets;
 
   public void onTick(long nowNanos, long latenessNanos) {
     roundTrips.recordLoopLateness(latenessNanos);
-detectPacketLoss(nowNanos);
+    detectPacketLoss(nowNanos);
     for (HeartbeatLink link : links.values()) {
       if (nowNanos - link.lastUsedNanos < UNUSED_LINK_NANOS) {
         scheduleHeartbeat(link.peerId);
@@ -86,12 +86,12 @@ detectPacketLoss(nowNanos);
   }
 
   /** Returns why the node's disk or network makes it a worse leader than a peer, or null. */
-public @Nullable TransferReason findImpairment() {
-if (hasPeerWithFasterWal) {
-return TransferReason.SLOW_WAL;
-}
-return hasRecentPacketLoss ? TransferReason.PACKET_LOSS : null;
-}
+  public @Nullable TransferReason findImpairment() {
+    if (hasPeerWithFasterWal) {
+      return TransferReason.SLOW_WAL;
+    }
+    return hasRecentPacketLoss ? TransferReason.PACKET_LOSS : null;
+  }
 
   public boolean hasDueHeartbeats() {
     return !dueLinks.isEmpty();
@@ -166,22 +166,22 @@ return hasRecentPacketLoss ? TransferReason.PACKET_LOSS : null;
   }
 
   /** Loss on most links is this node's own, and so affects its clients too. */
-private void detectPacketLoss(long nowNanos) {
-int linkCount = 0;
-int lossyCount = 0;
-for (HeartbeatLink link : links.values()) {
-boolean isActive = link.hasRecentHeartbeat(nowNanos);
-link.isLosingPackets = isActive && isLosingPackets.test(link.peerId);
-linkCount += isActive ? 1 : 0;
-lossyCount += isActive && link.isLossy() ? 1 : 0;
-}
-if (lossyCount > Math.max(1, linkCount / 2)) {
-packetLossExpiryNanos = nowNanos + PACKET_LOSS_COOLDOWN_NANOS;
-}
-hasRecentPacketLoss = nowNanos < packetLossExpiryNanos;
-}
+  private void detectPacketLoss(long nowNanos) {
+    int linkCount = 0;
+    int lossyCount = 0;
+    for (HeartbeatLink link : links.values()) {
+      boolean isActive = link.hasRecentHeartbeat(nowNanos);
+      link.isLosingPackets = isActive && isLosingPackets.test(link.peerId);
+      linkCount += isActive ? 1 : 0;
+      lossyCount += isActive && link.isLossy() ? 1 : 0;
+    }
+    if (lossyCount > Math.max(1, linkCount / 2)) {
+      packetLossExpiryNanos = nowNanos + PACKET_LOSS_COOLDOWN_NANOS;
+    }
+    hasRecentPacketLoss = nowNanos < packetLossExpiryNanos;
+  }
 
-HeartbeatLink getLink(int peerId) {
+  HeartbeatLink getLink(int peerId) {
     return links.computeIfAbsent(peerId, id -> new HeartbeatLink(id, roundTrips));
   }
 }

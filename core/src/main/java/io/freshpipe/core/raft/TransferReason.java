@@ -10,7 +10,7 @@ public enum TransferReason {
   INCOMPLETE_HISTORY(LeaderEligibility.INCOMPLETE),
   VIEWS_NOT_SERVED(LeaderEligibility.COMPLETE),
   PACKET_LOSS(LeaderEligibility.COMPLETE),
-PREFERRED_LEADER(LeaderEligibility.SERVING),
+  PREFERRED_LEADER(LeaderEligibility.SERVING),
   FASTER_LINK(LeaderEligibility.SERVING),
   LOST_QUORUM(LeaderEligibility.SERVING);
 

@@ -20,11 +20,11 @@ public interface PeerTransport {
   }
 
   /** Returns whether many of the latest packets to the peer had to be retransmitted. */
-default boolean isLosingPackets(int nodeId) {
-return false;
-}
+  default boolean isLosingPackets(int nodeId) {
+    return false;
+  }
 
-/** Sends a frame, or drops it if the peer is unreachable or the bounded send queue is full. */
+  /** Sends a frame, or drops it if the peer is unreachable or the bounded send queue is full. */
   void sendFrame(int nodeId, byte[] frame);
 
   /** Adds to the addresses that the node's configuration lists. */

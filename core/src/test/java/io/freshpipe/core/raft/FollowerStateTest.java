@@ -19,7 +19,8 @@ class FollowerStateTest {
             .createGroup(0, LogSnapshot.createFounding(List.of(1, 2, 3), 1, new byte[0]));
     storage.appendEntry(new LogEntry(2, 2, LogEntry.Kind.EMPTY, new byte[0]));
     FollowerState follower =
-        new FollowerState(new Heartbeats(_ -> false).getLink(2), storage, new RaftListener() {}, () -> false);
+        new FollowerState(
+            new Heartbeats(_ -> false).getLink(2), storage, new RaftListener() {}, () -> false);
 
     follower.storeEntries(createAppend(2), COMMIT_INDEX);
     follower.storeEntries(createAppend(3), COMMIT_INDEX);

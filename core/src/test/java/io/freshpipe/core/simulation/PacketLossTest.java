@@ -31,9 +31,7 @@ class PacketLossTest {
   @ValueSource(booleans = {false, true})
   void nodeYieldsUntilTheLossHasEnded(boolean isInbound) {
     setLossyLinks(
-        isInbound
-            ? Set.of(new Link(2, 1), new Link(3, 1))
-            : Set.of(new Link(1, 2), new Link(1, 3)),
+        isInbound ? Set.of(new Link(2, 1), new Link(3, 1)) : Set.of(new Link(1, 2), new Link(1, 3)),
         200 * MILLISECOND);
     assertThat(listLedGroupIds()).isEmpty();
 

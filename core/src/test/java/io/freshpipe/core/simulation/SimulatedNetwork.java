@@ -21,7 +21,7 @@ final class SimulatedNetwork {
   private final Map<Link, List<Runnable>> heldMessages = new HashMap<>();
   private double faultProbability;
   private boolean refusesCutLinks;
-private Set<Link> lossyLinks = Set.of();
+  private Set<Link> lossyLinks = Set.of();
 
   record Link(int fromId, int toId) {
     Link reverse() {
@@ -67,15 +67,15 @@ private Set<Link> lossyLinks = Set.of();
   }
 
   /** Makes the senders on {@code links} report retransmissions. Delivery does not change. */
-void setLossyLinks(Set<Link> links) {
-lossyLinks = links;
-}
+  void setLossyLinks(Set<Link> links) {
+    lossyLinks = links;
+  }
 
-boolean isLossy(int fromId, int toId) {
-return lossyLinks.contains(new Link(fromId, toId));
-}
+  boolean isLossy(int fromId, int toId) {
+    return lossyLinks.contains(new Link(fromId, toId));
+  }
 
-boolean isCut(int fromId, int toId) {
+  boolean isCut(int fromId, int toId) {
     return cutCounts.containsKey(new Link(fromId, toId));
   }
 

@@ -214,12 +214,12 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   }
 
   @Override
-public boolean isLosingPackets(int nodeId) {
-return cluster.getNetwork().isLossy(getNodeId(), nodeId);
-}
+  public boolean isLosingPackets(int nodeId) {
+    return cluster.getNetwork().isLossy(getNodeId(), nodeId);
+  }
 
-@Override
-public void sendFrame(int nodeId, byte[] encodedFrame) {
+  @Override
+  public void sendFrame(int nodeId, byte[] encodedFrame) {
     byte[] frame =
         machine.runsNextRelease() ? NextReleaseFrames.addUnknownFields(encodedFrame) : encodedFrame;
     lastSentFrame = frame;

@@ -91,12 +91,12 @@ public final class NettyPeerTransport implements PeerTransport {
   }
 
   @Override
-public boolean isLosingPackets(int nodeId) {
-return getSession(nodeId).isLosingPackets();
-}
+  public boolean isLosingPackets(int nodeId) {
+    return getSession(nodeId).isLosingPackets();
+  }
 
-@Override
-public void sendFrame(int nodeId, byte[] frame) {
+  @Override
+  public void sendFrame(int nodeId, byte[] frame) {
     if (frame.length > PeerConnection.MAX_PEER_FRAME_BYTES) {
       throw new IllegalArgumentException(
           "a frame of "

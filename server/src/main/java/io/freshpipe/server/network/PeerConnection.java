@@ -31,7 +31,7 @@ final class PeerConnection extends FrameHandler {
   private final PeerSession session;
   private final int roundTripTicks;
   private final RetransmissionRate retransmissions = new RetransmissionRate();
-private boolean established;
+  private boolean established;
   private @Nullable PeerIdentity identity;
 
   /** Ticks since the first frame that the peer has not followed with any bytes, or -1. */
@@ -52,12 +52,12 @@ private boolean established;
         Math.min(roundTripMillis, MAX_ROUND_TRIP_MILLIS) / NettyPeerTransport.TICK_MILLIS;
     this.silentTicks = established ? -1 : 0;
     channel.config().setWriteBufferWaterMark(WATER_MARK);
-RetransmissionOptions.selectCubic(channel);
-}
+    RetransmissionOptions.selectCubic(channel);
+  }
 
-boolean isLosingPackets() {
-return retransmissions.isHigh();
-}
+  boolean isLosingPackets() {
+    return retransmissions.isHigh();
+  }
 
   boolean isUsable() {
     return established && !isClosed();
@@ -87,8 +87,9 @@ return retransmissions.isHigh();
     silentTicks = Math.max(silentTicks, 0);
     if (channel.bytesBeforeWritable() < MAX_UNSENT_BYTES) {
       unansweredTicks = -1;
-retransmissions.recordFrame(frame.length);
-sendBuffer(allocateFrame(frame.length + Integer.BYTES)
+      retransmissions.recordFrame(frame.length);
+      sendBuffer(
+          allocateFrame(frame.length + Integer.BYTES)
               .writeBytes(frame)
               .writeInt(computeChecksum(frame, frame.length)));
     }
@@ -101,9 +102,9 @@ sendBuffer(allocateFrame(frame.length + Integer.BYTES)
       return;
     }
     if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-retransmissions.addSample(socket.tcpInfo().totalRetrans());
-}
-if (++idleTicks >= IDLE_TIMEOUT_TICKS && silentTicks < 0) {
+      retransmissions.addSample(socket.tcpInfo().totalRetrans());
+    }
+    if (++idleTicks >= IDLE_TIMEOUT_TICKS && silentTicks < 0) {
       // Otherwise every node that ever sent a request to the metadata leader would stay connected.
       closeConnection();
     } else if (silentTicks >= 0 && ++silentTicks >= timeoutTicks) {

@@ -68,11 +68,11 @@ final class PeerSession {
   }
 
   boolean isLosingPackets() {
-PeerConnection connection = selectConnection();
-return connection != null && connection.isLosingPackets();
-}
+    PeerConnection connection = selectConnection();
+    return connection != null && connection.isLosingPackets();
+  }
 
-void sendFrame(byte[] frame) {
+  void sendFrame(byte[] frame) {
     PeerConnection connection = selectConnection();
     if (connection != null) {
       connection.sendPeerFrame(frame);

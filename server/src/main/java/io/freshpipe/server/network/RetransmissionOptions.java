@@ -1,12 +1,13 @@
 package io.freshpipe.server.network;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -32,9 +33,10 @@ final class RetransmissionOptions {
       new IntegerUnixChannelOption("TCP_RTO_MIN_US", IPPROTO_TCP, 45);
 
   private static final String CUBIC = "cubic";
-private static final ChannelOption<ByteBuffer> CONGESTION = new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, 13, CUBIC.length());
+  private static final ChannelOption<ByteBuffer> CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, 13, CUBIC.length());
 
-/** Exceeds the 40 ms for which a Linux receiver usually delays an acknowledgment. */
+  /** Exceeds the 40 ms for which a Linux receiver usually delays an acknowledgment. */
   private static final int MIN_TIMEOUT_MICROS = 50_000;
 
   private static final Map<ChannelOption<Integer>, Integer> SUPPORTED_OPTIONS =
@@ -50,18 +52,19 @@ private static final ChannelOption<ByteBuffer> CONGESTION = new RawUnixChannelOp
   }
 
   /**
- * Selects the CUBIC congestion control, if the kernel permits it. After a rise in delay, BBR keeps
- * the window of the former round trip for up to 10 s (journal/bug-slow-network-elects-no-leader.md).
- */
-static void selectCubic(Channel channel) {
-try {
-channel.config().setOption(CONGESTION, US_ASCII.encode(CUBIC));
-} catch (ChannelException e) {
-LOGGER.debug("The kernel does not permit the congestion control {}", CUBIC, e);
-}
-}
+   * Selects the CUBIC congestion control, if the kernel permits it. After a rise in delay, BBR
+   * keeps the window of the former round trip for up to 10 s
+   * (journal/bug-slow-network-elects-no-leader.md).
+   */
+  static void selectCubic(Channel channel) {
+    try {
+      channel.config().setOption(CONGESTION, US_ASCII.encode(CUBIC));
+    } catch (ChannelException e) {
+      LOGGER.debug("The kernel does not permit the congestion control {}", CUBIC, e);
+    }
+  }
 
-static Map<ChannelOption<Integer>, Integer> selectSupported(
+  static Map<ChannelOption<Integer>, Integer> selectSupported(
       Map<ChannelOption<Integer>, Integer> options) {
     Map<ChannelOption<Integer>, Integer> supported = new HashMap<>();
     Channel probe = new EpollSocketChannel();
