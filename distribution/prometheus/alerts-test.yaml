@@ -249,3 +249,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: a}
             exp_annotations: {summary: "HTTP reads are refused."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_object_store_failure_seconds{instance="a"}', values: 0+60x30}
+      - {series: 'freshpipe_object_store_damaged_objects{instance="a"}', values: 1x30}
+      - {series: 'freshpipe_object_store_damaged_objects{instance="b"}', values: 0x23 1x6}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeObjectStoreFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a cannot upload to the object store."}
+      - eval_time: 25m
+        alertname: FreshpipeObjectsDamaged
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "Stored history is missing or corrupt; see the log of a."}

@@ -139,6 +139,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has little free disk space."
 
+      - alert: FreshpipeObjectStoreFailing
+        expr: freshpipe_object_store_failure_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot upload to the object store."
+
+      - alert: FreshpipeObjectsDamaged
+        expr: freshpipe_object_store_damaged_objects > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "Stored history is missing or corrupt; see the log of {{ $labels.instance }}."
+
       - alert: FreshpipeClockError
         expr: abs(freshpipe_clock_error_seconds) > 0.5
         for: 5m

@@ -1,5 +1,6 @@
 package io.freshpipe.cli;
 
+import io.freshpipe.cli.admin.BackupCommand;
 import io.freshpipe.cli.admin.AcceptLossCommand;
 import io.freshpipe.cli.admin.ApplyCommand;
 import io.freshpipe.cli.admin.DrainCommand;
@@ -77,7 +78,7 @@ public final class Main {
           DrainCommand.class,
           RecoverCommand.class,
           FinalizeUpgradeCommand.class,
-          RestoreCommand.class,
+          BackupCommand.class, RestoreCommand.class,
           CompletionCommand.class);
 
   // Not the standard help mixin: its --version would be inherited by commands that define their

@@ -1,5 +1,9 @@
 package io.freshpipe.server;
 
+import io.freshpipe.server.objects.BackupService;
+import io.freshpipe.server.config.ObjectStoreConfig;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.server.objects.ObjectStores;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
@@ -132,6 +136,8 @@ public final class NodeServer {
     IntPredicate isPeerBlocked =
         peerId -> Objects.requireNonNull(faults.get()).test(peerId) || isNodeRevoked(peerId);
     NodeSettings settings = createSettings(config);
+ObjectStoreConfig storeConfig = config.objectStore();
+ObjectStorage objectStorage = storeConfig == null ? null : new ObjectStorage(ObjectStores.openStore(storeConfig), storeConfig.localHistoryMillis(), /* keepsRestartInput= */ true);
     DiskWal wal = new DiskWal(directory.getWalDirectory(), Runnable::run, FatalErrors::haltProcess);
     SocketRemoteFiles remoteFiles = new SocketRemoteFiles(peers, isPeerBlocked);
     ParallelRunner stageRunner =
@@ -154,13 +160,13 @@ public final class NodeServer {
                     files,
                     remoteFiles,
                     workers::wakeWorkers,
-                    stageRunner));
+                    stageRunner, objectStorage));
     faults.set(node.getFaults()::isPeerBlocked);
     peers.setAdmission(node.getPeerAdmission(), FatalErrors::haltRetiredProcess);
 
     shutdown = new GracefulShutdown(node, loop, fileLoops);
     loops.startNode(node, this::publishMetadata);
-    workers.startWorkers(settings.workerCount(), node.getScheduler());
+    workers.startWorkers(settings.workerCount(), objectStorage != null, node.getScheduler());
     Future<?> _ =
         fileLoops.scheduleWithFixedDelay(
             () -> sampleFreeSpace(files), 0, FREE_SPACE_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
@@ -199,13 +205,18 @@ public final class NodeServer {
     WalDamageMarker damageMarker = new WalDamageMarker(directory.getWalDirectory());
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
     NodeGateway gateway = new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
-    HttpServer httpServer =
+    BackupService backups = null;
+if (objectStorage != null) {
+backups = new BackupService(config.getNodeId(), objectStorage.store(), gateway, () -> publishedMetadata, client);
+backups.startPositionUploads();
+}
+HttpServer httpServer =
         new HttpServer(
             getListenAddress(endpoint.getHttpPort()),
             security,
             config.faultInjection(),
             gateway,
-            client);
+            client, backups);
     ValueDecoder decoder = new ValueDecoder(config.kafkaClusters());
     KafkaMetrics metrics = new KafkaMetrics(httpServer.getMetrics().getRegistry());
     ClientBackend backend = startKafkaServer(gateway, client, httpServer, decoder, metrics);

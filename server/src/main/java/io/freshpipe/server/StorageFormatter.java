@@ -1,5 +1,6 @@
 package io.freshpipe.server;
 
+import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.NodeRole;
@@ -23,7 +24,7 @@ import java.util.zip.CRC32C;
 public final class StorageFormatter {
   private final ClusterMetadata metadata;
   private final int foundingNodeCount;
-  private final Watermark logStart;
+  private final FoundingStorage.StateSource states;
 
   /** Computes the placement, which is the same wherever the founding nodes and the count are. */
   public StorageFormatter(NodeConfig config, int partitionCount) {
@@ -36,9 +37,22 @@ public final class StorageFormatter {
    */
   public StorageFormatter(
       NodeConfig config, int partitionCount, Catalog catalog, Watermark logStart) {
-    this.logStart = logStart;
+    this(config, createMetadata(config, partitionCount, catalog), FoundingStorage.startLogsAfter(logStart));
+}
+
+/** Founds a cluster that continues from a backup. */
+public StorageFormatter(NodeConfig config, RestorePoint point) {
+this(config, point.createMetadata(createMetadata(config, point.logs().size(), Catalog.EMPTY)), point::restoreGroup);
+}
+
+private StorageFormatter(NodeConfig config, ClusterMetadata metadata, FoundingStorage.StateSource states) {
+this.metadata = metadata;
+this.states = states;
+foundingNodeCount = config.foundingNodes().size();
+}
+
+private static ClusterMetadata createMetadata(NodeConfig config, int partitionCount, Catalog catalog) {
     checkPartitionCount(partitionCount);
-    foundingNodeCount = config.foundingNodes().size();
     long indexNodeCount =
         config.foundingNodes().stream().filter(node -> node.role() == NodeRole.INDEX).count();
     if (indexNodeCount == 1) {
@@ -52,8 +66,7 @@ public final class StorageFormatter {
               + " nodes with role replica, but lists "
               + (config.foundingNodes().size() - indexNodeCount));
     }
-    metadata =
-        ClusterMetadata.createInitial(
+    return ClusterMetadata.createInitial(
             config.clusterId(),
             config.foundingNodes().stream().map(node -> node.toNodeInfo(config.isTls())).toList(),
             partitionCount,
@@ -105,9 +118,7 @@ public final class StorageFormatter {
       directory.writeFoundingDescription(describeFounding());
       FoundingStorage.formatStorage(
           config.getNodeId(),
-          metadata,
-          logStart,
-          wal,
+          metadata, states, wal,
           new DiskFileStore(directory, config.diskReserveBytes()),
           new SystemClock(),
           () -> outcome.complete(true));

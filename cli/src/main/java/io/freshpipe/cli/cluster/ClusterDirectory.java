@@ -1,5 +1,6 @@
 package io.freshpipe.cli.cluster;
 
+import tools.jackson.databind.node.ObjectNode;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.deploy.ClusterSecrets;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -208,8 +209,18 @@ final class ClusterDirectory {
     return NodeConfigFile.readConfig(getConfigFile(nodeId));
   }
 
-  private static void addNodeConfig(@Nullable String yaml, Map<String, @Nullable Object> config) {
-    JsonNode keys;
+  /** Returns the text of {@code file}, with a path that is relative to it made absolute. */
+static String readNodeConfig(Path file) throws IOException {
+String yaml = Files.readString(file);
+JsonNode keys = parseNodeConfig(yaml);
+if (keys.path("object_store") instanceof ObjectNode store && store.path("credentials_file").isString()) {
+store.put("credentials_file", file.toAbsolutePath().resolveSibling(store.path("credentials_file").asString()).toString());
+return YAML.writeValueAsString(keys);
+}
+return yaml;
+}
+
+private static JsonNode parseNodeConfig(@Nullable String yaml) { JsonNode keys;
     try {
       keys = YAML.readTree(Objects.requireNonNullElse(yaml, ""));
     } catch (JacksonException exception) {
@@ -219,7 +230,10 @@ final class ClusterDirectory {
     if (!keys.isObject() && !keys.isMissingNode()) {
       throw new CommandException("--node-config must be a YAML mapping");
     }
-    for (Map.Entry<String, JsonNode> entry : keys.properties()) {
+    return keys; }
+
+private static void addNodeConfig(@Nullable String yaml, Map<String, @Nullable Object> config) {
+for (Map.Entry<String, JsonNode> entry : parseNodeConfig(yaml).properties()) {
       if (GENERATED_KEYS.contains(entry.getKey())) {
         throw new CommandException(
             "--node-config must not set " + entry.getKey() + ", which the cluster generates");

@@ -1,5 +1,9 @@
 package io.freshpipe.cli.node;
 
+import io.freshpipe.server.StorageFormatter;
+import io.freshpipe.server.objects.ObjectStores;
+import io.freshpipe.core.backup.RestorePoint;
+import org.jspecify.annotations.Nullable;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.server.config.NodeConfig;
@@ -19,14 +23,15 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The {@code restore} command. */
 @Command(
     name = "restore",
     description =
-        "Marks a stopped node's data_dir as restored from a backup of the whole cluster, so that clients are told of it. Run it on every node, after copying the backup into data_dir.",
-    footer = {"%nExample:", "  freshpipe restore --config node.yaml --time 2027-01-08T14:05Z"})
+        "Creates a founding node's storage from a backup in the object store, or marks a stopped node's data_dir as a restored cold copy. Run it on every node.",
+    footer = {"%nExamples:", "  freshpipe restore --config node.yaml --backup latest", "  freshpipe restore --config node.yaml --time 2027-01-08T14:05Z"})
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
 public final class RestoreCommand implements Callable<Integer> {
   /**
@@ -40,17 +45,39 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Mixin ConfigOption configOption = new ConfigOption();
 
-  @Option(
-      names = "--time",
-      paramLabel = "TIME",
-      required = true,
+  @Option(names = "--backup", paramLabel = "ID", description = "An id from 'backup list', or 'latest' for all that a lost cluster has uploaded. data_dir must be empty.")
+@Nullable String backupId;
+
+@Option(names = "--time", paramLabel = "TIME",
       description =
-          "The current time in ISO 8601, with an offset. Its minute identifies the restore, so give every node the same.")
-  OffsetDateTime restoreTime;
+          "For a cold copy: the current time in ISO 8601, with an offset. Its minute identifies the restore, so give every node the same.")
+  @Nullable OffsetDateTime restoreTime;
 
   @Override
   public Integer call() throws IOException {
-    Instant time = restoreTime.toInstant().truncatedTo(ChronoUnit.MINUTES);
+    if (backupId != null && restoreTime == null) {
+restoreBackup(backupId);
+} else if (backupId == null && restoreTime != null) {
+markColdCopy(restoreTime.toInstant().truncatedTo(ChronoUnit.MINUTES));
+} else {
+throw new ParameterException(spec.commandLine(), "exactly one of --backup and --time is required");
+}
+return ExitCode.OK;
+}
+
+/** Returns what an operator must know of a restored cluster's contents. */
+public static String describeRestorePoint(RestorePoint point) {
+return "The backup has every event that was acknowledged before %s. Resend the later ones: each may be missing for some or all of its keys.".formatted(Instant.ofEpochMilli(point.completeTime()));
+}
+
+private void restoreBackup(String id) throws IOException {
+NodeConfig config = NodeConfigFile.readConfig(configOption.path);
+RestorePoint point = ObjectStores.readRestorePoint(config.objectStore(), id);
+new StorageFormatter(config, point).formatStorage(config);
+spec.commandLine().getOut().println("Restored %s for node %d. %s".formatted(config.dataDirectory(), config.getNodeId(), describeRestorePoint(point)));
+}
+
+private void markColdCopy(Instant time) throws IOException {
     Instant now = Instant.now();
     if (time.isBefore(now.minus(MAX_TIME_AGE)) || time.isAfter(now.plus(MAX_TIME_LEAD))) {
       throw new CommandException(
@@ -78,6 +105,5 @@ public final class RestoreCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .println("Marked %s as restored at %s.".formatted(config.dataDirectory(), time));
-    return ExitCode.OK;
   }
 }

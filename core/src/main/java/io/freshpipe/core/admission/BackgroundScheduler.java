@@ -35,7 +35,7 @@ public final class BackgroundScheduler implements TaskExecutor {
   private static final long MAX_BACKFILL_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long RECOVERY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final List<WorkClass> METERED_CLASSES =
-      List.of(WorkClass.REPAIR, WorkClass.MAINTENANCE, WorkClass.REPLAY_COPY, WorkClass.REPLAY);
+      List.of(WorkClass.REPAIR, WorkClass.MAINTENANCE, WorkClass.REPLAY_COPY, WorkClass.REPLAY, WorkClass.STORE_TRANSFER);
 
   private final NodeClock clock;
   private final Consumer<WorkClass> workerWakeup;
@@ -68,8 +68,8 @@ public final class BackgroundScheduler implements TaskExecutor {
     for (WorkClass workClass : WorkClass.values()) {
       Allowance minimum =
           switch (workClass) {
-            case LIVE, ROW_LOAD, RECOVERY, SEALING -> Allowance.UNLIMITED;
-            case REPAIR -> REPAIR_MINIMUM;
+            case LIVE, ROW_LOAD, RECOVERY, SEALING, STORE_REQUEST -> Allowance.UNLIMITED;
+            case REPAIR, STORE_TRANSFER -> REPAIR_MINIMUM;
             case MAINTENANCE -> MAINTENANCE_MINIMUM;
             case REPLAY_COPY, REPLAY -> Allowance.NONE;
           };
@@ -228,6 +228,7 @@ public final class BackgroundScheduler implements TaskExecutor {
     }
     getQueue(WorkClass.REPLAY).setAllowance(allowance);
     getQueue(WorkClass.REPLAY_COPY).setAllowance(allowance);
+getQueue(WorkClass.STORE_TRANSFER).setAllowance(allowance);
     // Reads wait for recovery, which needs the same network and CPUs as repair.
     getQueue(WorkClass.REPAIR)
         .setAllowance(getQueue(WorkClass.RECOVERY).hasTasks() ? Allowance.NONE : allowance);

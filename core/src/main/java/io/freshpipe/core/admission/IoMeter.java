@@ -1,5 +1,7 @@
 package io.freshpipe.core.admission;
 
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ForwardingReader;
 import io.freshpipe.core.runtime.NodeRuntime;
@@ -15,7 +17,8 @@ public final class IoMeter {
 
   /** Returns {@code runtime} with its local and remote files metered. */
   public static NodeRuntime meterRuntime(NodeRuntime runtime) {
-    return new NodeRuntime(
+    ObjectStorage storage = runtime.objectStorage();
+return new NodeRuntime(
         runtime.clock(),
         runtime.random(),
         runtime.eventLoop(),
@@ -24,7 +27,7 @@ public final class IoMeter {
         new MeteredStore(runtime.files()),
         new MeteredRemoteFiles(runtime.remoteFiles()),
         runtime.workerWakeup(),
-        runtime.stageRunner());
+        runtime.stageRunner(), storage == null ? null : storage.withStore(new MeteredObjectStore(storage.store())));
   }
 
   /** Returns the calling thread's total. */
@@ -94,7 +97,21 @@ public final class IoMeter {
     }
   }
 
-  private record MeteredWriter(FileStore.Writer writer) implements FileStore.Writer {
+  private record MeteredObjectStore(ObjectStore store) implements ObjectStore {
+@Override public List<FileStore.FileInfo> listObjects(String directory) throws IOException { return store.listObjects(directory); }
+
+@Override public byte[] readRange(String key, long position, int maxLength) throws IOException {
+byte[] contents = store.readRange(key, position, maxLength);
+addBytes(contents.length);
+return contents;
+}
+
+@Override public FileStore.Writer createObject(String key) throws IOException { return new MeteredWriter(store.createObject(key)); }
+
+@Override public void deleteObject(String key) throws IOException { store.deleteObject(key); }
+}
+
+private record MeteredWriter(FileStore.Writer writer) implements FileStore.Writer {
     @Override
     public void write(byte[] source, int start, int length) throws IOException {
       addBytes(length);

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.objects.StoredMetadata;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.message.ClusterHistory;
 
@@ -20,7 +21,11 @@ public final class MetadataCodec {
     return METADATA.encodeValue(metadata);
   }
 
-  /** Decodes metadata, or throws {@link MalformedDataException}. */
+  public static StoredMetadata toStoredMetadata(ClusterMetadata metadata) {
+return new StoredMetadata(metadata.version(), metadata.history(), metadata.catalog(), () -> encodeMetadata(metadata));
+}
+
+/** Decodes metadata, or throws {@link MalformedDataException}. */
   public static ClusterMetadata decodeMetadata(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);
     if (input.readByte() == MetadataVersion1Reader.FORMAT_VERSION) {

@@ -40,7 +40,7 @@ import tools.jackson.dataformat.smile.SmileMapper;
  * collection or history is empty, and any other component is required unless it is {@link
  * Nullable}.
  */
-final class RecordCodec<T> {
+public final class RecordCodec<T> {
   private static final SmileMapper MAPPER =
       SmileMapper.builder()
           .annotationIntrospector(new NullnessIntrospector())
@@ -64,7 +64,7 @@ final class RecordCodec<T> {
   private final ObjectWriter writer;
 
   /** Inspects all types below {@code type}, which is too slow for the event loop. */
-  RecordCodec(String formatName, int formatVersion, Class<T> type) {
+  public RecordCodec(String formatName, int formatVersion, Class<T> type) {
     this.formatName = formatName;
     this.formatVersion = formatVersion;
     reader = MAPPER.readerFor(type);
@@ -72,7 +72,7 @@ final class RecordCodec<T> {
     warmUpType(type, new HashMap<>());
   }
 
-  byte[] encodeValue(T value) {
+  public byte[] encodeValue(T value) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     output.write(formatVersion);
     writer.writeValue(output, value);
@@ -80,7 +80,7 @@ final class RecordCodec<T> {
   }
 
   /** Decodes a value, or throws {@link MalformedDataException}. */
-  T decodeValue(byte[] bytes) {
+  public T decodeValue(byte[] bytes) {
     int version = new ByteReader(bytes).readByte();
     if (version != formatVersion) {
       throw new MalformedDataException(

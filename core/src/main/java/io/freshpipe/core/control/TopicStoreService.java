@@ -102,13 +102,11 @@ public final class TopicStoreService {
    * Returns the state of a log snapshot: the store without dropped streams, and {@code otherState}.
    */
   byte[] encodeSnapshot(byte[] otherState, Catalog catalog) {
-    return SNAPSHOTS.encodeValue(
-        new Snapshot(
-            store.listStates().stream()
+    return encodeSnapshot(store.listStates().stream()
                 .filter(state -> !catalog.isStreamDropped(state.key().streamId()))
-                .toList(),
-            otherState));
-  }
+                .toList(), otherState); }
+
+public static byte[] encodeSnapshot(List<TopicState> states, byte[] otherState) { return SNAPSHOTS.encodeValue(new Snapshot(states, otherState)); }
 
   /** Restores the store, and returns the other state, which is all that release 0.2.0 wrote. */
   byte[] installSnapshot(byte[] state) {

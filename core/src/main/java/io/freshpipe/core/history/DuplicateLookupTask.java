@@ -33,6 +33,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   private final NavigableMap<Long, List<EventProbe>> probesBySection = new TreeMap<>();
   private final Map<Integer, StoredCopy> copies = new TreeMap<>();
   private int recordIndex;
+private boolean mayReadStore = true;
 
   private long sectionId;
   private List<EventProbe> probes = List.of();
@@ -57,7 +58,10 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
     cursor.reset(records, 0, records.length);
   }
 
-  @Override
+  /** See {@link SegmentFile#forbidStoreReads}. */
+void forbidStoreReads() { mayReadStore = false; }
+
+@Override
   public @Nullable Map<Integer, StoredCopy> runSlice() throws IOException {
     if (recordIndex < candidates.length()) {
       collectProbes();
@@ -158,6 +162,8 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
     if (section == null || !hasProbeBetween(section.minTime(), section.maxTime())) {
       return null;
     }
-    return new SectionLookup(segment, section, probes, cache, meter);
+    SectionLookup sectionLookup = new SectionLookup(segment, section, probes, cache, meter);
+if (!mayReadStore) { sectionLookup.forbidStoreReads(); }
+return sectionLookup;
   }
 }

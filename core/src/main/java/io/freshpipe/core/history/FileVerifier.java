@@ -14,7 +14,8 @@ final class FileVerifier implements Closeable {
   private final SegmentName name;
   private final byte[] chunk;
   private final CRC32C checksum = new CRC32C();
-  private long position;
+  private final CRC32C objectChecksum = new CRC32C();
+private long position;
   private long chunkPosition;
 
   FileVerifier(FileStore.Reader file, SegmentName name) {
@@ -33,7 +34,8 @@ final class FileVerifier implements Closeable {
     int length = (int) Math.min(chunk.length, remainingBytes);
     file.readFully(position, chunk, 0, length);
     checksum.update(chunk, 0, Math.clamp(remainingBytes - SegmentFormat.TRAILER_BYTES, 0, length));
-    chunkPosition = position;
+    objectChecksum.update(chunk, 0, length);
+chunkPosition = position;
     position += length;
     return length;
   }
@@ -46,7 +48,16 @@ final class FileVerifier implements Closeable {
     return file.getSizeBytes();
   }
 
-  /** Returns the summary after the last chunk, or throws if the file is damaged. */
+  /** Returns the checksum of all bytes read, which unlike the file's own covers the trailer. */
+long getObjectChecksum() { return objectChecksum.getValue(); }
+
+void requireChecksum(long expectedChecksum) {
+ if (getObjectChecksum() != expectedChecksum) {
+  throw new MalformedDataException("the object with offsets " + name.firstOffset() + " to " + name.lastOffset() + " fails its checksum");
+ }
+}
+
+/** Returns the summary after the last chunk, or throws if the file is damaged. */
   SegmentSummary verifyFile() throws IOException {
     SegmentFooter footer = SegmentFooter.read(new TailReader(), name);
     if (footer.fileChecksum() != checksum.getValue()) {

@@ -69,7 +69,12 @@ final class GapFetcher {
     return isWaitingForSpace;
   }
 
-  private void startFetches() {
+  /** Returns whether some of {@code offsets} are required and missing, and the last search of the peers has failed. */
+boolean hasFailedGap(OffsetRange offsets) {
+ return failureCount > 0 && !segments.refreshCoverage().covers(offsets.intersect(requiredOffsets));
+}
+
+private void startFetches() {
     // Each urgent file can show that no older one is urgent, so none is fetched ahead.
     int maxCopyCount =
         workClass == WorkClass.RECOVERY ? 1 : HistoryResources.MAX_BACKGROUND_COPY_COUNT;

@@ -21,11 +21,16 @@ public final class HistoryResources {
    */
   static final int MAX_BACKGROUND_COPY_COUNT = 2;
 
+/** A download has no read-ahead, and mostly waits for the store. */
+private static final int MAX_DOWNLOAD_COUNT = 4;
+
   private final TaskExecutor executor;
   private final TaskExecutor rewriteExecutor;
   private final LimitedExecutor urgentFetchExecutor;
   private final TaskExecutor backgroundFetchExecutor;
   private final TaskExecutor scrubExecutor;
+private final TaskExecutor uploadExecutor;
+private final TaskExecutor downloadExecutor;
   private final LookupCache cache;
   private final long minFreeBytes;
   private final LongSupplier maxRewriteBytes;
@@ -60,6 +65,8 @@ public final class HistoryResources {
     backgroundFetchExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT);
     scrubExecutor = new LimitedExecutor(executor, 1);
     scrubber = new Scrubber(scrubExecutor);
+uploadExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT);
+downloadExecutor = new LimitedExecutor(executor, MAX_DOWNLOAD_COUNT);
     cache = new LookupCache(cacheBytes);
   }
 
@@ -102,7 +109,11 @@ public final class HistoryResources {
     return backgroundFetchExecutor;
   }
 
-  TaskExecutor getScrubExecutor() {
+  TaskExecutor getUploadExecutor() { return uploadExecutor; }
+
+TaskExecutor getDownloadExecutor() { return downloadExecutor; }
+
+TaskExecutor getScrubExecutor() {
     return scrubExecutor;
   }
 

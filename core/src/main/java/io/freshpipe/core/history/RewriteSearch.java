@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -16,12 +17,16 @@ final class RewriteSearch {
 
   private final LongSupplier maxHeapBytes;
   private long windowEndOffset = Long.MAX_VALUE;
+private Predicate<Segment> isInput = _ -> true;
 
   RewriteSearch(LongSupplier maxHeapBytes) {
     this.maxHeapBytes = maxHeapBytes;
   }
 
-  /** Returns the adjacent ranges to rewrite, or an empty list. */
+  /** Restricts later searches to the segments that {@code isAllowed} accepts. */
+void restrictInputs(Predicate<Segment> isAllowed) { isInput = isAllowed; }
+
+/** Returns the adjacent ranges to rewrite, or an empty list. */
   List<SegmentRange> findInputs(
       Coverage coverage,
       RetentionRules rules,
@@ -34,8 +39,7 @@ final class RewriteSearch {
     Function<List<SegmentRange>, List<SegmentRange>> planRewrite =
         window -> {
           RewritePlanner planner =
-              new RewritePlanner(
-                  window, rules, logTimeMillis, sealedSourceTime, maxHeapBytes.getAsLong());
+              new RewritePlanner(window.stream().filter(range -> isInput.test(range.getSegment())).toList(), rules, logTimeMillis, sealedSourceTime, maxHeapBytes.getAsLong());
           List<SegmentRange> expired = planner.planRetention(freeBytes);
           return expired.isEmpty() && allowsMerge ? planner.planMerge() : expired;
         };

@@ -1,5 +1,7 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.FileStore;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentDirectory {
   private final FileStore files;
   private final String partitionPath;
+private final int partition;
+private final @Nullable ObjectStorage storage;
+private final DamagedObjects damagedObjects;
   private final @Nullable LookupCache cache;
   private final AtomicBoolean healthChanged = new AtomicBoolean();
   // Keeps the last slice of a cancelled task from recreating a deleted partition.
@@ -18,10 +23,13 @@ final class SegmentDirectory {
   private boolean deleted;
 
   SegmentDirectory(FileStore files, int partition) {
-    this(files, partition, null);
+    this(files, partition, null, null);
   }
 
-  SegmentDirectory(FileStore files, int partition, @Nullable LookupCache cache) {
+  SegmentDirectory(FileStore files, int partition, @Nullable LookupCache cache, @Nullable ObjectStorage storage) {
+this.partition = partition;
+this.storage = storage;
+damagedObjects = new DamagedObjects(partition);
     this.cache = cache;
     this.files = files;
     partitionPath = PartitionHistory.getPartitionPath(partition);
@@ -31,7 +39,18 @@ final class SegmentDirectory {
     return files;
   }
 
-  @Nullable LookupCache findCache() {
+  int getPartition() { return partition; }
+
+ObjectStore getStore() throws IOException {
+if (storage == null) {
+throw new IOException("records of " + partitionPath + " are in an object store, but this node's configuration has no object_store");
+}
+return storage.store();
+}
+
+DamagedObjects getDamagedObjects() { return damagedObjects; }
+
+@Nullable LookupCache findCache() {
     return cache;
   }
 

@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.MalformedDataException;
 import java.io.Closeable;
@@ -9,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one segment, opening it at the first read. Any failure marks the segment damaged. */
+/** Reads one segment, opening it at the first read. A failure marks the file or its object damaged. */
 final class SegmentFile implements Closeable {
   private static final int MAX_CACHED_FILE_BYTES = 16 << 10;
   private static final long WHOLE_FILE_POSITION = -1;
@@ -19,6 +20,7 @@ final class SegmentFile implements Closeable {
   private final @Nullable LookupCache cache;
   private FileStore.@Nullable Reader reader;
   private @Nullable SlowReadMeter meter;
+private boolean mayReadStore = true;
 
   SegmentFile(Segment segment) {
     this(segment, new PageDecoder());
@@ -35,7 +37,7 @@ final class SegmentFile implements Closeable {
    * permanently.
    */
   SegmentFile(Segment segment, PageDecoder decoder, @Nullable LookupCache cache) {
-    this.cache = segment.getSizeBytes() <= MAX_CACHED_FILE_BYTES ? cache : null;
+    this.cache = segment.getSizeBytes() <= MAX_CACHED_FILE_BYTES && !segment.isStub() ? cache : null;
     this.segment = segment;
     this.decoder = decoder;
   }
@@ -44,7 +46,20 @@ final class SegmentFile implements Closeable {
     this.meter = meter;
   }
 
-  void readFully(long position, byte[] destination, int start, int length) throws IOException {
+  /** Makes reads of a stub's records fail with a {@link StoreRequiredException}. */
+void forbidStoreReads() { mayReadStore = false; }
+
+void readFully(long position, byte[] destination, int start, int length) throws IOException {
+StoredObject object = segment.findObject();
+if (object != null) {
+long localPosition = Stub.findLocalPosition(segment.getSummary(), position, length);
+if (localPosition < 0) {
+readFromStore(object, position, destination, start, length);
+} else {
+readFromDisk(localPosition, destination, start, length);
+}
+return;
+}
     if (cache == null || position < 0 || position > segment.getSizeBytes() - length) {
       readFromDisk(position, destination, start, length);
       return;
@@ -58,7 +73,22 @@ final class SegmentFile implements Closeable {
     System.arraycopy(contents, (int) position, destination, start, length);
   }
 
-  private void readFromDisk(long position, byte[] destination, int start, int length)
+  private void readFromStore(StoredObject object, long position, byte[] destination, int start, int length) throws IOException {
+if (!mayReadStore) { throw new StoreRequiredException(); }
+try {
+new ObjectReader(segment.getDirectory(), object).readFully(position, destination, start, length);
+} catch (IOException | MalformedDataException e) {
+throw reportStoreFailure(object, e);
+}
+}
+
+/** The stub stays in use, since no peer has a better one. */
+private IOException reportStoreFailure(StoredObject object, Exception cause) {
+segment.getDirectory().getDamagedObjects().recordFailure(object, cause);
+return new IOException("cannot read object " + object.formatKey(segment.getDirectory().getPartition()) + ": " + cause.getMessage(), cause);
+}
+
+private void readFromDisk(long position, byte[] destination, int start, int length)
       throws IOException {
     long startNanos = meter == null ? 0 : meter.startRead();
     try {
@@ -108,9 +138,9 @@ final class SegmentFile implements Closeable {
   void decodeColumn(byte[] source, int start, int length, DecodedColumn column, long[] positions)
       throws IOException {
     try {
-      column.decodePage(decoder, source, start, length, positions);
-    } catch (MalformedDataException e) {
-      throw reportDamage(e);
+      column.decodePage(decoder, source, start, length, positions); } catch (MalformedDataException e) {
+StoredObject object = segment.findObject();
+throw object == null ? reportDamage(e) : reportStoreFailure(object, e);
     }
   }
 

@@ -6,7 +6,7 @@ import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
 
 /** The summary of a segment file, and the checksum of all its bytes before the trailer. */
-record SegmentFooter(SegmentSummary summary, long fileChecksum) {
+record SegmentFooter(SegmentSummary summary, long fileChecksum, int version) {
   private static final int FIRST_READ_BYTES = 4096;
 
   /** Reads the footer, and verifies that it has the offsets of {@code name}. */
@@ -24,7 +24,7 @@ record SegmentFooter(SegmentSummary summary, long fileChecksum) {
     int version = (int) (magic >>> SegmentFormat.VERSION_SHIFT);
     if ((magic ^ SegmentFormat.MAGIC) << Byte.SIZE != 0
         || version < 1
-        || version > SegmentFormat.VERSION) {
+        || (version > SegmentFormat.VERSION && version != Stub.FILE_VERSION)) {
       throw new MalformedDataException(
           "unknown magic number or version " + Long.toHexString(magic));
     }
@@ -37,7 +37,8 @@ record SegmentFooter(SegmentSummary summary, long fileChecksum) {
     }
     try (PageDecoder decoder = new PageDecoder()) {
       ByteReader page = decoder.decodePage(tail, tail.length - footerLength, (int) summaryLength);
-      SegmentSummary summary = SegmentSummary.read(page, version);
+      Stub stub = version == Stub.FILE_VERSION ? Stub.readFrom(page) : null;
+SegmentSummary summary = SegmentSummary.read(page, stub == null ? version : stub.version()).withStub(stub);
       // No checksum covers the version, but the page has one, and fits only its version's layout.
       if (page.hasRemaining() || computeSectionsEnd(summary) != bodyBytes - summaryLength) {
         throw new MalformedDataException("the summary does not have format version " + version);
@@ -47,11 +48,14 @@ record SegmentFooter(SegmentSummary summary, long fileChecksum) {
         throw new MalformedDataException(
             "the file holds offsets " + summary.firstOffset() + " to " + summary.lastOffset());
       }
-      return new SegmentFooter(summary, fileChecksum);
+      return new SegmentFooter(summary, fileChecksum, version);
     }
   }
 
   private static long computeSectionsEnd(SegmentSummary summary) {
+if (summary.stub() != null) {
+return Stub.listLocalSpans(summary).stream().mapToLong(span -> span.end() - span.start()).sum();
+}
     return summary.sections().stream()
         .flatMap(section -> section.filters().stream())
         .mapToLong(filter -> filter.getPagePosition(filter.pageCount()))

@@ -36,6 +36,8 @@ final class SegmentMaintenance {
   private long nextPlanningNanos;
   private long nextIdlePlanningNanos;
   private long nextDeletionNanos;
+private long nextStubRewriteNanos;
+private boolean uploadsRewrites;
   private long nextRecheckNanos;
   private long nextPrefetchNanos;
   private long manifestChangeCount;
@@ -77,7 +79,10 @@ final class SegmentMaintenance {
     }
   }
 
-  private boolean isDiskShort() {
+  /** Only a replica that uploads the result rewrites stubs. */
+void setUploadsRewrites(boolean uploads) { uploadsRewrites = uploads; }
+
+private boolean isDiskShort() {
     return runtime.files().getFreeBytes() < resources.getMinFreeBytes();
   }
 
@@ -110,7 +115,10 @@ final class SegmentMaintenance {
   private void startRewrite(HistoryContext context) {
     long logTimeMillis = context.logTimeMillis();
     RetentionRules rules = resources.getRetentionRules(context.catalog());
-    List<SegmentRange> inputs =
+    boolean rewritesStubs = uploadsRewrites && getNanos() >= nextStubRewriteNanos;
+DamagedObjects damagedObjects = segments.getDirectory().getDamagedObjects();
+rewriteSearch.restrictInputs(segment -> !segment.isStub() || (rewritesStubs && !damagedObjects.containsObject(segment.findObject())));
+List<SegmentRange> inputs =
         rewriteSearch.findInputs(
             segments.refreshCoverage(),
             rules,
@@ -128,12 +136,15 @@ final class SegmentMaintenance {
         segment -> {
           rewriting = false;
           nextPlanningNanos = 0;
+segment.setUploadDue(uploadsRewrites);
           segments.addSegment(segment);
         },
         cause -> {
           LOGGER.warn("Cannot rewrite {}: {}", segments.getDirectory().getPath(), cause.toString());
           rewriting = false;
           nextPlanningNanos = getNanos() + RETRY_DELAY_NANOS;
+// While the store fails, local segments get their turn.
+nextStubRewriteNanos = nextPlanningNanos + 2 * IDLE_PLANNING_INTERVAL_NANOS;
         });
   }
 

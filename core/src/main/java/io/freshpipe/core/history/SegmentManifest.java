@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The file is a version byte and length-prefixed pages, each with a list of entries.
  */
 final class SegmentManifest {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+private static final int VERSION_WITHOUT_STUBS = 1;
   private static final int ENTRIES_PER_PAGE = 256;
 
   record Entry(long sequence, long sizeBytes, long verifiedMillis, SegmentSummary summary) {
@@ -36,6 +37,7 @@ final class SegmentManifest {
     private final SegmentDirectory directory;
     private final Map<SegmentName, Entry> entries = new HashMap<>();
     private @Nullable ByteReader contents;
+private int version;
 
     ReadTask(SegmentDirectory directory) {
       this.directory = directory;
@@ -46,7 +48,8 @@ final class SegmentManifest {
       try {
         if (contents == null) {
           contents = readFile();
-          return contents.readByte() == VERSION ? null : entries;
+          version = contents.readByte();
+return version == VERSION || version == VERSION_WITHOUT_STUBS ? null : entries;
         }
         readPage(contents.readBytes());
         return contents.hasRemaining() ? null : entries;
@@ -67,7 +70,7 @@ final class SegmentManifest {
       try (PageDecoder decoder = new PageDecoder()) {
         ByteReader reader = decoder.decodePage(page, 0, page.length);
         reader
-            .readList(() -> readEntry(reader))
+            .readList(() -> readEntry(reader, version))
             .forEach(entry -> entries.put(entry.getName(), entry));
       }
     }
@@ -128,14 +131,17 @@ final class SegmentManifest {
     writer.writeSignedVarLong(segment.getVerifiedMillis());
     segment.getSummary().writeTo(writer);
     segment.getSummary().sections().forEach(section -> writer.writeByte(section.version()));
+Stub stub = segment.getSummary().stub();
+writer.writeBoolean(stub != null);
+if (stub != null) { stub.writeTo(writer); }
   }
 
-  private static Entry readEntry(ByteReader reader) {
+  private static Entry readEntry(ByteReader reader, int version) {
     return new Entry(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readSignedVarLong(),
         SegmentSummary.read(reader, SegmentFormat.VERSION)
-            .mapSections(section -> section.withVersion(reader.readByte())));
+            .mapSections(section -> section.withVersion(reader.readByte())).withStub(version == VERSION && reader.readBoolean() ? Stub.readFrom(reader) : null));
   }
 }

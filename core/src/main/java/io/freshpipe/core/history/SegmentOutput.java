@@ -44,13 +44,15 @@ final class SegmentOutput implements Closeable {
   /** Writes the summary and the trailer, and returns the file, which is ready to be published. */
   FileStore.Writer finishFile(SegmentSummary summary, PageEncoder pageEncoder) throws IOException {
     ByteWriter footer = new ByteWriter();
-    summary.writeTo(footer);
+    Stub stub = summary.stub();
+if (stub != null) { stub.writeTo(footer); }
+summary.writeTo(footer);
     int summaryLength = pageEncoder.writePage(footer, buffer);
     writeBuffered(buffer.getSize() - flushedBufferBytes);
     buffer.writeLong(summaryLength);
     buffer.writeLong(checksum.getValue());
-    buffer.writeLong(
-        SegmentFormat.MAGIC | (long) SegmentFormat.VERSION << SegmentFormat.VERSION_SHIFT);
+    long version = stub == null ? SegmentFormat.VERSION : Stub.FILE_VERSION;
+buffer.writeLong(SegmentFormat.MAGIC | version << SegmentFormat.VERSION_SHIFT);
     writeBuffered(SegmentFormat.TRAILER_BYTES);
     return file;
   }

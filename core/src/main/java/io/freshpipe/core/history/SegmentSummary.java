@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     Long#MIN_VALUE}
  * @param maxPrefixTime an upper bound of the event times and source times of all offsets from 1 to
  *     {@code lastOffset}
+ * @param stub null unless the file is a stub. Positions are those in the whole segment.
  */
 record SegmentSummary(
     long firstOffset,
@@ -21,7 +22,11 @@ record SegmentSummary(
     long maxSourceTime,
     long maxLiveSourceTime,
     long maxPrefixTime,
-    List<SectionSummary> sections) {
+    List<SectionSummary> sections, @Nullable Stub stub) {
+SegmentSummary(long firstOffset, long lastOffset, long maxSourceTime, long maxLiveSourceTime, long maxPrefixTime, List<SectionSummary> sections) {
+this(firstOffset, lastOffset, maxSourceTime, maxLiveSourceTime, maxPrefixTime, sections, null);
+}
+
   static SegmentSummary read(ByteReader reader, int version) {
     return new SegmentSummary(
         reader.readVarLong(),
@@ -48,8 +53,11 @@ record SegmentSummary(
         maxSourceTime,
         maxLiveSourceTime,
         maxPrefixTime,
-        sections.stream().map(mapper).toList());
-  }
+        sections.stream().map(mapper).toList(), stub); }
+
+SegmentSummary withStub(@Nullable Stub newStub) {
+return new SegmentSummary(firstOffset, lastOffset, maxSourceTime, maxLiveSourceTime, maxPrefixTime, sections, newStub);
+}
 
   @Nullable SectionSummary findSection(long sectionId) {
     for (SectionSummary section : sections) {

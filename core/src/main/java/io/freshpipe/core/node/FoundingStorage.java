@@ -1,5 +1,7 @@
 package io.freshpipe.core.node;
 
+import java.util.Map;
+import java.util.TreeMap;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.MetadataCodec;
@@ -18,17 +20,26 @@ import java.io.IOException;
 public final class FoundingStorage {
   private FoundingStorage() {}
 
+/** Supplies the state of each group's first snapshot. */
+public interface StateSource {
+/** Also writes any files that the state needs. */
+byte[] createState(FileStore files, ClusterMetadata metadata, int groupId) throws IOException;
+}
+
+/** Returns the states of a new cluster whose logs start after {@code logStart}. */
+public static StateSource startLogsAfter(Watermark logStart) {
+return (_, metadata, groupId) -> groupId == ClusterMetadata.METADATA_GROUP ? MetadataCodec.encodeMetadata(metadata) : SnapshotStateCodec.encodeMark(new IndexedWatermark(0, logStart));
+}
+
   /**
    * Writes a founding node's share of a new cluster to empty storage.
    *
-   * @param logStart the offset and source time after which each partition's log starts
    * @param onDurable runs as a callback of {@code device}, once the storage is complete
    */
   public static void formatStorage(
       int nodeId,
       ClusterMetadata metadata,
-      Watermark logStart,
-      WalDevice device,
+      StateSource states, WalDevice device,
       FileStore files,
       NodeClock clock,
       Runnable onDurable)
@@ -37,21 +48,20 @@ public final class FoundingStorage {
     if (!wal.recoverGroups().isEmpty()) {
       throw new IOException("the storage of node " + nodeId + " already holds replicas");
     }
-    ControlPlane.writeInitialCache(files, metadata);
+    Map<Integer, LogSnapshot> snapshots = new TreeMap<>();
     for (int groupId = ClusterMetadata.METADATA_GROUP;
         groupId < metadata.getPartitionCount();
         groupId++) {
       Placement placement = metadata.getPlacement(groupId);
       if (placement.target().contains(nodeId)) {
-        byte[] state =
-            groupId == ClusterMetadata.METADATA_GROUP
-                ? MetadataCodec.encodeMetadata(metadata)
-                : SnapshotStateCodec.encodeMark(new IndexedWatermark(0, logStart));
-        wal.createGroup(
-            groupId, LogSnapshot.createFounding(placement.target(), placement.epoch(), state));
+        byte[] state = states.createState(files, metadata, groupId);
+        snapshots.put(groupId, LogSnapshot.createFounding(placement.target(), placement.epoch(), state));
       }
     }
-    wal.runWhenDurable(onDurable);
+    // A failure until here leaves no metadata and no log, so the node could found nothing.
+ControlPlane.writeInitialCache(files, metadata);
+snapshots.forEach(wal::createGroup);
+wal.runWhenDurable(onDurable);
     wal.flush();
   }
 }

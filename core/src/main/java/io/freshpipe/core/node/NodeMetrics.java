@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.partition.HotKeyTracker;
@@ -49,5 +50,5 @@ public record NodeMetrics(
       List<Response.StageWatermark> watermarks,
       long historyBytes,
       long historyRecordCount,
-      long missingOffsetCount) {}
+      long missingOffsetCount, StoreStatus objects) {}
 }

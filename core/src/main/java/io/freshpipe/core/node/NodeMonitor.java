@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.partition.StoreStatus;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -162,9 +163,7 @@ final class NodeMonitor {
                                 copy.partition(),
                                 false,
                                 copy.describeWatermarks(context.getNowNanos()),
-                                0,
-                                0,
-                                0)))
+                                0, 0, 0, StoreStatus.NONE)))
             .toList(),
         createReport(_ -> true),
         admission.getSlackNanos(),

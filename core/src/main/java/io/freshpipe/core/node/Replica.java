@@ -211,6 +211,8 @@ final class Replica implements PartitionLog.Downstream {
     return views.getUrgentAfterOffset(partition);
   }
 
+@Override public long getMinBaseOffset() { return views.getMinBaseOffset(partition); }
+
   /** Returns about how many records the next {@link #advanceStages} takes. */
   int estimateBatchRecordCount() {
     long recordCount = log.getMark().getOffset() - index.getMark().getOffset();
@@ -444,7 +446,7 @@ final class Replica implements PartitionLog.Downstream {
         describeWatermarks(context.getNowNanos()),
         history.getDiskBytes(),
         history.getRecordCount(),
-        history.getMissingOffsetCount());
+        history.getMissingOffsetCount(), log.describeObjects());
   }
 
   /** Returns what blocks the writes or the move of a serving replica, or null. */

@@ -1,5 +1,8 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.control.MetadataCodec;
+import io.freshpipe.core.partition.TailUploader;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClockVoters;
@@ -58,6 +61,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private final PeerNetwork network;
   private final SuspensionBound suspensionBound;
   private final HistoryResources historyResources;
+private final @Nullable TailUploader tailUploader;
   private final ResourceLimits limits;
   private final UpdateBatchPool updatePool = new UpdateBatchPool();
   private final SourceWatermarks sourceWatermarks = new SourceWatermarks();
@@ -107,7 +111,9 @@ final class ShardContext implements PartitionHost, ServingHost {
             },
             HistoryResources.DEFAULT_MIN_FREE_BYTES,
             heapBudget.getAccount(HeapShare.HISTORY_MERGES)::computeIdleLimitBytes);
-    rowStores =
+    ObjectStorage storage = this.runtime.objectStorage();
+tailUploader = storage == null ? null : new TailUploader(this, storage, () -> metadata == null ? null : MetadataCodec.toStoredMetadata(metadata));
+rowStores =
         new RowStoreManager(
             rowMemory,
             scheduler,
@@ -191,6 +197,8 @@ final class ShardContext implements PartitionHost, ServingHost {
   public HistoryResources getHistoryResources() {
     return historyResources;
   }
+
+@Override public @Nullable TailUploader findTailUploader() { return tailUploader; }
 
   @Override
   public Catalog getCatalog() {

@@ -93,7 +93,7 @@ final class LogArchiver {
       log.getRecentEntries().retainEntriesThrough(mark.index());
       group.compact(
           mark.index(),
-          SnapshotStateCodec.encodeState(mark, log.getStarts().getStart(mark.index())));
+          SnapshotStateCodec.encodeState(mark, log.getStarts().getStart(mark.index()), log.getManifests().getManifest(mark.index())));
     }
   }
 

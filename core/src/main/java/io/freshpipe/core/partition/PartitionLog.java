@@ -43,6 +43,8 @@ public final class PartitionLog implements RaftListener {
   private final PartitionHistory history;
   private final LogArchiver archiver;
   private final LogStartTracker starts;
+private final ManifestTracker manifests;
+private final @Nullable StoreMaintenance storeMaintenance;
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
   private final RecentIdsMaintainer recentIds;
@@ -90,6 +92,9 @@ public final class PartitionLog implements RaftListener {
     /** Returns the offset after which a view needs history before it can serve. */
     long getUrgentAfterOffset();
 
+/** Returns the lowest offset of the bases from which a restart would serve. */
+long getMinBaseOffset();
+
     /** Returns a repeatable task that deletes the row bases beyond {@code afterOffset}. */
     SlicedTask<?> createBaseDeletion(long afterOffset);
   }
@@ -107,7 +112,8 @@ public final class PartitionLog implements RaftListener {
 
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
     starts = new LogStartTracker(group, host.getLocalHistory(), host.getRuntime().random());
-    recentEntries = new RecentEntries(group);
+    manifests = new ManifestTracker(group);
+recentEntries = new RecentEntries(group);
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
     recentIds = new RecentIdsMaintainer(this, host);
@@ -128,6 +134,8 @@ public final class PartitionLog implements RaftListener {
                 committedOffset,
                 downstream.createBaseDeletion(committedOffset),
                 () -> group.getBlockedReason() == null));
+TailUploader tails = host.findTailUploader();
+storeMaintenance = tails == null ? null : new StoreMaintenance(this, host, tails, () -> Math.min(downstream.getMinBaseOffset(), recentIds.findLoadAfterOffset()));
   }
 
   public RaftGroup getGroup() {
@@ -159,6 +167,10 @@ public final class PartitionLog implements RaftListener {
   public LogStartTracker getStarts() {
     return starts;
   }
+
+public ManifestTracker getManifests() { return manifests; }
+
+public StoreStatus describeObjects() { return storeMaintenance == null || !group.isLeader() ? StoreStatus.NONE : storeMaintenance.describeLeader(); }
 
   /** Returns the mark of the log's base, up to which records are only in history. */
   public IndexedWatermark getSnapshotWatermark() {
@@ -220,6 +232,7 @@ public final class PartitionLog implements RaftListener {
     isServing = downstream.isServing();
     sampledProcessedIndex = downstream.getProcessedIndex();
     updateHistoryContext();
+if (storeMaintenance != null) { storeMaintenance.runHousekeeping(nowNanos); }
     if (recentIds.isLoaded()) {
       recentIds.evictIds(writes.getLookups().computeEvictionLimit(), nowNanos);
     } else if (offeredSnapshot == null && isIdLoadDue()) {
@@ -240,12 +253,14 @@ public final class PartitionLog implements RaftListener {
     archiver.endSeal();
     accountMemory(0, 0);
     recentIds.cancelLoad();
+if (storeMaintenance != null) { storeMaintenance.close(); }
     history.deleteAll(onDeleted);
   }
 
   @Override
   public void onEntryAppended(LogEntry entry) {
     starts.addEntry(entry);
+manifests.addEntry(entry);
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
       return;
@@ -282,6 +297,7 @@ public final class PartitionLog implements RaftListener {
   @Override
   public void onEntryDiscarded(LogEntry entry) {
     starts.discardEntry(entry);
+manifests.discardEntry(entry);
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
       return;
@@ -357,6 +373,7 @@ public final class PartitionLog implements RaftListener {
   public void onSnapshotInstalled() {
     mark = getSnapshotWatermark();
     starts.loadStarts();
+manifests.loadManifests();
     lastBatchIndex = 0;
     lastOffset = mark.getOffset();
     recentIds.addUncountedRange(lastSourceTime, mark.getSourceTime());

@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.raft.LogSnapshot;
@@ -10,27 +11,29 @@ import io.freshpipe.protocol.MalformedDataException;
 
 /**
  * The state in a partition's {@link LogSnapshot}: the offset and source time of its last record,
- * and the last {@link LogStart}.
+ * the last {@link LogStart}, and the {@link ObjectManifest}.
  */
 public final class SnapshotStateCodec {
   private static final int FORMAT_VERSION = 1;
 
   // Tag 1 is reserved: snapshots from before release 0.3.0 may have it.
   private static final int START_TAG = 2;
+private static final int MANIFEST_TAG = 3;
 
   private SnapshotStateCodec() {}
 
   public static byte[] encodeMark(IndexedWatermark snapshotWatermark) {
-    return encodeState(snapshotWatermark, LogStart.NONE);
+    return encodeState(snapshotWatermark, LogStart.NONE, ObjectManifest.EMPTY);
   }
 
-  static byte[] encodeState(IndexedWatermark snapshotWatermark, LogStart start) {
+  public static byte[] encodeState(IndexedWatermark snapshotWatermark, LogStart start, ObjectManifest manifest) {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
     writer.writeVarLong(snapshotWatermark.getOffset());
     writer.writeVarLong(snapshotWatermark.getSourceTime());
     writer.writeField(START_TAG, () -> start.writeTo(writer));
-    return writer.toByteArray();
+    if (!manifest.objects().isEmpty()) { writer.writeField(MANIFEST_TAG, () -> manifest.writeTo(writer)); }
+return writer.toByteArray();
   }
 
   static IndexedWatermark decodeMark(LogSnapshot base) {
@@ -43,7 +46,13 @@ public final class SnapshotStateCodec {
     return reader.seekField(START_TAG) ? LogStart.readFrom(reader) : LogStart.NONE;
   }
 
-  private static Watermark readWatermark(ByteReader reader) {
+  static ObjectManifest decodeManifest(LogSnapshot base) {
+ByteReader reader = new ByteReader(base.state());
+readWatermark(reader);
+return reader.seekField(MANIFEST_TAG) ? ObjectManifest.readFrom(reader) : ObjectManifest.EMPTY;
+}
+
+private static Watermark readWatermark(ByteReader reader) {
     if (!reader.hasRemaining()) {
       return Watermark.INITIAL;
     }

@@ -24,8 +24,6 @@ import org.snakeyaml.engine.v2.nodes.SequenceNode;
 final class YamlValue {
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,127}");
   private static final Pattern FIELD_NAME = Pattern.compile("\\P{Cc}{1,128}");
-  private static final Pattern DURATION = Pattern.compile("(\\d{1,15}) ?(ms|s|m|h|d)");
-  private static final long MAX_DURATION_DAYS = 36_500;
   private static final int MAX_EXPANDED_LENGTH = 2 * YamlReader.MAX_FILE_LENGTH;
 
   private final Node node;
@@ -125,29 +123,7 @@ final class YamlValue {
     return (int) value;
   }
 
-  long readDurationMillis() {
-    String text = readText();
-    Matcher matcher = DURATION.matcher(text);
-    if (!matcher.matches()) {
-      throw createError(
-          "expected an integer and a unit (ms, s, m, h or d), such as 90m, but found "
-              + quoteText(text));
-    }
-    TimeUnit unit =
-        switch (matcher.group(2)) {
-          case "d" -> TimeUnit.DAYS;
-          case "h" -> TimeUnit.HOURS;
-          case "m" -> TimeUnit.MINUTES;
-          case "s" -> TimeUnit.SECONDS;
-          default -> TimeUnit.MILLISECONDS;
-        };
-    long millis = unit.toMillis(Long.parseLong(matcher.group(1)));
-    if (millis < 1 || millis > TimeUnit.DAYS.toMillis(MAX_DURATION_DAYS)) {
-      throw createError(
-          "expected a duration from 1ms to " + MAX_DURATION_DAYS + "d, but found " + text);
-    }
-    return millis;
-  }
+long readDurationMillis() { String text = readText(); try { return DurationParser.parseMillis(text); } catch (IllegalArgumentException e) { throw createError(String.valueOf(e.getMessage())); } }
 
   <E extends Enum<E>> E readEnum(String kind, E[] constants) {
     String text = readText();

@@ -21,7 +21,9 @@ public record LogEntry(long index, long term, Kind kind, byte[] payload) {
     /** A {@link Membership}. */
     MEMBERSHIP(2),
     /** The start of a history id in a partition's log. */
-    START(3);
+    START(3),
+/** An object that joins a partition's manifest. */
+OBJECT(4);
 
     private final int code;
 

@@ -56,14 +56,14 @@ public enum HeapShare {
     upperLimitBytes = upperLimitMib << 20;
   }
 
-  /** The tasks of {@code LIVE}, {@code REPAIR} and {@code REPLAY_COPY} reserve no heap. */
+  /** The tasks of {@code LIVE}, {@code REPAIR}, {@code REPLAY_COPY} and the store reserve no heap. */
   public static HeapShare selectForTasks(WorkClass workClass) {
     return switch (workClass) {
       case LIVE, ROW_LOAD -> ROW_LOADS;
       case SEALING -> ROW_MERGES;
       case RECOVERY -> RECOVERY_FOLDS;
       case REPLAY, REPLAY_COPY -> REPLAY_FOLDS;
-      case MAINTENANCE, REPAIR -> HISTORY_MERGES;
+      case MAINTENANCE, REPAIR, STORE_REQUEST, STORE_TRANSFER -> HISTORY_MERGES;
     };
   }
 

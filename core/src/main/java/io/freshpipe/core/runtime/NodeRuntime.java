@@ -1,5 +1,6 @@
 package io.freshpipe.core.runtime;
 
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -22,8 +23,8 @@ public record NodeRuntime(
     FileStore files,
     RemoteFiles remoteFiles,
     Consumer<WorkClass> workerWakeup,
-    ParallelRunner stageRunner) {
-  /** Creates a runtime whose event loop runs all stages by itself. */
+    ParallelRunner stageRunner, @Nullable ObjectStorage objectStorage) {
+  /** Creates a runtime whose event loop runs all stages by itself, with no object store. */
   public NodeRuntime(
       NodeClock clock,
       RandomGenerator random,
@@ -42,6 +43,6 @@ public record NodeRuntime(
         files,
         remoteFiles,
         workerWakeup,
-        ParallelRunner.SEQUENTIAL);
+        ParallelRunner.SEQUENTIAL, null);
   }
 }

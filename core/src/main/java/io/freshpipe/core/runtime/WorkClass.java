@@ -1,6 +1,6 @@
 package io.freshpipe.core.runtime;
 
-/** The priority of a background task, from highest to lowest. */
+/** The kind of a background task. Up to {@link #REPLAY}, priorities are in descending order. */
 public enum WorkClass {
   /** A live request waits for it, such as a duplicate lookup. Needs no permit. */
   LIVE,
@@ -17,5 +17,9 @@ public enum WorkClass {
   /** Copying a replay's base from a peer. Its slices block, so it has its own workers. */
   REPLAY_COPY,
   /** Replay and backfill, which run only on slack. */
-  REPLAY
+  REPLAY,
+/** A request to the object store for which a write, a replica or a backup waits. Needs no permit. */
+STORE_REQUEST,
+/** Uploads, evictions and the collection of objects. It has a guaranteed minimum byte rate. */
+STORE_TRANSFER
 }

@@ -161,7 +161,13 @@ final class ViewReplica implements LiveRows.Owner {
     };
   }
 
-  boolean isLocating() {
+  /** Returns the offset after which a restart must fold history before it serves. */
+long getRequiredBaseOffset() {
+if (!job.isRequired()) { return Long.MAX_VALUE; }
+return state instanceof Live live ? live.rows().getBase().getOffset() : 0;
+}
+
+boolean isLocating() {
     return state instanceof Locating;
   }
 

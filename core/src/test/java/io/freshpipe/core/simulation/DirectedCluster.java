@@ -60,7 +60,11 @@ final class DirectedCluster implements AutoCloseable {
   }
 
   DirectedCluster(SimulatedCluster.Shape shape, IntUnaryOperator machineNumbers) {
-    cluster = new SimulatedCluster(new SplittableRandom(1), shape, machineNumbers);
+    this(new SimulatedCluster(new SplittableRandom(1), shape, machineNumbers));
+}
+
+DirectedCluster(SimulatedCluster cluster) {
+this.cluster = cluster;
     timeline = cluster.getTimeline();
     timeline.runFor(3 * SECOND);
   }

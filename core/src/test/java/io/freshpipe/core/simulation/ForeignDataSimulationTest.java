@@ -131,7 +131,7 @@ class ForeignDataSimulationTest {
             clusterId,
             Stream.of(1, 2, 3).map(test.cluster::createNodeInfo).toList(),
             PARTITION_COUNT - 1),
-        Watermark.INITIAL,
+        FoundingStorage.startLogsAfter(Watermark.INITIAL),
         disk.openWal(_ -> {}),
         disk.getFiles(),
         new SimulatedClock(test.timeline, test.cluster.getRandom(), () -> 0),

@@ -1,5 +1,8 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.IndexCopy;
@@ -51,6 +54,7 @@ final class LogObserver {
     final Map<LogPosition, Long> acceptedNanos = new HashMap<>();
     final Map<Long, LogEntry> committedEntries = new HashMap<>();
     final List<TrueRecord> records = new ArrayList<>();
+ObjectManifest manifest = ObjectManifest.EMPTY;
 
     /** The nodes whose log has held each membership. */
     final Map<Membership, Set<Integer>> holderIdsByMembership = new HashMap<>();
@@ -106,7 +110,9 @@ final class LogObserver {
     return getTruth(partition).records;
   }
 
-  long getCommitIndex(int groupId) {
+  ObjectManifest getManifest(int partition) { return getTruth(partition).manifest; }
+
+long getCommitIndex(int groupId) {
     return getTruth(groupId).committedEntries.size() + 1L;
   }
 
@@ -285,7 +291,10 @@ final class LogObserver {
               + ", but was committed with term "
               + first.term());
     }
-    if (first == null && entry.kind() == LogEntry.Kind.DATA && group.getGroupId() >= 0) {
+    if (first == null && entry.kind() == LogEntry.Kind.OBJECT) {
+truth.manifest = truth.manifest.withObject(StoredObject.readFrom(new ByteReader(entry.payload())));
+}
+if (first == null && entry.kind() == LogEntry.Kind.DATA && group.getGroupId() >= 0) {
       RecordBatch batch = RecordBatch.decode(entry.payload());
       long acceptedNanos = truth.acceptedNanos.get(new LogPosition(entry.term(), entry.index()));
       truth.records.addAll(TrueRecord.decodeBatch(batch, truth.records.size() + 1L, acceptedNanos));

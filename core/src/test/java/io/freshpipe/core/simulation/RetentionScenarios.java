@@ -60,7 +60,7 @@ final class RetentionScenarios {
   /**
    * Requires that history stops changing without writes, which an endless rewrite would prevent.
    */
-  private static void requireQuiescence(ScenarioContext context) {
+  static void requireQuiescence(ScenarioContext context) {
     context.endAllFaults();
     context.workload.setPaused(true);
     List<String> fileNames = new ArrayList<>();
@@ -85,7 +85,7 @@ final class RetentionScenarios {
   }
 
   /** Restarts all nodes with no rows on disk, so that they fold what retention has left. */
-  private static void rebuildAllRows(ScenarioContext context) {
+  static void rebuildAllRows(ScenarioContext context) {
     context.workload.probeAllReplicas();
     context.workload.setPaused(true);
     context.traceStep("all nodes restart without their rows");

@@ -1,5 +1,7 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.MemoryObjectStore;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
@@ -51,7 +53,8 @@ enum Scenario {
   REGROUPING(0, 0, RegroupingScenarios::regroupUnderFaults),
   MISSED_COMMANDS(0, 0, CatalogScenarios::changeCatalogDuringCut),
   HALF_OF_CLOCKS_WRONG(0, 0, ClockScenarios::shiftHalfOfClocks),
-  // The remaining scenarios simulate several minutes.
+  OBJECT_STORE(0, 0, ObjectStoreScenarios::evictUnderFaults),
+// The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),
   LIVE_RETENTION(3, 1, RetentionScenarios::expireLiveEvents);
@@ -79,8 +82,7 @@ enum Scenario {
     if (seed % SLOW_SCENARIO_PERIOD == 0) {
       return slow.get(Math.floorMod(seed / SLOW_SCENARIO_PERIOD - 1, slow.size()));
     }
-    if (seed % 2 != 0) {
-      return RANDOM_FAULTS;
+    if (seed % 2 != 0) { return seed % 8 == 3 ? OBJECT_STORE : RANDOM_FAULTS;
     }
     List<Scenario> directed = List.of(values()).subList(1, values().length);
     Scenario scenario = directed.get(Math.floorMod(seed / 2, directed.size()));
@@ -102,7 +104,12 @@ enum Scenario {
         createTuning(random));
   }
 
-  void runFaults(ScenarioContext context) {
+  /** Returns null if the nodes have no object store. */
+ObjectStorage createObjectStorage(RandomGenerator random) {
+return this == OBJECT_STORE ? new ObjectStorage(new MemoryObjectStore(), random.nextLong(1, 4000), /* keepsRestartInput= */ false) : null;
+}
+
+void runFaults(ScenarioContext context) {
     if (this != RANDOM_FAULTS) {
       context.runBetween(500, 1000);
     }
@@ -117,7 +124,7 @@ enum Scenario {
           new LogTuning(1 << 20, 60 * SECOND, minCopiedRecords, 1);
       case LAST_COPY_IN_LOG, ALL_WALS_DAMAGED ->
           new LogTuning(300, 300 * MILLISECOND, minCopiedRecords, maxAppendBytes);
-      case OUTDATED_CATALOG, BACKFILL_RETENTION ->
+      case OUTDATED_CATALOG, BACKFILL_RETENTION, OBJECT_STORE ->
           new LogTuning(
               random.nextLong(300, 3000),
               random.nextLong(300, 1500) * MILLISECOND,

@@ -1,5 +1,8 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
@@ -28,6 +31,7 @@ final class SimulatedCluster implements AutoCloseable {
 
   private final RandomGenerator random;
   private final Shape shape;
+private final ObjectStorage objectStorage;
   private final IntUnaryOperator machineNumbers;
   private final IntUnaryOperator shardCounts;
   private final Timeline timeline = new Timeline();
@@ -56,21 +60,23 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** {@code machineNumbers} maps a node id to the number in its {@code machine} setting. */
   SimulatedCluster(RandomGenerator random, Shape shape, IntUnaryOperator machineNumbers) {
-    this(random, shape, machineNumbers, _ -> Integer.getInteger("shards", 1));
+    this(random, shape, machineNumbers, _ -> Integer.getInteger("shards", 1), null, null);
   }
 
-  /** {@code shardCounts} maps a node id to its shard count, at each start. */
+  /** {@code shardCounts} maps a node id to its shard count, at each start. {@code storage} is null, or has a {@link MemoryObjectStore}. {@code restorePoint} is null for a new cluster. */
   SimulatedCluster(
       RandomGenerator random,
       Shape shape,
       IntUnaryOperator machineNumbers,
-      IntUnaryOperator shardCounts) {
+      IntUnaryOperator shardCounts, ObjectStorage storage, RestorePoint restorePoint) {
+objectStorage = storage == null ? null : storage.withStore(new SimulatedStore(this, (MemoryObjectStore) storage.store()));
     this.shardCounts = shardCounts;
     this.machineNumbers = machineNumbers;
     this.random = random;
     this.shape = shape;
     network = new SimulatedNetwork(timeline, random, shape.networkDelayNanos());
-    ClusterMetadata metadata =
+    if (restorePoint != null) { timeline.runFor((restorePoint.completeTime() - timeline.getWallMillis()) * Timeline.MILLISECOND + 600 * Timeline.SECOND); }
+ClusterMetadata metadata =
         ClusterMetadata.createInitial(
             CLUSTER_ID,
             IntStream.rangeClosed(1, shape.nodeCount() + shape.indexNodeCount())
@@ -78,7 +84,7 @@ final class SimulatedCluster implements AutoCloseable {
                 .toList(),
             shape.partitionCount());
     for (int i = 0; i < shape.nodeCount() + shape.indexNodeCount(); i++) {
-      formatMachine(addMachine(), metadata);
+      formatMachine(addMachine(), metadata, restorePoint);
     }
     machines.forEach(SimulatedMachine::startProcess);
   }
@@ -123,7 +129,12 @@ final class SimulatedCluster implements AutoCloseable {
     return network;
   }
 
-  LogObserver getObserver() {
+  /** Returns null if the cluster has no object store. */
+ObjectStorage getObjectStorage() { return objectStorage; }
+
+SimulatedStore getStore() { return (SimulatedStore) objectStorage.store(); }
+
+LogObserver getObserver() {
     return observer;
   }
 
@@ -188,12 +199,11 @@ final class SimulatedCluster implements AutoCloseable {
     machines.forEach(SimulatedMachine::killProcess);
   }
 
-  private void formatMachine(SimulatedMachine machine, ClusterMetadata metadata) {
+  private void formatMachine(SimulatedMachine machine, ClusterMetadata metadata, RestorePoint point) {
     try {
       FoundingStorage.formatStorage(
           machine.getId(),
-          metadata,
-          Watermark.INITIAL,
+          point == null ? metadata : point.createMetadata(metadata), point == null ? FoundingStorage.startLogsAfter(Watermark.INITIAL) : point::restoreGroup,
           machine.getDisk().openWal(_ -> {}),
           machine.getDisk().getFiles(),
           new SimulatedClock(timeline, random, () -> 0),

@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.runtime.ParallelRunner;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ForwardingReader;
@@ -57,6 +58,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     timeline = cluster.getTimeline();
     clock = new SimulatedClock(timeline, cluster.getRandom(), machine::getWallErrorMillis);
     files = machine.openFiles();
+if (cluster.getObjectStorage() == null) { stalledClasses.addAll(List.of(WorkClass.STORE_REQUEST, WorkClass.STORE_TRANSFER)); }
     WalDevice wal = machine.getDisk().openWal(this::scheduleSync);
     try {
       node =
@@ -81,7 +83,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
         wal,
         files,
         this,
-        _ -> scheduleWorker(0));
+        _ -> scheduleWorker(0), ParallelRunner.SEQUENTIAL, cluster.getObjectStorage());
   }
 
   List<SimulatedLoop> getLoops() {

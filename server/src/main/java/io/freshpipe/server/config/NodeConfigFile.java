@@ -1,5 +1,6 @@
 package io.freshpipe.server.config;
 
+import java.util.Optional;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -62,7 +63,7 @@ public final class NodeConfigFile {
           "replacement_delay_seconds",
           "partitions",
           "security",
-          "kafka_clusters");
+          "kafka_clusters", "object_store", "local_history");
   private static final List<String> SECURITY_KEYS =
       List.of("ca_file", "certificate_file", "key_file", "tokens_file");
   private static final List<String> ENDPOINT_KEYS =
@@ -124,7 +125,12 @@ public final class NodeConfigFile {
         });
   }
 
-  private static <T> T parseFile(Path file, Function<byte[], T> parser) throws IOException {
+  /** Reads only the keys of the object store, from a file that may lack the others. */
+public static @Nullable ObjectStoreConfig readObjectStore(Path file) throws IOException {
+return parseFile(file, bytes -> Optional.ofNullable(ObjectStoreConfig.parseConfig(new ConfigSection(YAML.readTree(bytes), "", KEYS), file.toAbsolutePath()))).orElse(null);
+}
+
+private static <T> T parseFile(Path file, Function<byte[], T> parser) throws IOException {
     if (Files.size(file) > MAX_FILE_BYTES || Files.isDirectory(file)) {
       throw new ConfigException(
           file + " must be a file of at most " + DataSizes.formatSize(MAX_FILE_BYTES));
@@ -185,7 +191,7 @@ public final class NodeConfigFile {
             ? section.getInteger("partitions", 1, ClusterMetadata.MAX_PARTITION_COUNT)
             : null,
         parseSecurity(section, listenHost, file),
-        KafkaClusterConfig.parseClusters(section));
+        KafkaClusterConfig.parseClusters(section), ObjectStoreConfig.parseConfig(section, file));
   }
 
   private static @Nullable SecurityFiles parseSecurity(

@@ -90,7 +90,11 @@ public final class EventLoopGateway implements NodeGateway {
     }
   }
 
-  @Override
+  @Override public CompletableFuture<Long> getTrustedTimeMillis() {
+return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.getClusterClock().isTrusted() ? node.getClusterClock().getTimeMillis() : 0));
+}
+
+@Override
   public CompletableFuture<Boolean> injectFault(Fault fault) {
     return callNode(LOCAL_TIMEOUT_SECONDS, reply -> node.injectFault(fault, reply));
   }

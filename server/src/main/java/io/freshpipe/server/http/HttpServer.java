@@ -1,5 +1,7 @@
 package io.freshpipe.server.http;
 
+import org.jspecify.annotations.Nullable;
+import io.freshpipe.server.objects.BackupService;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.server.security.NodeSecurity;
@@ -38,9 +40,7 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       NodeSecurity security,
       boolean isFaultInjectionEnabled,
-      NodeGateway node,
-      FreshpipeClient client)
-      throws IOException {
+      NodeGateway node, FreshpipeClient client, @Nullable BackupService backups) throws IOException {
     HeapBudget heapBudget = node.getHeapBudget();
     memory = new RequestMemory(heapBudget, MAX_MEMORY_WAIT);
     int workerCount =
@@ -50,8 +50,8 @@ public final class HttpServer implements AutoCloseable {
             workerCount, new DefaultThreadFactory("freshpipe-http-worker", true));
 
     SecurityMetrics.registerGauges(security, metrics.getRegistry());
-    Router router = createRouter(isFaultInjectionEnabled, node, client, metrics, workers, memory);
-    this.listener =
+    Router router = createRouter(isFaultInjectionEnabled, node, client, metrics, workers, memory, backups);
+this.listener =
         new HttpListener(
             client.getEventLoop(),
             address,
@@ -68,7 +68,7 @@ public final class HttpServer implements AutoCloseable {
       FreshpipeClient client,
       RequestMetrics metrics,
       Executor workers,
-      RequestMemory memory) {
+      RequestMemory memory, @Nullable BackupService backups) {
     Router router = new Router();
     new ContextRoutes(node, client, metrics, workers, memory).addRoutes(router);
     new EventRoutes(node, client, metrics, memory).addRoutes(router);
@@ -79,6 +79,7 @@ public final class HttpServer implements AutoCloseable {
     new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
     new DashboardRoutes().addRoutes(router);
     new AdminRoutes(node).addRoutes(router);
+new BackupRoutes(backups).addRoutes(router);
     if (isFaultInjectionEnabled) {
       new FaultRoutes(node).addRoutes(router);
     }

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import java.util.concurrent.TimeUnit;
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.NodeReport;
@@ -382,7 +383,11 @@ final class NodeMetricsEncoder {
         "history_records",
         "Records in this node's history segments.",
         sumPartitions(NodeMetrics.Partition::historyRecordCount));
-    long missingOffsetCount = sumPartitions(NodeMetrics.Partition::missingOffsetCount);
+    addGauge("object_store_bytes", "The size of the stored segments of the partitions that this node leads.", sumPartitions(partition -> partition.objects().storedBytes()));
+addGauge("object_store_pending_offsets", "Sealed offsets of those partitions that are still to be uploaded.", sumPartitions(partition -> partition.objects().unstoredOffsetCount()));
+addGauge("object_store_damaged_objects", "Stored segments of those partitions that are missing or corrupt.", sumPartitions(partition -> partition.objects().damagedObjectCount()));
+addGauge("object_store_failure_seconds", "For how long this node's uploads of new log entries have failed.", sample.partitions().stream().mapToLong(partition -> TimeUnit.NANOSECONDS.toSeconds(partition.objects().failureNanos())).max().orElse(0));
+long missingOffsetCount = sumPartitions(NodeMetrics.Partition::missingOffsetCount);
     addGauge(
         "history_missing_offsets",
         "Log offsets whose history is still to be copied from peers; NaN while a starting node knows of none.",

@@ -98,6 +98,41 @@ paths:
                   event_time: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/backups:
+    post:
+      operationId: createBackup
+      summary: Backs up every event that was acknowledged before the request.
+      responses:
+        "200":
+          description: The backup is complete.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Backup"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listBackups
+      summary: Lists the backups and continuous uploads in the object store, oldest first.
+      responses:
+        "200":
+          description: Those of all clusters that share the store.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [backups]
+                properties:
+                  backups: {type: array, items: {$ref: "#/components/schemas/Backup"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backups/{id}:
+    delete:
+      operationId: deleteBackup
+      summary: Deletes a backup, or the continuous upload of a cluster that no longer runs.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/streams/{stream}/topic/loss:
     delete:
       operationId: acceptTopicLoss
@@ -557,6 +592,13 @@ components:
                 items: {type: object, properties: {name: {type: string}, version: {type: integer}}}
 
   schemas:
+    Backup:
+      type: object
+      required: [backup_id, state, time]
+      properties:
+        backup_id: {type: string}
+        state: {type: string, enum: [COMPLETE, INCOMPLETE, CONTINUOUS]}
+        time: {type: integer, format: int64, description: Epoch milliseconds of the backup's start or the last upload; 0 if unknown.}
     Error: {type: object, required: [error], properties: {error: {type: string}}}
 
     Event:

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.BlockedProducer;
@@ -51,7 +52,9 @@ final class FakeGateway implements NodeGateway {
     return CompletableFuture.completedFuture(Optional.of("partition 7 is starting"));
   }
 
-  @Override
+  @Override public CompletableFuture<Long> getTrustedTimeMillis() { return CompletableFuture.completedFuture(0L); }
+
+@Override
   public CompletableFuture<Boolean> injectFault(Fault fault) {
     received.add(fault);
     return CompletableFuture.completedFuture(true);
@@ -90,7 +93,7 @@ final class FakeGateway implements NodeGateway {
                             new Response.StageWatermark(0, 0, 2L * id)),
                         10,
                         1,
-                        0))
+                        0, StoreStatus.NONE))
             .toList();
     NodeReport report = new NodeReport(List.of(), List.of(), 1, 2, 3, NodeHealth.HEALTHY);
     return CompletableFuture.completedFuture(

@@ -50,7 +50,7 @@ final class HttpSecurityTest {
             new NodeSecurity(TransportSecurity.PLAINTEXT, authenticator),
             true,
             node,
-            cluster.client());
+            cluster.client(), null);
   }
 
   @AfterEach
@@ -68,7 +68,7 @@ final class HttpSecurityTest {
                 cluster.client(),
                 new RequestMetrics(),
                 Runnable::run,
-                server.getRequestMemory())
+                server.getRequestMemory(), null)
             .getRoutes()
             .stream()
             .filter(route -> route.template().matches("/metrics|/v1/(?!openapi).*"))

@@ -41,7 +41,7 @@ final class HttpServerTest {
   @BeforeEach
   void startServer() throws IOException {
     cluster = UnreachableCluster.createCluster(builder -> builder);
-    server = new HttpServer(ANY_PORT, NodeSecurity.NONE, true, node, cluster.client());
+    server = new HttpServer(ANY_PORT, NodeSecurity.NONE, true, node, cluster.client(), null);
   }
 
   @AfterEach
@@ -77,7 +77,7 @@ final class HttpServerTest {
             cluster.client(),
             new RequestMetrics(),
             Runnable::run,
-            server.getRequestMemory())
+            server.getRequestMemory(), null)
         .getRoutes()
         .forEach(
             route -> served.put(route.method() + " " + route.template(), route.queryParameters()));
@@ -188,7 +188,7 @@ final class HttpServerTest {
     String slowIndex =
         "{\"stage\":\"index\",\"partition\":7,\"delay_ms\":3000,\"duration_ms\":10000}";
     try (HttpServer production =
-        new HttpServer(ANY_PORT, NodeSecurity.NONE, false, node, cluster.client())) {
+        new HttpServer(ANY_PORT, NodeSecurity.NONE, false, node, cluster.client(), null)) {
       assertThat(
               RawConnection.callOnce(production.getPort(), "POST /v1/faults", slowIndex).status())
           .isEqualTo(404);

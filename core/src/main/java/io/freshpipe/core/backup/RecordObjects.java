@@ -1,0 +1,25 @@
+package io.freshpipe.core.backup;
+
+import io.freshpipe.core.objects.ClusterKey;
+import io.freshpipe.core.control.RecordCodec;
+import java.io.IOException;
+import io.freshpipe.core.objects.Envelope;
+import io.freshpipe.core.runtime.ObjectStore;
+/** Reads and writes objects that hold one record, in the encoding of the metadata. */
+final class RecordObjects<T> {
+  private static final int FORMAT_VERSION = 1;
+
+  private final RecordCodec<T> codec;
+
+  RecordObjects(String formatName, Class<T> type) {
+    codec = new RecordCodec<>(formatName, FORMAT_VERSION, type);
+  }
+
+  T readValue(ObjectStore store, ClusterKey key) throws IOException {
+    return codec.decodeValue(Envelope.readContents(store, key.format()).readBytes());
+  }
+
+  void writeValue(ObjectStore store, ClusterKey key, T value) throws IOException {
+    store.writeObject(key.format(), Envelope.encodeContents(writer -> writer.writeBytes(codec.encodeValue(value))));
+  }
+}

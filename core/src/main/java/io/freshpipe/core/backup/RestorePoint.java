@@ -1,0 +1,83 @@
+package io.freshpipe.core.backup;
+
+import io.freshpipe.core.control.ClusterMetadata;
+import java.util.List;
+import io.freshpipe.core.restore.LogStart;
+import io.freshpipe.core.objects.ObjectManifest;
+import java.io.IOException;
+import java.util.ArrayList;
+import io.freshpipe.core.runtime.ObjectStore;
+import java.util.UUID;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.history.OfflineHistory;
+import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.partition.SnapshotStateCodec;
+import io.freshpipe.core.objects.LogTail;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.control.MetadataCodec;
+import io.freshpipe.protocol.ByteWriter;
+/**
+ * The state from which empty nodes found a restored cluster. They download the segments once they run.
+ *
+ * @param logs by partition
+ * @param completeTime the logs have every event that was acknowledged before this cluster time. A later one may be there for only some of its keys.
+ */
+public record RestorePoint(ObjectStore store, ClusterMetadata metadata, List<TopicState> topics, List<StoredLog> logs, long completeTime) {
+  private static final long SEGMENT_INPUT_BYTES = 8 << 20;
+
+  /**
+   * Returns the restored metadata on the nodes of {@code founding}. Its only history id is a hash of the restored state, so nodes that restored different states refuse each other.
+   */
+  public ClusterMetadata createMetadata(ClusterMetadata founding) {
+    ByteWriter state = new ByteWriter();
+    state.writeBytes(encodeGroupState(metadata));
+    logs.forEach(log -> state.writeVarLong(log.getLastOffset()));
+    return metadata.moveToNodes(founding, UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits());
+  }
+
+  /** Writes the files of one replica, and returns the state of its log's snapshot. */
+  public byte[] restoreGroup(FileStore files, ClusterMetadata restored, int groupId) throws IOException {
+    if (groupId == ClusterMetadata.METADATA_GROUP) {
+      return encodeGroupState(restored);
+    }
+    StoredLog log = logs.get(groupId);
+    ObjectManifest manifest = ObjectManifest.readObject(store, log.manifestKey());
+    List<StoredObject> lost = manifest.findLostObjects(groupId, ObjectKey.listSizes(store, ObjectKey.Kind.SEGMENTS, groupId));
+    if (!lost.isEmpty()) {
+      throw new IOException("object " + lost.getFirst().formatKey(groupId) + " is missing or truncated");
+    }
+    return SnapshotStateCodec.encodeState(new IndexedWatermark(0, sealChunks(files, log, manifest)), LogStart.NONE, manifest);
+  }
+
+  private byte[] encodeGroupState(ClusterMetadata groupMetadata) {
+    return TopicStoreService.encodeSnapshot(topics, MetadataCodec.encodeMetadata(groupMetadata));
+  }
+
+  private Watermark sealChunks(FileStore files, StoredLog log, ObjectManifest manifest) throws IOException {
+    long offset = manifest.getLastOffset();
+    long sourceTime = manifest.getMaxSourceTime();
+    List<RecordBatch> batches = new ArrayList<>();
+    long batchBytes = 0;
+    for (LogTail.Chunk chunk : log.chunks()) {
+      for (RecordBatch batch : chunk.readBatches(store)) {
+        if (batch.getLastOffset() > offset) {
+          batches.add(batch);
+          batchBytes += batch.payload().length;
+          offset = batch.getLastOffset();
+          sourceTime = batch.sourceTime();
+        }
+      }
+      if (batchBytes >= SEGMENT_INPUT_BYTES || offset == log.getLastOffset()) {
+        OfflineHistory.sealBatches(files, chunk.partition(), batches);
+        batches.clear();
+        batchBytes = 0;
+      }
+    }
+    return new Watermark(offset, sourceTime, Watermark.NO_PROOF);
+  }
+}

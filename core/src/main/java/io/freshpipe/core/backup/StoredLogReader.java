@@ -1,0 +1,80 @@
+package io.freshpipe.core.backup;
+
+import io.freshpipe.protocol.message.HistoryId;
+import org.slf4j.Logger;
+import io.freshpipe.protocol.MalformedDataException;
+import java.util.Set;
+import java.util.stream.Collectors;
+import io.freshpipe.core.control.ClusterMetadata;
+import java.util.List;
+import java.io.IOException;
+import java.util.ArrayList;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.objects.TailPins;
+import java.util.HashMap;
+import java.util.Map;
+import io.freshpipe.core.objects.LogTail;
+import org.slf4j.LoggerFactory;
+import java.util.HashSet;
+import io.freshpipe.core.objects.ObjectKey;
+import java.util.function.Predicate;
+import java.util.function.BinaryOperator;
+/** Finds the {@link StoredLog} of each partition. It reads each tail's index only once. */
+final class StoredLogReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoredLogReader.class);
+
+  private final ObjectStore store;
+  private final RequestRunner runner;
+  private final Set<ObjectKey> indexedTails = new HashSet<>();
+  private final Map<Integer, List<LogTail.Chunk>> chunksByPartition = new HashMap<>();
+
+  StoredLogReader(ObjectStore store, RequestRunner runner) {
+    this.store = store;
+    this.runner = runner;
+  }
+
+  /** Returns what a cluster has uploaded so far. */
+  List<StoredLog> readCurrentLogs(ClusterMetadata metadata) throws IOException {
+    // A tail is deleted once the manifests have its records, so they are listed after it.
+    readTails(key -> metadata.history().isValid(key.owner()));
+    return joinLogs(ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS), metadata.history()::isValid, metadata.getPartitionCount());
+  }
+
+  List<StoredLog> readBackupLogs(HistoryId backupId, int partitionCount) throws IOException {
+    Set<String> pinnedKeys = TailPins.readKeys(store, backupId::equals);
+    readTails(key -> pinnedKeys.contains(key.format()));
+    return joinLogs(ObjectKey.listKeys(store, ObjectKey.Kind.PINS), backupId::equals, partitionCount);
+  }
+
+  private void readTails(Predicate<ObjectKey> isSelected) throws IOException {
+    List<ObjectKey> keys = ObjectKey.listKeys(store, ObjectKey.Kind.TAILS).stream().filter(key -> isSelected.test(key) && !indexedTails.contains(key)).toList();
+    for (List<LogTail.Chunk> index : runner.runRequests(keys, this::readIndex)) {
+      index.forEach(chunk -> chunksByPartition.computeIfAbsent(chunk.partition(), _ -> new ArrayList<>()).add(chunk));
+    }
+    indexedTails.addAll(keys);
+  }
+
+  private List<LogTail.Chunk> readIndex(ObjectKey key) throws IOException {
+    try {
+      return LogTail.readIndex(store, key);
+    } catch (ObjectStore.MissingObjectException _) {
+      return List.of();
+    } catch (MalformedDataException e) {
+      LOGGER.warn("Ignoring the damaged object {}: {}", key.format(), e.getMessage());
+      return List.of();
+    }
+  }
+
+  private List<StoredLog> joinLogs(Set<ObjectKey> manifestKeys, Predicate<HistoryId> isOwner, int partitionCount) throws IOException {
+    Map<Integer, ObjectKey> newestKeys = manifestKeys.stream().filter(key -> isOwner.test(key.owner())).collect(Collectors.toMap(ObjectKey::partition, key -> key, BinaryOperator.maxBy(ObjectKey.LOG_ORDER)));
+    List<StoredLog> logs = new ArrayList<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      ObjectKey key = newestKeys.get(partition);
+      if (key == null) {
+        throw new IOException("the object store has no manifest of partition " + partition);
+      }
+      logs.add(StoredLog.joinChunks(key, chunksByPartition.getOrDefault(partition, List.of())));
+    }
+    return logs;
+  }
+}

@@ -1,0 +1,109 @@
+package io.freshpipe.core.backup;
+
+import java.util.Set;
+import io.freshpipe.core.control.ClusterMetadata;
+import java.util.List;
+import java.io.IOException;
+import java.util.ArrayList;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.objects.ClusterKey;
+import io.freshpipe.core.objects.Envelope;
+import java.util.Map;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.core.topic.TopicState;
+import java.util.HashSet;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.control.MetadataCodec;
+import java.util.concurrent.TimeUnit;
+/**
+ * What one cluster has uploaded between two restores. It is the source of {@code latest}.
+ *
+ * @param metadata the newest that the store has
+ * @param positionKeys oldest first. They also show when the cluster ran.
+ */
+public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionKeys) {
+  static final String LATEST = "latest";
+
+  /** How far two nodes' cluster times may differ. */
+  private static final long CLOCK_ERROR_MILLIS = 2000;
+
+  private static final long UNTHINNED_MILLIS = TimeUnit.MINUTES.toMillis(1);
+  private static final RecordObjects<Positions> POSITIONS = new RecordObjects<>("topic positions", Positions.class);
+
+  record Positions(List<TopicState> topics) {}
+
+  /** Stores the positions of Kafka topics that were read before {@code timeMillis}. */
+  public static void writePositions(ObjectStore store, ClusterHistory history, List<TopicState> topics, long timeMillis) throws IOException {
+    POSITIONS.writeValue(store, new ClusterKey(ClusterKey.Kind.POSITIONS, history.getCurrentId(), timeMillis), new Positions(topics));
+  }
+
+  /** Keeps the newest metadata, and of older positions one for each doubling of their age. */
+  public static void deleteOutdatedObjects(ObjectStore store, ClusterHistory history, long timeMillis) throws IOException {
+    List<ClusterKey> outdated = new ArrayList<>(listKeys(store, ClusterKey.Kind.METADATA, history));
+    if (!outdated.isEmpty()) {
+      outdated.removeLast();
+    }
+    Set<Long> ageClasses = new HashSet<>();
+    for (ClusterKey key : listKeys(store, ClusterKey.Kind.POSITIONS, history)) {
+      long ageMillis = timeMillis - key.number();
+      if (ageMillis > UNTHINNED_MILLIS && !ageClasses.add(Long.highestOneBit(ageMillis))) {
+        outdated.add(key);
+      }
+    }
+    for (ClusterKey key : outdated) {
+      store.deleteObject(key.format());
+    }
+  }
+
+  static List<UploadHistory> listHistories(ObjectStore store) throws IOException {
+    List<UploadHistory> histories = new ArrayList<>();
+    for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.METADATA).reversed()) {
+      if (histories.stream().noneMatch(history -> history.metadata.history().isValid(key.owner()))) {
+        ClusterMetadata metadata = readMetadata(store, key);
+        histories.add(new UploadHistory(metadata, listKeys(store, ClusterKey.Kind.POSITIONS, metadata.history())));
+      }
+    }
+    return histories;
+  }
+
+  static ClusterMetadata readNewestMetadata(ObjectStore store, ClusterHistory history) throws IOException {
+    List<ClusterKey> keys = listKeys(store, ClusterKey.Kind.METADATA, history);
+    if (keys.isEmpty()) {
+      throw new IOException("the object store has no metadata of this cluster");
+    }
+    return readMetadata(store, keys.getLast());
+  }
+
+  String formatId() {
+    return LATEST + "-" + ObjectKey.formatId(metadata.history().getCurrentId());
+  }
+
+  long getLastTime() {
+    return positionKeys.isEmpty() ? 0 : positionKeys.getLast().number();
+  }
+
+  /** Returns whether this history began with a restore, after {@code other} had stopped. */
+  boolean replacesHistory(UploadHistory other) {
+    return metadata.history().firstValidVersion() > 0 && !positionKeys.isEmpty() && positionKeys.getFirst().number() > other.getLastTime();
+  }
+
+  /** Returns each topic's newest positions from before {@code completeTime}, or else its start. */
+  List<TopicState> readTopics(ObjectStore store, long completeTime) throws IOException {
+    if (positionKeys.isEmpty()) {
+      return List.of();
+    }
+    List<ClusterKey> earlyKeys = positionKeys.stream().filter(key -> key.number() + CLOCK_ERROR_MILLIS <= completeTime).toList();
+    List<TopicState> earlyStates = earlyKeys.isEmpty() ? List.of() : POSITIONS.readValue(store, earlyKeys.getLast()).topics();
+    return POSITIONS.readValue(store, positionKeys.getLast()).topics().stream()
+        .map(newest -> earlyStates.stream().filter(early -> early.key().equals(newest.key())).findFirst()
+            .orElse(new TopicState(newest.key(), newest.topicId(), newest.loadRanges(), Map.of(), newest.loss()))).toList();
+  }
+
+  private static List<ClusterKey> listKeys(ObjectStore store, ClusterKey.Kind kind, ClusterHistory history) throws IOException {
+    return ClusterKey.listKeys(store, kind).stream().filter(key -> history.isValid(key.owner())).toList();
+  }
+
+  private static ClusterMetadata readMetadata(ObjectStore store, ClusterKey key) throws IOException {
+    return MetadataCodec.decodeMetadata(Envelope.readContents(store, key.format()).readBytes());
+  }
+}

@@ -1,0 +1,60 @@
+package io.freshpipe.core.history;
+
+import java.util.Map;
+import io.freshpipe.protocol.MalformedDataException;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.jspecify.annotations.Nullable;
+import io.freshpipe.core.objects.ObjectManifest;
+import org.slf4j.LoggerFactory;
+import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.runtime.ObjectStore;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Comparator;
+/** The stored segments of one partition that were found missing or corrupt. Thread-safe. */
+public final class DamagedObjects {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DamagedObjects.class);
+
+  private final int partition;
+  // The value is whether the object exists with its size, so that no listing shows the damage.
+  private final Map<StoredObject, Boolean> objects = new ConcurrentHashMap<>();
+
+  DamagedObjects(int partition) {
+    this.partition = partition;
+  }
+
+  /** Replaces the missing objects by the result of a listing. */
+  public void setMissingObjects(List<StoredObject> missing) {
+    Set<StoredObject> missingSet = Set.copyOf(missing);
+    objects.entrySet().removeIf(entry -> !entry.getValue() && !missingSet.contains(entry.getKey()));
+    missing.forEach(object -> addObject(object, false, "a listing lacks it, or has another size"));
+  }
+
+  /** Returns the damaged objects of {@code manifest} in offset order, and forgets the others. */
+  public List<StoredObject> listObjects(ObjectManifest manifest) {
+    objects.keySet().removeIf(object -> !manifest.containsObject(object));
+    return objects.keySet().stream().sorted(Comparator.comparingLong(StoredObject::lastOffset)).toList();
+  }
+
+  boolean containsObject(@Nullable StoredObject object) {
+    return object != null && objects.containsKey(object);
+  }
+
+  /** Records a failed read, unless the store has not answered. */
+  void recordFailure(StoredObject object, Exception cause) {
+    if (cause instanceof MalformedDataException || cause instanceof ObjectStore.MissingObjectException) {
+      addObject(object, cause instanceof MalformedDataException, cause.toString());
+    }
+  }
+
+  void recordVerified(StoredObject object) {
+    objects.remove(object);
+  }
+
+  private void addObject(StoredObject object, boolean exists, String reason) {
+    if (objects.putIfAbsent(object, exists) == null) {
+      LOGGER.warn("Object {} is damaged: {}", object.formatKey(partition), reason);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.protocol.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.runtime.FileStore;
+import java.io.IOException;
+import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.runtime.SlicedTask;
+import java.util.Objects;
+/** Copies a segment to the store, and reads it back. It verifies both the source and the copy. */
+final class UploadTask implements SlicedTask<StoredObject> {
+  private final SegmentDirectory directory;
+  private final Segment segment;
+  private final ObjectKey key;
+  private @Nullable FileVerifier source;
+  private FileStore.@Nullable Writer destination;
+  private @Nullable FileVerifier copy;
+
+  UploadTask(SegmentDirectory directory, Segment segment, ObjectKey key) {
+    this.directory = directory;
+    this.segment = segment;
+    this.key = key;
+    segment.pin();
+  }
+
+  @Override
+  public @Nullable StoredObject runSlice() throws IOException {
+    if (source == null || destination == null) {
+      source = readSource(this::openSource);
+      destination = directory.getStore().createObject(key.format());
+    } else if (source.hasRemaining()) {
+      destination.write(source.getChunk(), 0, readSource(source::readChunk));
+    } else if (copy == null) {
+      readSource(source::verifyFile);
+      destination.publish();
+      copy = new FileVerifier(new ObjectReader(directory, describeObject(source)), segment.getName());
+    } else if (copy.hasRemaining()) {
+      copy.readChunk();
+    } else {
+      copy.requireChecksum(source.getObjectChecksum());
+      return describeObject(source);
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    segment.unpin();
+    try (FileVerifier _ = source; FileStore.Writer _ = destination) {
+      source = null;
+      destination = null;
+    }
+  }
+
+  /** A log that has lost entries may lack the object of a stub, which is then copied. */
+  private FileVerifier openSource() throws IOException {
+    StoredObject object = segment.findObject();
+    return new FileVerifier(object == null ? segment.openFileForRandomReads() : new ObjectReader(directory, object), segment.getName());
+  }
+
+  private StoredObject describeObject(FileVerifier verified) {
+    SegmentSummary summary = segment.getSummary();
+    return new StoredObject(key.owner(), key.term(), key.sequence(), summary.firstOffset(), summary.lastOffset(), verified.getSizeBytes(), verified.getObjectChecksum(),
+        summary.maxSourceTime());
+  }
+
+  private <T> T readSource(SlicedTask<T> read) throws IOException {
+    try {
+      return Objects.requireNonNull(read.runSlice());
+    } catch (IOException | MalformedDataException e) {
+      if (!segment.isStub()) {
+        segment.markDamaged(e);
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package io.freshpipe.core.objects;
+
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
+import io.freshpipe.protocol.message.HistoryId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Set;
+import io.freshpipe.core.runtime.SlicedTask;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import io.freshpipe.protocol.MalformedDataException;
+import java.util.function.BinaryOperator;
+import java.util.ArrayDeque;
+import io.freshpipe.protocol.message.ClusterHistory;
+import java.util.List;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Deque;
+import io.freshpipe.core.runtime.ObjectStore;
+/**
+ * Deletes a partition's objects that nothing needs, with one request in each slice. Several clusters may share the store, and need one another's objects. journal/object-store.md has the argument for each rule.
+ */
+public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
+  private final ObjectStore store;
+  private final ObjectKey ownKey;
+  private final ObjectManifest ownManifest;
+  private final ClusterHistory history;
+  private final Set<ObjectKey> expiredKeys;
+  private final Deque<Step> steps = new ArrayDeque<>();
+  private final Set<ObjectKey> unusedKeys = new LinkedHashSet<>();
+  private final Set<String> namedKeys = new HashSet<>();
+  private final Map<HistoryId, ObjectKey> newestByOwner = new LinkedHashMap<>();
+  private final Map<Integer, Long> storedOffsetsByPartition = new HashMap<>();
+  private final List<ObjectKey> obsoleteTails = new ArrayList<>();
+  private Map<ObjectKey, Long> segmentSizes = Map.of();
+  private boolean isManifestStored;
+
+  /**
+   * The outcome of a pass.
+   *
+   * @param unusedKeys the objects to delete once their delay has passed
+   * @param lostObjects those of the own manifest that are absent or have another size
+   */
+  public record Result(Set<ObjectKey> unusedKeys, List<StoredObject> lostObjects, boolean isManifestStored) {}
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  /**
+   * Creates the task of a leader that has committed an entry in its term, and has no upload in progress.
+   *
+   * @param ownKey the key under which it has stored {@code ownManifest}
+   * @param expiredKeys unused objects of earlier passes, which are deleted if they are still unused
+   */
+  public CollectionTask(ObjectStore store, ObjectKey ownKey, ObjectManifest ownManifest, ClusterHistory history, Set<ObjectKey> expiredKeys) {
+    this.store = store;
+    this.ownKey = ownKey;
+    this.ownManifest = ownManifest;
+    this.history = history;
+    this.expiredKeys = expiredKeys;
+    // A writer stores its manifest before its first segment, and a backup stores its pins before it checks the manifests. So the listings have the opposite order.
+    steps.addAll(List.of(this::listSegments, this::listManifests, this::listTails, this::listPins, this::readTailPins, this::planDeletions));
+  }
+
+  @Override
+  public @Nullable Result runSlice() throws IOException {
+    if (!steps.isEmpty()) {
+      steps.removeFirst().run();
+      return null;
+    }
+    
+    return new Result(unusedKeys,
+        ownManifest.findLostObjects(ownKey.partition(), segmentSizes),
+        isManifestStored);
+  }
+
+  private void listSegments() throws IOException {
+    segmentSizes = ObjectKey.listSizes(store, ObjectKey.Kind.SEGMENTS, ownKey.partition());
+  }
+
+  private void listManifests() throws IOException {
+    Set<ObjectKey> keys = listKeys(ObjectKey.Kind.MANIFESTS);
+    isManifestStored = keys.contains(ownKey);
+    addNames(ownManifest);
+    for (ObjectKey key : keys) {
+      if (isManifestStored && !key.equals(ownKey) && history.isValid(key.owner()) && ObjectKey.LOG_ORDER.compare(key, ownKey) <= 0) {
+        addDeletion(key);
+      } else {
+        newestByOwner.merge(key.owner(), key, BinaryOperator.maxBy(ObjectKey.LOG_ORDER));
+      }
+    }
+    newestByOwner.values().stream().filter(key -> !key.equals(ownKey)).forEach(this::addManifestRead);
+  }
+
+  private void listPins() throws IOException {
+    listKeys(ObjectKey.Kind.PINS).forEach(this::addManifestRead);
+  }
+
+  private void addManifestRead(ObjectKey key) {
+    steps.addFirst(() -> addNames(ObjectManifest.readObject(store, key)));
+  }
+
+  private void addNames(ObjectManifest manifest) {
+    manifest.objects().forEach(object -> namedKeys.add(object.formatKey(ownKey.partition())));
+  }
+
+  private void listTails() throws IOException {
+    for (ObjectKey key : listKeys(ObjectKey.Kind.TAILS)) {
+      if (history.isValid(key.owner())) {
+        steps.addFirst(() -> checkTail(key));
+      } else if (!newestByOwner.containsKey(key.owner())) {
+        unusedKeys.add(key);
+      }
+    }
+  }
+
+  private void checkTail(ObjectKey key) throws IOException {
+    try {
+      for (LogTail.Chunk chunk : LogTail.readIndex(store, key)) {
+        if (chunk.length() > 0 && chunk.throughOffset() > readStoredOffset(chunk.partition())) {
+          return;
+        }
+      }
+      obsoleteTails.add(key);
+    } catch (MalformedDataException | ObjectStore.MissingObjectException _) {
+      unusedKeys.add(key);
+    }
+  }
+
+  private long readStoredOffset(int partition) throws IOException {
+    Long offset = storedOffsetsByPartition.get(partition);
+    if (offset == null) {
+      ObjectKey newest = ObjectKey.findNewest(ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS, partition), history);
+      offset = newest == null ? 0 : newest.lastOffset();
+      storedOffsetsByPartition.put(partition, offset);
+    }
+    return offset;
+  }
+
+  private void readTailPins() throws IOException {
+    if (!obsoleteTails.isEmpty() || !unusedKeys.isEmpty()) { namedKeys.addAll(TailPins.readKeys(store, _ -> true));
+    }
+  }
+
+  private void planDeletions() {
+    segmentSizes.keySet().stream().filter(key -> !mayBeCommittedLater(key)).forEach(unusedKeys::add);
+    // A writer's newest tail has the time up to which its partitions are complete.
+    Map<Long, ObjectKey> newestTails = new LinkedHashMap<>();
+    obsoleteTails.forEach(key -> newestTails.merge(key.term(), key, BinaryOperator.maxBy(ObjectKey.LOG_ORDER)));
+    unusedKeys.addAll(newestTails.values());
+    obsoleteTails.stream().filter(key -> !unusedKeys.contains(key) && !namedKeys.contains(key.format())).forEach(this::addDeletion);
+    unusedKeys.removeIf(key -> namedKeys.contains(key.format()));
+    unusedKeys.stream().filter(expiredKeys::contains).forEach(this::addDeletion);
+    unusedKeys.removeAll(expiredKeys);
+  }
+
+  private boolean mayBeCommittedLater(ObjectKey segment) {
+    return segment.owner().equals(ownKey.owner()) ? segment.term() > ownKey.term() : newestByOwner.containsKey(segment.owner());
+  }
+
+  private void addDeletion(ObjectKey key) {
+    steps.addLast(() -> store.deleteObject(key.format()));
+  }
+
+  private Set<ObjectKey> listKeys(ObjectKey.Kind kind) throws IOException {
+    return ObjectKey.listKeys(store, kind, ownKey.partition());
+  }
+}

@@ -1,0 +1,154 @@
+package io.freshpipe.core.partition;
+
+import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import io.freshpipe.core.objects.StoredMetadata;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.LogTail;
+import io.freshpipe.core.runtime.TaskExecutor;
+import org.slf4j.Logger;
+import io.freshpipe.core.runtime.ObjectStorage;
+import java.io.IOException;
+import io.freshpipe.core.freshness.IndexedWatermark;
+import java.util.concurrent.TimeUnit;
+import io.freshpipe.core.raft.RaftGroup;
+import java.util.Comparator;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+import io.freshpipe.core.runtime.WorkClass;
+/**
+ * Uploads the new entries of all partitions that a shard leads as one {@link LogTail}, so that the number of requests does not grow with the partitions. Event loop only, unless a method says otherwise.
+ */
+public final class TailUploader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TailUploader.class);
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long MAX_CHUNK_BYTES = 2 << 20;
+  private static final long MAX_TAIL_BYTES = 8 << 20;
+
+  private final PartitionHost host;
+  private final ObjectStorage storage;
+  private final Supplier<@Nullable StoredMetadata> metadataSource;
+  private final long writerId;
+  // The offset up to which each log is in a tail, least recently uploaded first.
+  private final LinkedHashMap<PartitionLog, Long> uploadedOffsets = new LinkedHashMap<>();
+  private volatile @Nullable StoredMetadata storedMetadata;
+  private boolean isUploading;
+  private long uploadCount;
+  private long nextUploadNanos;
+  private long nextWarningNanos;
+private long failingSinceNanos = Long.MAX_VALUE;
+
+  public TailUploader(PartitionHost host, ObjectStorage storage, Supplier<@Nullable StoredMetadata> metadataSource) {
+    this.host = host;
+    this.storage = storage;
+    this.metadataSource = metadataSource;
+    writerId = host.getRuntime().random().nextLong(1L << 56);
+  }
+
+  ObjectStorage getStorage() { return storage; }
+
+  void addLog(PartitionLog log) { uploadedOffsets.put(log, 0L); }
+
+  void removeLog(PartitionLog log) { uploadedOffsets.remove(log); }
+
+  /** Uploads the metadata and the entries again, since the store has lost objects. */
+  void forgetUploads() {
+    storedMetadata = null;
+    uploadedOffsets.replaceAll((_, _) -> 0L);
+  }
+
+  /** Returns null while the history id may change, or a log may have records of a newer catalog. */
+  @Nullable StoredMetadata findCurrentMetadata() {
+    return host.getLocalHistory().allowsWrites() && !host.hasNewerMetadataSince(0) ? metadataSource.get() : null;
+  }
+
+  /** Writes {@code metadata} unless the store has its catalog. A worker calls it. */
+  void storeMetadata(StoredMetadata metadata) throws IOException {
+    StoredMetadata stored = storedMetadata;
+    if (stored == null || !stored.history().equals(metadata.history()) || !stored.catalog().equals(metadata.catalog())) {
+      metadata.writeObject(storage.store());
+      storedMetadata = metadata;
+    }
+  }
+
+  long getFailureNanos() { return Math.max(0, host.getNowNanos() - failingSinceNanos); }
+
+void logFailure(Exception cause) {
+    if (host.getNowNanos() >= nextWarningNanos) {
+      nextWarningNanos = host.getNowNanos() + WARNING_INTERVAL_NANOS;
+      LOGGER.warn("Work on the object store failed, and will be retried: {}", cause.toString());
+    }
+  }
+
+  void uploadIfDue(long nowNanos) {
+    if (isUploading || nowNanos < nextUploadNanos) {
+      return;
+    }
+    StoredMetadata metadata = findCurrentMetadata();
+    if (metadata == null) {
+      return;
+    }
+    nextUploadNanos = nowNanos + INTERVAL_NANOS;
+    Map<PartitionLog, LogTail.Input> inputs = collectInputs(nowNanos);
+    if (!inputs.isEmpty()) {
+      startUpload(inputs, metadata);
+    }
+  }
+
+  private Map<PartitionLog, LogTail.Input> collectInputs(long nowNanos) {
+    Map<PartitionLog, LogTail.Input> inputs = new LinkedHashMap<>();
+    long totalBytes = 0;
+    for (Map.Entry<PartitionLog, Long> entry : uploadedOffsets.entrySet()) {
+      PartitionLog log = entry.getKey();
+      RaftGroup group = log.getGroup();
+      IndexedWatermark mark = log.getMark();
+      if (totalBytes >= MAX_TAIL_BYTES) {
+        nextUploadNanos = nowNanos;
+      } else if (group.isLeader() && mark.watermark().hasProof()) {
+        long afterOffset = Math.max(entry.getValue(), log.getSnapshotWatermark().getOffset());
+        long afterIndex = Math.min(mark.index(), BatchSnapshot.findConsumedIndex(group, afterOffset));
+        long throughIndex = mark.index();
+        while (throughIndex > afterIndex + 1 && group.getBytesBetween(afterIndex, throughIndex) > MAX_CHUNK_BYTES) {
+          throughIndex = (afterIndex + throughIndex) / 2;
+          nextUploadNanos = nowNanos;
+        }
+        totalBytes += group.getBytesBetween(afterIndex, throughIndex);
+        List<RecordBatch> batches = log.collectBatches(afterOffset, throughIndex);
+        while (batches.isEmpty() && throughIndex < mark.index()) {
+          batches = log.collectBatches(afterOffset, ++throughIndex);
+        }
+        long completeTime = throughIndex < mark.index() ? 0 : Math.max(0, host.getTrustedTimeMillis() - mark.watermark().computeAgeMillis(host.getNowNanos()));
+        inputs.put(log, new LogTail.Input(group.getGroupId(), afterOffset, batches.isEmpty() ? afterOffset : batches.getLast().getLastOffset(), completeTime, batches));
+      }
+    }
+    return inputs;
+  }
+
+  private void startUpload(Map<PartitionLog, LogTail.Input> inputs, StoredMetadata metadata) {
+    List<LogTail.Input> sorted = inputs.values().stream().sorted(Comparator.comparingInt(LogTail.Input::partition)).toList();
+    ObjectKey key = new ObjectKey(ObjectKey.Kind.TAILS, sorted.getFirst().partition(), metadata.history().getCurrentId(), writerId, ++uploadCount, 0);
+    isUploading = true;
+    host.getScheduler().submitTask(WorkClass.STORE_REQUEST, TaskExecutor.URGENT_JOB_ID, () -> {
+      storeMetadata(metadata);
+      storage.store().writeObject(key.format(), LogTail.encodeTail(sorted));
+      return key;
+    }, _ -> {
+      isUploading = false;
+      failingSinceNanos = Long.MAX_VALUE;
+inputs.forEach((log, input) -> {
+        if (uploadedOffsets.containsKey(log)) {
+          uploadedOffsets.putLast(log, input.throughOffset());
+        }
+      });
+    }, cause -> {
+      isUploading = false;
+      nextUploadNanos = host.getNowNanos() + INTERVAL_NANOS;
+      failingSinceNanos = Math.min(failingSinceNanos, host.getNowNanos());
+logFailure(cause);
+    });
+  }
+}

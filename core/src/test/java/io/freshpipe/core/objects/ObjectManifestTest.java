@@ -1,0 +1,39 @@
+package io.freshpipe.core.objects;
+
+import org.junit.jupiter.api.Test;
+import java.util.Comparator;
+import io.freshpipe.protocol.message.HistoryId;
+import java.util.SplittableRandom;
+import java.util.BitSet;
+import static org.assertj.core.api.Assertions.assertThat;
+class ObjectManifestTest {
+  private static final int MAX_OFFSET = 60;
+
+  @Test
+  void keepsEveryOffsetAndNoRedundantObject() {
+    SplittableRandom random = new SplittableRandom(1);
+    ObjectManifest manifest = ObjectManifest.EMPTY;
+    for (int sequence = 0; sequence < 20_000; sequence++) {
+      long firstOffset = random.nextLong(1, Math.min(MAX_OFFSET, manifest.getLastOffset() + 2));
+      long lastOffset = firstOffset + random.nextInt(12);
+      if (lastOffset <= manifest.getLastOffset() && manifest.findReplaced(firstOffset, lastOffset).isEmpty()) {
+        continue;
+      }
+      long expectedCount = Math.max(lastOffset, manifest.getLastOffset());
+      StoredObject added = new StoredObject(HistoryId.INITIAL, 1, sequence, firstOffset, lastOffset, 1, 0, 0);
+      manifest = manifest.withObject(added);
+      assertThat(manifest.containsObject(added)).isTrue();
+      assertThat(manifest.objects()).isSortedAccordingTo(Comparator.comparingLong(StoredObject::lastOffset));
+      assertThat(countOffsetsWithout(manifest, null)).isEqualTo(expectedCount);
+      for (StoredObject object : manifest.objects()) {
+        assertThat(countOffsetsWithout(manifest, object)).isLessThan(expectedCount);
+      }
+    }
+  }
+
+  private static long countOffsetsWithout(ObjectManifest manifest, StoredObject omitted) {
+    BitSet offsets = new BitSet();
+    manifest.objects().stream().filter(object -> !object.equals(omitted)).forEach(object -> offsets.set((int) object.firstOffset(), (int) object.lastOffset() + 1));
+    return offsets.cardinality();
+  }
+}

@@ -1,0 +1,197 @@
+package io.freshpipe.core.simulation;
+
+import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.client.WriteResult;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import java.util.HashMap;
+import io.freshpipe.core.control.AdminResult;
+import java.util.Map;
+import java.time.Duration;
+import java.util.List;
+import io.freshpipe.core.backup.StoredLog;
+import java.io.IOException;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.history.StubInspector;
+import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.client.WriteOptions;
+import org.junit.jupiter.api.AfterEach;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** Old history moves to the object store, whose faults cost only background work. */
+class ObjectStoreTest {
+  private StoreFixture fixture;
+
+  @AfterEach
+  void closeCluster() { fixture.close(); }
+
+  @Test
+  void outageDelaysOnlyReplaysAndOldDuplicates() {
+    startCluster(true);
+    Map<String, Object> oldEvent = fixture.writeEvents(60).getFirst();
+    fixture.runSeconds(400);
+    assertThat(countEvictedOffsets(1)).isEqualTo(60);
+    fixture.store.setErrorProbability(1);
+    fixture.applyVersion(2);
+    fixture.runSeconds(600);
+
+    fixture.getMachine(3).killProcess();
+    fixture.getMachine(3).replaceDisk(new SimulatedDisk());
+    fixture.getMachine(3).startProcess();
+    fixture.waitUntilHealthy();
+    assertThat(countEvictedOffsets(3)).isEqualTo(60);
+    fixture.writeEvents(10);
+    fixture.assertTotals(1, 70);
+
+    // The filters on the disk show that this late event is new.
+    Map<String, Object> lateEvent = new HashMap<>(oldEvent);
+    lateEvent.putAll(Map.of("event_id", "late", "card", "other"));
+    assertThat(fixture.test.writeEvents(fixture.client, "payments", List.of(lateEvent))).allMatch(WriteResult::isAcknowledged);
+    List<WriteResult> results = fixture.test.startWrite(fixture.client, "payments", List.of(oldEvent, fixture.createEvent(findOtherCard())), WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(3)));
+    fixture.runSeconds(4);
+    assertThat(results).extracting(WriteResult::isAcknowledged).containsExactly(false, true);
+
+    fixture.store.setErrorProbability(0);
+    assertThat(fixture.test.writeEvents(fixture.client, "payments", List.of(oldEvent))).extracting(WriteResult::status).containsExactly(WriteStatus.DUPLICATE);
+    fixture.test.waitUntilReady("totals", 2);
+    fixture.assertTotals(2, 70);
+  }
+
+  @Test
+  void lookupWaitsForTheStoreOnWorkersOfItsOwn() {
+    startCluster(false);
+    Map<String, Object> oldEvent = fixture.writeEvents(30).getFirst();
+    fixture.runSeconds(200);
+    fixture.test.cluster.getMachines().forEach(machine -> machine.getProcess().setWorkersStalled(WorkClass.STORE_REQUEST, true));
+
+    List<WriteResult> results = fixture.test.startWrite(fixture.test.connectClient(), "payments", List.of(oldEvent));
+    fixture.writeEvents(10);
+
+    assertThat(results).isEmpty();
+  }
+
+  @Test
+  void restartNeedsNoStore() {
+    startCluster(true);
+    fixture.writeEvents(30);
+// The recent ids have expired, but no base has the events yet.
+fixture.runSeconds(140);
+assertRestartsWithoutStore(30);
+}
+
+@Test
+void recentIdsLoadWithoutTheStore() {
+startCluster(true);
+// So many updates are merged into bases at once.
+fixture.writeEvents(600);
+assertRestartsWithoutStore(600);
+}
+
+private void assertRestartsWithoutStore(long expectedCount) {
+      fixture.store.setErrorProbability(1);
+      fixture.test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+      fixture.test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+      fixture.waitUntilHealthy();
+      fixture.assertTotals(1, expectedCount);
+assertThat(fixture.findLeader().getNode().collectMetrics().partitions().getFirst().objects().storedBytes()).isEqualTo(fixture.test.cluster.getObserver().getManifest(0).objects().stream().mapToLong(StoredObject::sizeBytes).sum());
+  }
+
+  @Test
+  void corruptUploadIsNeverCommitted() {
+    startCluster(false);
+    fixture.store.setCorruptionProbability(1);
+    fixture.writeEvents(60);
+    assertThat(fixture.test.cluster.getObserver().getManifest(0).objects()).isEmpty();
+
+    fixture.store.setCorruptionProbability(0);
+    assertEvictedAndReplayable(60, 60);
+  }
+
+  @Test
+  void objectThatIsCorruptedBeforeEvictionIsReplaced() {
+    startCluster(true);
+    fixture.writeEvents(60);
+    fixture.runSeconds(60);
+    fixture.store.listSegmentKeys().forEach(key -> fixture.store.objects.files.corruptByte(key, 3));
+
+    assertEvictedAndReplayable(400, 60);
+  }
+
+  @Test
+  void emptiedStoreIsRefilled() throws IOException {
+    startCluster(true);
+    fixture.writeEvents(60);
+    fixture.runSeconds(3);
+    fixture.store.objects.files.deletePath("");
+    fixture.runSeconds(10);
+
+    RestorePoint point = new SlowStore(fixture.store, () -> {}).openRepository().readRestorePoint("latest");
+    assertThat(point.logs()).extracting(StoredLog::getLastOffset).containsOnly(60L);
+    assertThat(fixture.store.hasOnlyCommittedSegments()).isTrue();
+  }
+
+  @Test
+  void droppedStreamLeavesTheStore() {
+    startCluster(false);
+    fixture.writeEvents(200);
+    fixture.runSeconds(60);
+    assertThat(countEvictedOffsets(1)).isEqualTo(200);
+    List<String> keys = fixture.store.listSegmentKeys();
+
+    fixture.test.runCommand(1, new AdminCommand.DropView("totals"));
+    assertThat(fixture.test.runCommand(1, new AdminCommand.DropStream("payments")).status()).isEqualTo(AdminResult.Status.OK);
+    fixture.runSeconds(200);
+
+    assertThat(fixture.store.listSegmentKeys()).doesNotContainAnyElementsOf(keys);
+    assertThat(fixture.store.hasOnlyCommittedSegments()).isTrue();
+    for (SimulatedMachine machine : fixture.test.cluster.getMachines()) {
+      assertThat(machine.getProcess().getNode().collectMetrics().partitions()).allMatch(partition -> partition.historyRecordCount() == 0);
+    }
+  }
+
+  @Test
+  void uploadThatOutlastsItsTermIsNotCommitted() {
+    startCluster(false);
+    SimulatedProcess first = fixture.findLeader();
+    fixture.writeEvents(1);
+    assertThat(fixture.test.timeline.runUntil(() -> !fixture.store.objects.listObjects("segments/0").isEmpty(), 60 * SECOND, 50_000)).isTrue();
+    String key = fixture.store.objects.listObjects("segments/0").getFirst().name();
+    fixture.test.timeline.runUntil(() -> fixture.store.hasBeenRead(key), SECOND, 10_000);
+    first.setWorkersStalled(WorkClass.STORE_TRANSFER, true);
+    fixture.test.cutLinks(List.of(first.getNodeId()), List.of(1, 2, 3));
+    fixture.test.waitUntil(() -> !fixture.store.listSegmentKeys().contains(key));
+    fixture.test.restoreLinks();
+    fixture.runSeconds(1);
+    assertThat(fixture.test.timeline.runUntil(() -> first.equals(fixture.findLeader()), 120 * SECOND)).isTrue();
+
+    first.setWorkersStalled(WorkClass.STORE_TRANSFER, false);
+    fixture.test.timeline.runFor(50 * MILLISECOND);
+
+    assertThat(fixture.test.cluster.getObserver().getManifest(0).objects()).noneMatch(object -> object.formatKey(0).equals(key));
+  }
+
+  private void startCluster(boolean keepsRestartInput) {
+    fixture = new StoreFixture(1, 3, StoreFixture.createStorage(keepsRestartInput), null);
+  }
+
+  private void assertEvictedAndReplayable(long secondCount, long expectedCount) {
+    fixture.runSeconds(secondCount);
+    assertThat(Stream.of(1, 2, 3).map(this::countEvictedOffsets)).containsOnly(expectedCount);
+    assertThat(fixture.store.hasOnlyCommittedSegments()).isTrue();
+    fixture.assertReplayedTotals(2, expectedCount);
+  }
+
+  private long countEvictedOffsets(int nodeId) {
+    return StubInspector.countEvictedOffsets(fixture.getMachine(nodeId).getDisk().getFiles(), 0);
+  }
+
+  private static String findOtherCard() {
+    return IntStream.range(0, 100).mapToObj(index -> "other-" + index).filter(key -> Partitioner.computePartition(1, key.getBytes(UTF_8), 2) == 0).findFirst().orElseThrow();
+  }
+}

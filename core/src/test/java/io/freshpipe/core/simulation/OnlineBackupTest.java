@@ -1,0 +1,161 @@
+package io.freshpipe.core.simulation;
+
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.backup.BackupRepository;
+import org.junit.jupiter.api.Test;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicPosition;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.List;
+import java.io.IOException;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.backup.UploadHistory;
+import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.topic.TopicState;
+import org.junit.jupiter.api.AfterEach;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** Backups of a running cluster, restored onto other nodes that share the original's store. */
+class OnlineBackupTest {
+  private final ObjectStorage storage = StoreFixture.createStorage(false);
+  private final SlowStore store = new SlowStore(storage.store(), () -> {});
+  private final BackupRepository repository = store.openRepository();
+  private final StoreFixture original = new StoreFixture(1, 3, storage, null);
+  private final List<StoreFixture> clusters = new ArrayList<>(List.of(original));
+
+  @AfterEach
+  void closeClusters() { clusters.forEach(StoreFixture::close); }
+
+  @Test
+  void backupOutlivesTheObjectsThatTheOriginalReplaces() throws IOException {
+    List<Map<String, Object>> events = original.writeEvents(150);
+    TopicState topic = createTopic(7);
+    String id = store.tryBackup(original.test.cluster, List.of(topic), 8);
+    replaceObjects(original);
+
+    StoreFixture copy = restoreCluster(id, 5);
+
+    copy.assertTotals(1, 150);
+    assertThat(copy.test.writeEvents(copy.client, "payments", events)).extracting(WriteResult::status).containsOnly(WriteStatus.DUPLICATE);
+    assertThat(copy.test.cluster.getNewestMetadata().history().isValid(original.test.getHistoryId())).isFalse();
+    List<TopicStoreService.Result> results = new ArrayList<>();
+    SimulatedProcess process = copy.getMachine(1).getProcess();
+    process.runOnLoop(() -> process.getNode().getTopicStore().submitCommand(new TopicCommand.Load(topic.key()), results::add));
+    copy.runSeconds(1);
+    assertThat(results).extracting(TopicStoreService.Result::state).containsExactly(topic);
+  }
+
+  @Test
+  void copyAndOriginalKeepEachOthersObjects() throws IOException {
+    original.writeEvents(150);
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    StoreFixture firstCopy = restoreCluster(id, 3);
+    StoreFixture secondCopy = restoreCluster(id, 3);
+    deleteBackup(id);
+
+    replaceObjects(firstCopy);
+    original.assertReplayedTotals(2, 150);
+    replaceObjects(original);
+    secondCopy.assertReplayedTotals(2, 150);
+
+    assertThatThrownBy(() -> deleteBackup(formatLatestId(original))).hasMessageContaining("own history");
+    deleteBackup(formatLatestId(firstCopy));
+    deleteBackup(formatLatestId(secondCopy));
+    original.test.waitUntil(original.store::hasOnlyCommittedSegments);
+  }
+
+  @Test
+  void backupPinsTheNewManifestIfTheFirstIsReplacedMeanwhile() throws IOException {
+    original.writeEvents(150);
+    original.runSeconds(3);
+    boolean[] isReplaced = {false};
+    SlowStore slowStore = new SlowStore(storage.store(), () -> {
+      if (!isReplaced[0] && !original.store.objects.listObjects("tail_pins").isEmpty()) {
+        isReplaced[0] = true;
+        replaceObjects(original);
+      }
+    });
+
+    restoreCluster(slowStore.tryBackup(original.test.cluster, List.of(), 1), 3).assertTotals(1, 180);
+  }
+
+  @Test
+  void latestLosesAtMostTwoSecondsAndFollowsRestores() throws IOException {
+    original.writeEvents(50);
+    original.test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    original.test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    original.waitUntilHealthy();
+    original.assertReplayedTotals(2, 50);
+    original.writeEvents(50);
+    assertThat(original.test.timeline.getWallMillis() - repository.readRestorePoint("latest").completeTime()).isBetween(0L, 2000L);
+
+    StoreFixture copy = restoreCluster("latest", 4);
+    long restoredCount = copy.readTotal(2, StoreFixture.CARDS.getFirst());
+    assertThat(restoredCount).isBetween(80L, 100L);
+    copy.writeEvents(5);
+    copy.runSeconds(2);
+    storePositions(original, 1, 1000);
+    storePositions(copy, 1, 2000);
+    assertThat(repository.readRestorePoint("latest").logs().getFirst().getLastOffset()).isEqualTo(restoredCount + 5);
+
+    // The copy was only a rehearsal.
+    storePositions(original, 1, 3000);
+    assertThatThrownBy(() -> repository.readRestorePoint("latest")).hasMessageContainingAll(formatLatestId(original), formatLatestId(copy));
+  }
+
+  @Test
+  void latestHasNoTopicPositionBeyondItsLogs() throws IOException {
+    storePositions(original, 10, original.test.timeline.getWallMillis());
+    assertThat(repository.readRestorePoint("latest").topics().getFirst().getPosition(0).offset()).isEqualTo(3);
+    original.runSeconds(10);
+    original.findLeader().setWorkersStalled(WorkClass.STORE_REQUEST, true);
+    original.writeEvents(1);
+    storePositions(original, 20, original.test.timeline.getWallMillis());
+
+    assertThat(repository.readRestorePoint("latest").topics()).containsExactly(createTopic(10));
+  }
+
+  @Test
+  void restoreNamesAMissingObject() {
+    original.writeEvents(60);
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    String key = original.store.listSegmentKeys().getFirst();
+    original.store.objects.deleteObject(key);
+
+    assertThatThrownBy(() -> restoreCluster(id, 3)).hasMessageContaining(key);
+  }
+
+  /** Makes the cluster merge its segments, and collect the objects that it has replaced. */
+  private static void replaceObjects(StoreFixture cluster) {
+    cluster.runSeconds(200);
+    cluster.writeEvents(30);
+    cluster.runSeconds(60);
+  }
+
+  private StoreFixture restoreCluster(String id, int nodeCount) throws IOException {
+    clusters.add(new StoreFixture(clusters.size() + 1, nodeCount, storage, repository.readRestorePoint(id)));
+    clusters.getLast().runSeconds(5);
+    return clusters.getLast();
+  }
+
+  private void deleteBackup(String id) throws IOException {
+    repository.deleteBackup(id, original.test.cluster.getNewestMetadata().history());
+  }
+
+  private void storePositions(StoreFixture cluster, long offset, long timeMillis) throws IOException {
+    UploadHistory.writePositions(store, cluster.test.cluster.getNewestMetadata().history(), List.of(createTopic(offset)), timeMillis);
+  }
+
+  private static TopicState createTopic(long offset) {
+    return new TopicState(new TopicKey(1, 1), "topic", Map.of(0, new TopicState.LoadRange(3, 3)), Map.of(0, new TopicPosition(offset, 1, 0, 0)), null);
+  }
+
+  private static String formatLatestId(StoreFixture cluster) {
+    return "latest-" + ObjectKey.formatId(cluster.test.getHistoryId());
+  }
+}
