@@ -1,8 +1,8 @@
 package io.freshpipe.cli;
 
-import io.freshpipe.cli.admin.BackupCommand;
 import io.freshpipe.cli.admin.AcceptLossCommand;
 import io.freshpipe.cli.admin.ApplyCommand;
+import io.freshpipe.cli.admin.BackupCommand;
 import io.freshpipe.cli.admin.DrainCommand;
 import io.freshpipe.cli.admin.DropCommand;
 import io.freshpipe.cli.admin.FinalizeUpgradeCommand;
@@ -78,7 +78,8 @@ public final class Main {
           DrainCommand.class,
           RecoverCommand.class,
           FinalizeUpgradeCommand.class,
-          BackupCommand.class, RestoreCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           CompletionCommand.class);
 
   // Not the standard help mixin: its --version would be inherited by commands that define their

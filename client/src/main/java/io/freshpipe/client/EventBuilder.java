@@ -122,7 +122,7 @@ public final class EventBuilder {
       Limits.checkText(schema.eventIdField(), eventId, Limits.MAX_EVENT_ID_BYTES);
       long clusterTime = encoder.getClusterTimeMillis();
       checkTimeNotInFuture(clusterTime);
-      long retentionStart = clusterTime - encoder.getRetentionMillis(schema);
+      long retentionStart = encoder.computeExpiryTime(schema, clusterTime);
       if (eventTime < retentionStart) {
         return EncodedEvent.createExpired(
             describeTimeError(

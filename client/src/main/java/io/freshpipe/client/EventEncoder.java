@@ -135,10 +135,14 @@ public final class EventEncoder {
     return Objects.requireNonNull(tableSupplier.get()).replicas().size();
   }
 
-  /** Returns the stream's current retention, which may have changed since {@code schema}. */
-  long getRetentionMillis(StreamSchema schema) {
+  /**
+   * Returns the start of the stream's current retention, which may have changed since {@code
+   * schema}.
+   */
+  long computeExpiryTime(StreamSchema schema, long timeMillis) {
     Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
-    return Objects.requireNonNullElse(catalog.findStream(schema.name()), schema).retentionMillis();
+    return Objects.requireNonNullElse(catalog.findStream(schema.name()), schema)
+        .computeExpiryTime(timeMillis);
   }
 
   private @Nullable StreamSchema findStream(String name) {

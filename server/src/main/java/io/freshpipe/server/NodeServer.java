@@ -1,9 +1,5 @@
 package io.freshpipe.server;
 
-import io.freshpipe.server.objects.BackupService;
-import io.freshpipe.server.config.ObjectStoreConfig;
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.server.objects.ObjectStores;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
@@ -13,12 +9,14 @@ import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ParallelRunner;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeEndpoint;
+import io.freshpipe.server.config.ObjectStoreConfig;
 import io.freshpipe.server.config.SecurityFiles;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
@@ -39,6 +37,8 @@ import io.freshpipe.server.network.PeerDirectory;
 import io.freshpipe.server.network.ShardLoops;
 import io.freshpipe.server.network.SocketRemoteFiles;
 import io.freshpipe.server.network.Sockets;
+import io.freshpipe.server.objects.BackupService;
+import io.freshpipe.server.objects.ObjectStores;
 import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.HeapSizer;
 import io.freshpipe.server.process.JvmThreads;
@@ -136,8 +136,14 @@ public final class NodeServer {
     IntPredicate isPeerBlocked =
         peerId -> Objects.requireNonNull(faults.get()).test(peerId) || isNodeRevoked(peerId);
     NodeSettings settings = createSettings(config);
-ObjectStoreConfig storeConfig = config.objectStore();
-ObjectStorage objectStorage = storeConfig == null ? null : new ObjectStorage(ObjectStores.openStore(storeConfig), storeConfig.localHistoryMillis(), /* keepsRestartInput= */ true);
+    ObjectStoreConfig storeConfig = config.objectStore();
+    ObjectStorage objectStorage =
+        storeConfig == null
+            ? null
+            : new ObjectStorage(
+                ObjectStores.openStore(storeConfig),
+                storeConfig.localHistoryMillis(),
+                /* keepsRestartInput= */ true);
     DiskWal wal = new DiskWal(directory.getWalDirectory(), Runnable::run, FatalErrors::haltProcess);
     SocketRemoteFiles remoteFiles = new SocketRemoteFiles(peers, isPeerBlocked);
     ParallelRunner stageRunner =
@@ -160,7 +166,8 @@ ObjectStorage objectStorage = storeConfig == null ? null : new ObjectStorage(Obj
                     files,
                     remoteFiles,
                     workers::wakeWorkers,
-                    stageRunner, objectStorage));
+                    stageRunner,
+                    objectStorage));
     faults.set(node.getFaults()::isPeerBlocked);
     peers.setAdmission(node.getPeerAdmission(), FatalErrors::haltRetiredProcess);
 
@@ -206,17 +213,20 @@ ObjectStorage objectStorage = storeConfig == null ? null : new ObjectStorage(Obj
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
     NodeGateway gateway = new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
     BackupService backups = null;
-if (objectStorage != null) {
-backups = new BackupService(config.getNodeId(), objectStorage.store(), gateway, () -> publishedMetadata, client);
-backups.startPositionUploads();
-}
-HttpServer httpServer =
+    if (objectStorage != null) {
+      backups =
+          new BackupService(
+              config.getNodeId(), objectStorage.store(), gateway, () -> publishedMetadata, client);
+      backups.startPositionUploads();
+    }
+    HttpServer httpServer =
         new HttpServer(
             getListenAddress(endpoint.getHttpPort()),
             security,
             config.faultInjection(),
             gateway,
-            client, backups);
+            client,
+            backups);
     ValueDecoder decoder = new ValueDecoder(config.kafkaClusters());
     KafkaMetrics metrics = new KafkaMetrics(httpServer.getMetrics().getRegistry());
     ClientBackend backend = startKafkaServer(gateway, client, httpServer, decoder, metrics);

@@ -37,21 +37,29 @@ public final class StorageFormatter {
    */
   public StorageFormatter(
       NodeConfig config, int partitionCount, Catalog catalog, Watermark logStart) {
-    this(config, createMetadata(config, partitionCount, catalog), FoundingStorage.startLogsAfter(logStart));
-}
+    this(
+        config,
+        createMetadata(config, partitionCount, catalog),
+        FoundingStorage.startLogsAfter(logStart));
+  }
 
-/** Founds a cluster that continues from a backup. */
-public StorageFormatter(NodeConfig config, RestorePoint point) {
-this(config, point.createMetadata(createMetadata(config, point.logs().size(), Catalog.EMPTY)), point::restoreGroup);
-}
+  /** Founds a cluster that continues from a backup. */
+  public StorageFormatter(NodeConfig config, RestorePoint point) {
+    this(
+        config,
+        point.createMetadata(createMetadata(config, point.logs().size(), Catalog.EMPTY)),
+        point::restoreGroup);
+  }
 
-private StorageFormatter(NodeConfig config, ClusterMetadata metadata, FoundingStorage.StateSource states) {
-this.metadata = metadata;
-this.states = states;
-foundingNodeCount = config.foundingNodes().size();
-}
+  private StorageFormatter(
+      NodeConfig config, ClusterMetadata metadata, FoundingStorage.StateSource states) {
+    this.metadata = metadata;
+    this.states = states;
+    foundingNodeCount = config.foundingNodes().size();
+  }
 
-private static ClusterMetadata createMetadata(NodeConfig config, int partitionCount, Catalog catalog) {
+  private static ClusterMetadata createMetadata(
+      NodeConfig config, int partitionCount, Catalog catalog) {
     checkPartitionCount(partitionCount);
     long indexNodeCount =
         config.foundingNodes().stream().filter(node -> node.role() == NodeRole.INDEX).count();
@@ -67,10 +75,10 @@ private static ClusterMetadata createMetadata(NodeConfig config, int partitionCo
               + (config.foundingNodes().size() - indexNodeCount));
     }
     return ClusterMetadata.createInitial(
-            config.clusterId(),
-            config.foundingNodes().stream().map(node -> node.toNodeInfo(config.isTls())).toList(),
-            partitionCount,
-            catalog);
+        config.clusterId(),
+        config.foundingNodes().stream().map(node -> node.toNodeInfo(config.isTls())).toList(),
+        partitionCount,
+        catalog);
   }
 
   public ClusterMetadata getMetadata() {
@@ -118,7 +126,9 @@ private static ClusterMetadata createMetadata(NodeConfig config, int partitionCo
       directory.writeFoundingDescription(describeFounding());
       FoundingStorage.formatStorage(
           config.getNodeId(),
-          metadata, states, wal,
+          metadata,
+          states,
+          wal,
           new DiskFileStore(directory, config.diskReserveBytes()),
           new SystemClock(),
           () -> outcome.complete(true));

@@ -52,6 +52,9 @@ public final class ApplyCommand implements Callable<Integer> {
       description = "Replays every feature of a new version, instead of reusing unchanged ones.")
   private boolean shouldRebuild;
 
+  @Option(names = "--force", description = "Allows a shorter retention, which deletes events.")
+  private boolean isForced;
+
   @Option(
       names = "--dry-run",
       description =
@@ -71,6 +74,8 @@ public final class ApplyCommand implements Callable<Integer> {
                   api,
                   "/v1/pipeline?rebuild="
                       + shouldRebuild
+                      + "&force="
+                      + isForced
                       + "&dry_run="
                       + isDryRun
                       + (maxRate == null ? "" : "&max_rate=" + maxRate),

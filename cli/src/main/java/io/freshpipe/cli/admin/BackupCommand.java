@@ -1,15 +1,21 @@
 package io.freshpipe.cli.admin;
 
 import java.time.Instant;
-import tools.jackson.databind.JsonNode;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** The commands that manage the backups in the object store. */
-@Command(name = "backup", description = "Creates, lists and deletes backups in the object store.",
-    subcommands = {BackupCommand.Create.class, BackupCommand.ListAll.class, BackupCommand.Delete.class},
+@Command(
+    name = "backup",
+    description = "Creates, lists and deletes backups in the object store.",
+    subcommands = {
+      BackupCommand.Create.class,
+      BackupCommand.ListAll.class,
+      BackupCommand.Delete.class
+    },
     footer = {"%nExamples:", "  freshpipe backup create", "  freshpipe backup list"})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BackupCommand {
@@ -19,10 +25,17 @@ public final class BackupCommand {
 
   private static String formatBackup(JsonNode backup) {
     long timeMillis = backup.path("time").asLong();
-    return "%-30s  %-10s  %s".formatted(backup.path("backup_id").asString(), backup.path("state").asString(), timeMillis == 0 ? "" : Instant.ofEpochMilli(timeMillis));
+    return "%-30s  %-10s  %s"
+        .formatted(
+            backup.path("backup_id").asString(),
+            backup.path("state").asString(),
+            timeMillis == 0 ? "" : Instant.ofEpochMilli(timeMillis));
   }
 
-  @Command(name = "create", description = "Backs up the running cluster, with every event acknowledged so far.", footer = {"%nExample:", "  freshpipe backup create --json"})
+  @Command(
+      name = "create",
+      description = "Backs up the running cluster, with every event acknowledged so far.",
+      footer = {"%nExample:", "  freshpipe backup create --json"})
   static final class Create implements Runnable {
     @Mixin private ClientOptions options;
 
@@ -35,7 +48,10 @@ public final class BackupCommand {
     }
   }
 
-  @Command(name = "list", description = "Lists the backups and continuous uploads, oldest first.", footer = {"%nExample:", "  freshpipe backup list"})
+  @Command(
+      name = "list",
+      description = "Lists the backups and continuous uploads, oldest first.",
+      footer = {"%nExample:", "  freshpipe backup list"})
   static final class ListAll implements Runnable {
     @Mixin private ClientOptions options;
 
@@ -43,12 +59,23 @@ public final class BackupCommand {
     public void run() {
       try (ApiClient api = options.createApiClient()) {
         JsonNode result = api.getJson(PATH);
-        options.printResult(result, () -> result.path("backups").valueStream().map(BackupCommand::formatBackup).collect(Collectors.joining("\n")));
+        options.printResult(
+            result,
+            () ->
+                result
+                    .path("backups")
+                    .valueStream()
+                    .map(BackupCommand::formatBackup)
+                    .collect(Collectors.joining("\n")));
       }
     }
   }
 
-  @Command(name = "delete", description = "Deletes a backup, or the continuous upload of a cluster that will never run again.", footer = {"%nExample:", "  freshpipe backup delete 1799496000-3f9a1c0d5e7b2a46"})
+  @Command(
+      name = "delete",
+      description =
+          "Deletes a backup, or the continuous upload of a cluster that will never run again.",
+      footer = {"%nExample:", "  freshpipe backup delete 1799496000-3f9a1c0d5e7b2a46"})
   static final class Delete implements Runnable {
     @Mixin private ClientOptions options;
 

@@ -1,6 +1,5 @@
 package io.freshpipe.cli.cluster;
 
-import tools.jackson.databind.node.ObjectNode;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.deploy.ClusterSecrets;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -29,6 +28,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /**
@@ -210,17 +210,23 @@ final class ClusterDirectory {
   }
 
   /** Returns the text of {@code file}, with a path that is relative to it made absolute. */
-static String readNodeConfig(Path file) throws IOException {
-String yaml = Files.readString(file);
-JsonNode keys = parseNodeConfig(yaml);
-if (keys.path("object_store") instanceof ObjectNode store && store.path("credentials_file").isString()) {
-store.put("credentials_file", file.toAbsolutePath().resolveSibling(store.path("credentials_file").asString()).toString());
-return YAML.writeValueAsString(keys);
-}
-return yaml;
-}
+  static String readNodeConfig(Path file) throws IOException {
+    String yaml = Files.readString(file);
+    JsonNode keys = parseNodeConfig(yaml);
+    if (keys.path("object_store") instanceof ObjectNode store
+        && store.path("credentials_file").isString()) {
+      store.put(
+          "credentials_file",
+          file.toAbsolutePath()
+              .resolveSibling(store.path("credentials_file").asString())
+              .toString());
+      return YAML.writeValueAsString(keys);
+    }
+    return yaml;
+  }
 
-private static JsonNode parseNodeConfig(@Nullable String yaml) { JsonNode keys;
+  private static JsonNode parseNodeConfig(@Nullable String yaml) {
+    JsonNode keys;
     try {
       keys = YAML.readTree(Objects.requireNonNullElse(yaml, ""));
     } catch (JacksonException exception) {
@@ -230,10 +236,11 @@ private static JsonNode parseNodeConfig(@Nullable String yaml) { JsonNode keys;
     if (!keys.isObject() && !keys.isMissingNode()) {
       throw new CommandException("--node-config must be a YAML mapping");
     }
-    return keys; }
+    return keys;
+  }
 
-private static void addNodeConfig(@Nullable String yaml, Map<String, @Nullable Object> config) {
-for (Map.Entry<String, JsonNode> entry : parseNodeConfig(yaml).properties()) {
+  private static void addNodeConfig(@Nullable String yaml, Map<String, @Nullable Object> config) {
+    for (Map.Entry<String, JsonNode> entry : parseNodeConfig(yaml).properties()) {
       if (GENERATED_KEYS.contains(entry.getKey())) {
         throw new CommandException(
             "--node-config must not set " + entry.getKey() + ", which the cluster generates");

@@ -1,16 +1,15 @@
 package io.freshpipe.cli.cluster;
 
-import io.freshpipe.server.StorageFormatter;
-import io.freshpipe.cli.node.RestoreCommand;
-import io.freshpipe.server.objects.ObjectStores;
-import io.freshpipe.server.config.NodeConfig;
-import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.node.RestoreCommand;
+import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.DataSizes;
+import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;
+import io.freshpipe.server.objects.ObjectStores;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -100,8 +99,12 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Adds the file's keys to each node's node.yaml.")
   @Nullable Path nodeConfigFile;
 
-@Option(names = "--backup", paramLabel = "ID", description = "Creates the cluster from a backup, or from 'latest', in the object_store of --node-config.")
-@Nullable String backupId;
+  @Option(
+      names = "--backup",
+      paramLabel = "ID",
+      description =
+          "Creates the cluster from a backup, or from 'latest', in the object_store of --node-config.")
+  @Nullable String backupId;
 
   // Off because a local cluster listens only on loopback, and every client would need a token. Turn
   // it on to rehearse a deployment, or if the machine has other users (journal/tls.md).
@@ -132,37 +135,57 @@ final class ClusterUpCommand implements Callable<Integer> {
   private LocalCluster createCluster() throws IOException {
     int nodes = Objects.requireNonNullElse(nodeCount, ClusterOptions.MIN_NODE_COUNT);
     RestorePoint point = backupId == null ? null : readRestorePoint(backupId);
-ClusterOptions options =
+    ClusterOptions options =
         ClusterOptions.createDefault(
                 nodes,
                 Objects.requireNonNullElse(
-                    partitionCount, point == null ? nodes * ClusterOptions.PARTITIONS_PER_NODE : point.logs().size()),
+                    partitionCount,
+                    point == null
+                        ? nodes * ClusterOptions.PARTITIONS_PER_NODE
+                        : point.logs().size()),
                 Objects.requireNonNullElse(basePort, NodeConfigFile.DEFAULT_BASE_PORT))
             .withAddedIndexNodes(Objects.requireNonNullElse(indexNodeCount, 0));
     if (zoneCount != null) {
       options = options.withZoneCount(zoneCount);
     }
     options = applyRuntimeOptions(options.withTls(isTls));
-if (point == null) { return LocalCluster.createCluster(directory.path, options); }
-spec.commandLine().getOut().println(RestoreCommand.describeRestorePoint(point));
-return LocalCluster.createCluster(directory.path, options, (configs, _) -> {
-StorageFormatter formatter = new StorageFormatter(configs.getFirst(), point);
-for (NodeConfig config : configs) { formatter.formatStorage(config); }
-});
-}
+    if (point == null) {
+      return LocalCluster.createCluster(directory.path, options);
+    }
+    spec.commandLine().getOut().println(RestoreCommand.describeRestorePoint(point));
+    return LocalCluster.createCluster(
+        directory.path,
+        options,
+        (configs, _) -> {
+          StorageFormatter formatter = new StorageFormatter(configs.getFirst(), point);
+          for (NodeConfig config : configs) {
+            formatter.formatStorage(config);
+          }
+        });
+  }
 
-private RestorePoint readRestorePoint(String id) throws IOException {
-if (nodeConfigFile == null) { throw new CommandException("--backup requires --node-config, with the backup's object_store"); }
-RestorePoint point = ObjectStores.readRestorePoint(NodeConfigFile.readObjectStore(nodeConfigFile), id);
-if (partitionCount != null && partitionCount != point.logs().size()) {
-throw new CommandException("--partitions is %d, but the backup has %d".formatted(partitionCount, point.logs().size()));
-}
-return point;
-}
+  private RestorePoint readRestorePoint(String id) throws IOException {
+    if (nodeConfigFile == null) {
+      throw new CommandException("--backup requires --node-config, with the backup's object_store");
+    }
+    RestorePoint point =
+        ObjectStores.readRestorePoint(NodeConfigFile.readObjectStore(nodeConfigFile), id);
+    if (partitionCount != null && partitionCount != point.logs().size()) {
+      throw new CommandException(
+          "--partitions is %d, but the backup has %d"
+              .formatted(partitionCount, point.logs().size()));
+    }
+    return point;
+  }
 
   private LocalCluster reopenCluster() throws IOException {
-    if (backupId != null) { throw new CommandException("--backup creates a cluster, but " + directory.path + " already has one; use another --data-dir"); }
-LocalCluster cluster = LocalCluster.openCluster(directory.path);
+    if (backupId != null) {
+      throw new CommandException(
+          "--backup creates a cluster, but "
+              + directory.path
+              + " already has one; use another --data-dir");
+    }
+    LocalCluster cluster = LocalCluster.openCluster(directory.path);
     ClusterOptions stored = cluster.getOptions();
     requireUnchanged("--nodes", nodeCount, stored.nodeCount() - stored.indexNodeIds().size());
     requireUnchanged("--index-nodes", indexNodeCount, stored.indexNodeIds().size());
@@ -193,7 +216,9 @@ LocalCluster cluster = LocalCluster.openCluster(directory.path);
             memoryLimit == null
                 ? stored.memoryLimitBytes()
                 : Long.valueOf(DataSizes.parseSize(memoryLimit)),
-            nodeConfigFile == null ? stored.nodeConfig() : ClusterDirectory.readNodeConfig(nodeConfigFile)));
+            nodeConfigFile == null
+                ? stored.nodeConfig()
+                : ClusterDirectory.readNodeConfig(nodeConfigFile)));
   }
 
   private void requireUnchanged(String option, @Nullable Integer requested, int stored) {

@@ -1,16 +1,15 @@
 package io.freshpipe.cli.node;
 
-import io.freshpipe.server.StorageFormatter;
-import io.freshpipe.server.objects.ObjectStores;
-import io.freshpipe.core.backup.RestorePoint;
-import org.jspecify.annotations.Nullable;
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.disk.OpenMarker;
+import io.freshpipe.server.objects.ObjectStores;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +17,7 @@ import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -31,7 +31,11 @@ import picocli.CommandLine.Spec;
     name = "restore",
     description =
         "Creates a founding node's storage from a backup in the object store, or marks a stopped node's data_dir as a restored cold copy. Run it on every node.",
-    footer = {"%nExamples:", "  freshpipe restore --config node.yaml --backup latest", "  freshpipe restore --config node.yaml --time 2027-01-08T14:05Z"})
+    footer = {
+      "%nExamples:",
+      "  freshpipe restore --config node.yaml --backup latest",
+      "  freshpipe restore --config node.yaml --time 2027-01-08T14:05Z"
+    })
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
 public final class RestoreCommand implements Callable<Integer> {
   /**
@@ -45,10 +49,16 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Mixin ConfigOption configOption = new ConfigOption();
 
-  @Option(names = "--backup", paramLabel = "ID", description = "An id from 'backup list', or 'latest' for all that a lost cluster has uploaded. data_dir must be empty.")
-@Nullable String backupId;
+  @Option(
+      names = "--backup",
+      paramLabel = "ID",
+      description =
+          "An id from 'backup list', or 'latest' for all that a lost cluster has uploaded. data_dir must be empty.")
+  @Nullable String backupId;
 
-@Option(names = "--time", paramLabel = "TIME",
+  @Option(
+      names = "--time",
+      paramLabel = "TIME",
       description =
           "For a cold copy: the current time in ISO 8601, with an offset. Its minute identifies the restore, so give every node the same.")
   @Nullable OffsetDateTime restoreTime;
@@ -56,28 +66,35 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (backupId != null && restoreTime == null) {
-restoreBackup(backupId);
-} else if (backupId == null && restoreTime != null) {
-markColdCopy(restoreTime.toInstant().truncatedTo(ChronoUnit.MINUTES));
-} else {
-throw new ParameterException(spec.commandLine(), "exactly one of --backup and --time is required");
-}
-return ExitCode.OK;
-}
+      restoreBackup(backupId);
+    } else if (backupId == null && restoreTime != null) {
+      markColdCopy(restoreTime.toInstant().truncatedTo(ChronoUnit.MINUTES));
+    } else {
+      throw new ParameterException(
+          spec.commandLine(), "exactly one of --backup and --time is required");
+    }
+    return ExitCode.OK;
+  }
 
-/** Returns what an operator must know of a restored cluster's contents. */
-public static String describeRestorePoint(RestorePoint point) {
-return "The backup has every event that was acknowledged before %s. Resend the later ones: each may be missing for some or all of its keys.".formatted(Instant.ofEpochMilli(point.completeTime()));
-}
+  /** Returns what an operator must know of a restored cluster's contents. */
+  public static String describeRestorePoint(RestorePoint point) {
+    return "The backup has every event that was acknowledged before %s. Resend the later ones: each may be missing for some or all of its keys."
+        .formatted(Instant.ofEpochMilli(point.completeTime()));
+  }
 
-private void restoreBackup(String id) throws IOException {
-NodeConfig config = NodeConfigFile.readConfig(configOption.path);
-RestorePoint point = ObjectStores.readRestorePoint(config.objectStore(), id);
-new StorageFormatter(config, point).formatStorage(config);
-spec.commandLine().getOut().println("Restored %s for node %d. %s".formatted(config.dataDirectory(), config.getNodeId(), describeRestorePoint(point)));
-}
+  private void restoreBackup(String id) throws IOException {
+    NodeConfig config = NodeConfigFile.readConfig(configOption.path);
+    RestorePoint point = ObjectStores.readRestorePoint(config.objectStore(), id);
+    new StorageFormatter(config, point).formatStorage(config);
+    spec.commandLine()
+        .getOut()
+        .println(
+            "Restored %s for node %d. %s"
+                .formatted(
+                    config.dataDirectory(), config.getNodeId(), describeRestorePoint(point)));
+  }
 
-private void markColdCopy(Instant time) throws IOException {
+  private void markColdCopy(Instant time) throws IOException {
     Instant now = Instant.now();
     if (time.isBefore(now.minus(MAX_TIME_AGE)) || time.isAfter(now.plus(MAX_TIME_LEAD))) {
       throw new CommandException(

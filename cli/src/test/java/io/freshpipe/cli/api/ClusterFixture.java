@@ -65,13 +65,19 @@ final class ClusterFixture implements AutoCloseable {
   }
 
   ClusterFixture(Path directory, String nodeConfig) throws IOException {
-    this(directory, LocalCluster.createCluster(
+    this(
+        directory,
+        LocalCluster.createCluster(
             directory.resolve("cluster"),
             ClusterOptions.createDefault(3, PARTITION_COUNT, LocalCluster.findFreeBasePort(3))
                 .withFaultInjection(true)
-                .withNodeConfig(nodeConfig))); }
+                .withNodeConfig(nodeConfig)));
+  }
 
-ClusterFixture(Path directory, LocalCluster cluster) { this.directory = directory; this.cluster = cluster; }
+  ClusterFixture(Path directory, LocalCluster cluster) {
+    this.directory = directory;
+    this.cluster = cluster;
+  }
 
   void startNodes() throws Exception {
     cluster.startAllNodes();

@@ -1,22 +1,23 @@
 package io.freshpipe.cli.api;
 
-import io.freshpipe.cli.cluster.LocalCluster;
-import java.util.List;
-import io.freshpipe.core.runtime.FileStore;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import io.freshpipe.server.disk.DirectoryStore;
-import java.nio.file.Files;
-import io.freshpipe.core.runtime.ObjectStore;
-import java.util.SplittableRandom;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Arrays;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import io.freshpipe.cli.Main;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.freshpipe.cli.Main;
+import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.server.disk.DirectoryStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Node processes with a directory or a real S3 server as their object store. */
 class ObjectStoreIntegrationTest {
@@ -29,7 +30,8 @@ class ObjectStoreIntegrationTest {
 
   @Test
   void clusterRestoresFromDirectory() throws Exception {
-    assertClusterRestores("object_store: {url: 'file://" + directory.resolve("store") + "'}\n", false);
+    assertClusterRestores(
+        "object_store: {url: 'file://" + directory.resolve("store") + "'}\n", false);
   }
 
   @Test
@@ -50,12 +52,15 @@ class ObjectStoreIntegrationTest {
         for (int start = 0; start < contents.length; start += 1 << 20) {
           writer.write(contents, start, 1 << 20);
         }
-        if (key.endsWith("large")) { writer.publish(); }
+        if (key.endsWith("large")) {
+          writer.publish();
+        }
       }
     }
     store.writeObject("ab/small", new byte[] {1, 2, 3});
 
-    assertThat(store.listObjects("a")).containsExactly(new FileStore.FileInfo("a/b/large", contents.length));
+    assertThat(store.listObjects("a"))
+        .containsExactly(new FileStore.FileInfo("a/b/large", contents.length));
     assertThat(Arrays.mismatch(store.readObject("a/b/large"), contents)).isEqualTo(-1);
     assertThat(store.readRange("ab/small", 1, 1)).containsExactly(2);
     assertThat(store.readRange("ab/small", 1, 10)).containsExactly(2, 3);
@@ -63,7 +68,8 @@ class ObjectStoreIntegrationTest {
     store.deleteObject("ab/small");
     store.deleteObject("ab/small");
     assertThat(store.listObjects("ab")).isEmpty();
-    assertThatThrownBy(() -> store.readObject("ab/small")).isInstanceOf(ObjectStore.MissingObjectException.class);
+    assertThatThrownBy(() -> store.readObject("ab/small"))
+        .isInstanceOf(ObjectStore.MissingObjectException.class);
   }
 
   private void assertClusterRestores(String nodeConfig, boolean usesLatest) throws Exception {
@@ -74,23 +80,45 @@ class ObjectStoreIntegrationTest {
     try (ClusterFixture original = new ClusterFixture(directory.resolve("original"), nodeConfig)) {
       original.startCluster();
       original.writePayments(first);
-      backupId = original.runSuccessfully("backup", "create", "--json").parseJson().path("backup_id").asString();
+      backupId =
+          original
+              .runSuccessfully("backup", "create", "--json")
+              .parseJson()
+              .path("backup_id")
+              .asString();
       original.writePayments(second);
-      sessionOption = ",\"session_token\":" + original.readCard(1, "c1", "").json().path("session_token");
-      original.runSuccessfully("backup", "delete", original.callRoute(1, "POST", "/v1/backups", "").json().path("backup_id").asString());
-      assertThat(original.callRoute(2, "GET", "/v1/backups", "").json().findValuesAsString("state")).containsExactlyInAnyOrder("COMPLETE", "CONTINUOUS");
-      assertThat(original.runCommand("backup", "delete", "../x").errors()).contains("no complete backup", backupId);
+      sessionOption =
+          ",\"session_token\":" + original.readCard(1, "c1", "").json().path("session_token");
+      original.runSuccessfully(
+          "backup",
+          "delete",
+          original.callRoute(1, "POST", "/v1/backups", "").json().path("backup_id").asString());
+      assertThat(original.callRoute(2, "GET", "/v1/backups", "").json().findValuesAsString("state"))
+          .containsExactlyInAnyOrder("COMPLETE", "CONTINUOUS");
+      assertThat(original.runCommand("backup", "delete", "../x").errors())
+          .contains("no complete backup", backupId);
     }
 
     Path restoredDirectory = directory.resolve("restored");
-    String[] arguments = {"cluster", "up", "--data-dir=" + restoredDirectory, "--base-port=" + LocalCluster.findFreeBasePort(3), "--node-config=" + Files.writeString(directory.resolve("node.yaml"), nodeConfig), "--backup=" + (usesLatest ? "latest" : backupId)};
+    String[] arguments = {
+      "cluster",
+      "up",
+      "--data-dir=" + restoredDirectory,
+      "--base-port=" + LocalCluster.findFreeBasePort(3),
+      "--node-config=" + Files.writeString(directory.resolve("node.yaml"), nodeConfig),
+      "--backup=" + (usesLatest ? "latest" : backupId)
+    };
     int exitCode = Main.createCommandLine().execute(arguments);
-    try (ClusterFixture restored = new ClusterFixture(directory, LocalCluster.openCluster(restoredDirectory))) {
+    try (ClusterFixture restored =
+        new ClusterFixture(directory, LocalCluster.openCluster(restoredDirectory))) {
       assertThat(exitCode).isZero();
       restored.startNodes();
-      assertThat(restored.readFeatures("c1").path("count_1d").asInt()).isEqualTo(usesLatest ? 2 : 1);
-      assertThat(restored.readCard(1, "c1", sessionOption).json().toString()).contains("CLUSTER_RESTORED");
-      assertThat(restored.writePayments(first, second)).containsExactly("DUPLICATE", usesLatest ? "DUPLICATE" : "ACCEPTED");
+      assertThat(restored.readFeatures("c1").path("count_1d").asInt())
+          .isEqualTo(usesLatest ? 2 : 1);
+      assertThat(restored.readCard(1, "c1", sessionOption).json().toString())
+          .contains("CLUSTER_RESTORED");
+      assertThat(restored.writePayments(first, second))
+          .containsExactly("DUPLICATE", usesLatest ? "DUPLICATE" : "ACCEPTED");
     }
   }
 }

@@ -1,18 +1,20 @@
 package io.freshpipe.cli.api;
 
-import io.freshpipe.cli.cluster.LocalCluster;
-import java.util.List;
-import java.io.IOException;
-import io.freshpipe.cli.cluster.ClusterOptions;
-import io.freshpipe.server.objects.ObjectStores;
-import java.nio.file.Files;
-import io.freshpipe.server.config.NodeConfigFile;
-import io.freshpipe.core.runtime.ObjectStore;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.stream.Stream;
-import java.nio.file.Path;
 import static org.awaitility.Awaitility.await;
+
+import io.freshpipe.cli.cluster.ClusterOptions;
+import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.server.config.NodeConfigFile;
+import io.freshpipe.server.objects.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** A SeaweedFS process that serves S3 on loopback ports, with one bucket. */
 final class S3Fixture implements AutoCloseable {
   private final Path directory;
@@ -21,37 +23,69 @@ final class S3Fixture implements AutoCloseable {
 
   S3Fixture(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
-    Files.writeString(directory.resolve("identities.json"), """
+    Files.writeString(
+        directory.resolve("identities.json"),
+        """
         {"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
           "credentials": [{"accessKey": "test", "secretKey": "test-secret"}]}]}
         """);
-    Files.writeString(directory.resolve("s3.yaml"), "{access_key_id: test, secret_access_key: test-secret}");
+    Files.writeString(
+        directory.resolve("s3.yaml"), "{access_key_id: test, secret_access_key: test-secret}");
   }
 
   static boolean isInstalled() {
-    return Stream.of(System.getenv("PATH").split(":", -1)).anyMatch(entry -> Files.isExecutable(Path.of(entry, "weed")));
+    return Stream.of(System.getenv("PATH").split(":", -1))
+        .anyMatch(entry -> Files.isExecutable(Path.of(entry, "weed")));
   }
 
   String formatNodeConfig() {
-    return "object_store: {url: 's3://history/test', endpoint: 'http://127.0.0.1:%d', region: us-east-1, credentials_file: '%s'}\n".formatted(basePort, directory.resolve("s3.yaml"));
+    return "object_store: {url: 's3://history/test', endpoint: 'http://127.0.0.1:%d', region: us-east-1, credentials_file: '%s'}\n"
+        .formatted(basePort, directory.resolve("s3.yaml"));
   }
 
   ObjectStore openStore() throws IOException {
-    return ObjectStores.openStore(NodeConfigFile.readObjectStore(Files.writeString(directory.resolve("store.yaml"), formatNodeConfig())));
+    return ObjectStores.openStore(
+        NodeConfigFile.readObjectStore(
+            Files.writeString(directory.resolve("store.yaml"), formatNodeConfig())));
   }
 
   void startServer() throws IOException {
-    List<String> command = new ArrayList<>(List.of("weed", "server", "-s3", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=256", "-volume.max=32", "-volume.minFreeSpace=0", "-s3.config=identities.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "weed",
+                "server",
+                "-s3",
+                "-dir=.",
+                "-ip=127.0.0.1",
+                "-ip.bind=127.0.0.1",
+                "-master.telemetry=false",
+                "-master.peers=none",
+                "-master.volumeSizeLimitMB=256",
+                "-volume.max=32",
+                "-volume.minFreeSpace=0",
+                "-s3.config=identities.json",
+                "-s3.port.iceberg=0",
+                "-s3.localSocket=s3.sock",
+                "-filer.localSocket=filer.sock"));
     List<String> services = List.of("s3", "master", "volume", "filer");
     for (int index = 0; index < services.size(); index++) {
       int port = basePort + index / 2 * ClusterOptions.PORT_STRIDE + index % 2 * 2;
       command.add("-" + services.get(index) + ".port=" + port);
       command.add("-" + services.get(index) + ".port.grpc=" + (port + 1));
     }
-    process = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).redirectOutput(directory.resolve("weed.log").toFile()).start();
+    process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("weed.log").toFile())
+            .start();
     // An administrator's first write creates the bucket.
     ObjectStore store = openStore();
-    await().atMost(Duration.ofSeconds(90)).ignoreExceptions().untilAsserted(() -> store.writeObject("ready", new byte[1]));
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .ignoreExceptions()
+        .untilAsserted(() -> store.writeObject("ready", new byte[1]));
   }
 
   @Override

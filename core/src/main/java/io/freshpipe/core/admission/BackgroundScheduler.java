@@ -35,7 +35,12 @@ public final class BackgroundScheduler implements TaskExecutor {
   private static final long MAX_BACKFILL_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long RECOVERY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final List<WorkClass> METERED_CLASSES =
-      List.of(WorkClass.REPAIR, WorkClass.MAINTENANCE, WorkClass.REPLAY_COPY, WorkClass.REPLAY, WorkClass.STORE_TRANSFER);
+      List.of(
+          WorkClass.REPAIR,
+          WorkClass.MAINTENANCE,
+          WorkClass.REPLAY_COPY,
+          WorkClass.REPLAY,
+          WorkClass.STORE_TRANSFER);
 
   private final NodeClock clock;
   private final Consumer<WorkClass> workerWakeup;
@@ -228,7 +233,7 @@ public final class BackgroundScheduler implements TaskExecutor {
     }
     getQueue(WorkClass.REPLAY).setAllowance(allowance);
     getQueue(WorkClass.REPLAY_COPY).setAllowance(allowance);
-getQueue(WorkClass.STORE_TRANSFER).setAllowance(allowance);
+    getQueue(WorkClass.STORE_TRANSFER).setAllowance(allowance);
     // Reads wait for recovery, which needs the same network and CPUs as repair.
     getQueue(WorkClass.REPAIR)
         .setAllowance(getQueue(WorkClass.RECOVERY).hasTasks() ? Allowance.NONE : allowance);

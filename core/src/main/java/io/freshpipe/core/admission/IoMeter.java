@@ -1,10 +1,10 @@
 package io.freshpipe.core.admission;
 
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ForwardingReader;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.RemoteFiles;
 import java.io.IOException;
 import java.util.List;
@@ -18,7 +18,7 @@ public final class IoMeter {
   /** Returns {@code runtime} with its local and remote files metered. */
   public static NodeRuntime meterRuntime(NodeRuntime runtime) {
     ObjectStorage storage = runtime.objectStorage();
-return new NodeRuntime(
+    return new NodeRuntime(
         runtime.clock(),
         runtime.random(),
         runtime.eventLoop(),
@@ -27,7 +27,8 @@ return new NodeRuntime(
         new MeteredStore(runtime.files()),
         new MeteredRemoteFiles(runtime.remoteFiles()),
         runtime.workerWakeup(),
-        runtime.stageRunner(), storage == null ? null : storage.withStore(new MeteredObjectStore(storage.store())));
+        runtime.stageRunner(),
+        storage == null ? null : storage.withStore(new MeteredObjectStore(storage.store())));
   }
 
   /** Returns the calling thread's total. */
@@ -98,20 +99,30 @@ return new NodeRuntime(
   }
 
   private record MeteredObjectStore(ObjectStore store) implements ObjectStore {
-@Override public List<FileStore.FileInfo> listObjects(String directory) throws IOException { return store.listObjects(directory); }
+    @Override
+    public List<FileStore.FileInfo> listObjects(String directory) throws IOException {
+      return store.listObjects(directory);
+    }
 
-@Override public byte[] readRange(String key, long position, int maxLength) throws IOException {
-byte[] contents = store.readRange(key, position, maxLength);
-addBytes(contents.length);
-return contents;
-}
+    @Override
+    public byte[] readRange(String key, long position, int maxLength) throws IOException {
+      byte[] contents = store.readRange(key, position, maxLength);
+      addBytes(contents.length);
+      return contents;
+    }
 
-@Override public FileStore.Writer createObject(String key) throws IOException { return new MeteredWriter(store.createObject(key)); }
+    @Override
+    public FileStore.Writer createObject(String key) throws IOException {
+      return new MeteredWriter(store.createObject(key));
+    }
 
-@Override public void deleteObject(String key) throws IOException { store.deleteObject(key); }
-}
+    @Override
+    public void deleteObject(String key) throws IOException {
+      store.deleteObject(key);
+    }
+  }
 
-private record MeteredWriter(FileStore.Writer writer) implements FileStore.Writer {
+  private record MeteredWriter(FileStore.Writer writer) implements FileStore.Writer {
     @Override
     public void write(byte[] source, int start, int length) throws IOException {
       addBytes(length);

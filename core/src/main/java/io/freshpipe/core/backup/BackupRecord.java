@@ -3,11 +3,13 @@ package io.freshpipe.core.backup;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.topic.TopicState;
 import java.util.List;
+
 /**
  * The last object of a backup, which makes it complete.
  *
  * @param lastOffsets by partition, the offset that its manifest and tails reach
  */
 record BackupRecord(ClusterMetadata metadata, List<TopicState> topics, List<Long> lastOffsets) {
-  static final RecordObjects<BackupRecord> OBJECTS = new RecordObjects<>("backup", BackupRecord.class);
+  static final RecordObjects<BackupRecord> OBJECTS =
+      new RecordObjects<>("backup", BackupRecord.class);
 }

@@ -1,23 +1,27 @@
 package io.freshpipe.core.backup;
 
-import io.freshpipe.protocol.message.HistoryId;
-import java.util.stream.Stream;
 import io.freshpipe.core.expression.Suggestions;
-import java.util.List;
-import java.util.Collections;
-import io.freshpipe.core.objects.ObjectManifest;
-import java.io.IOException;
-import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.objects.ClusterKey;
-import io.freshpipe.core.objects.TailPins;
-import java.util.HashMap;
-import java.util.Map;
-import io.freshpipe.protocol.message.ClusterHistory;
-import java.time.Instant;
 import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.ObjectManifest;
+import io.freshpipe.core.objects.TailPins;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-/** The backups in an object store. Methods block, and throw {@link IllegalArgumentException} for an unusable id. */
+import java.util.stream.Stream;
+
+/**
+ * The backups in an object store. Methods block, and throw {@link IllegalArgumentException} for an
+ * unusable id.
+ */
 public final class BackupRepository {
   private final ObjectStore store;
   private final RequestRunner runner;
@@ -30,7 +34,11 @@ public final class BackupRepository {
   public record Summary(String id, State state, long timeMillis) {}
 
   /** What an id stands for. */
-  public enum State { COMPLETE, INCOMPLETE, CONTINUOUS }
+  public enum State {
+    COMPLETE,
+    INCOMPLETE,
+    CONTINUOUS
+  }
 
   public BackupRepository(ObjectStore store, RequestRunner runner) {
     this.store = store;
@@ -40,11 +48,22 @@ public final class BackupRepository {
   /** Returns everything that keeps objects, oldest first. */
   public List<Summary> listBackups() throws IOException {
     Map<HistoryId, Long> times = new HashMap<>();
-    ClusterKey.listKeys(store, ClusterKey.Kind.BACKUPS).forEach(key -> times.put(key.owner(), key.number()));
+    ClusterKey.listKeys(store, ClusterKey.Kind.BACKUPS)
+        .forEach(key -> times.put(key.owner(), key.number()));
     return Stream.concat(
-        TailPins.listBackupIds(store).stream().map(id -> new Summary(ObjectKey.formatId(id), times.containsKey(id) ? State.COMPLETE : State.INCOMPLETE, times.getOrDefault(id, 0L))),
-        UploadHistory.listHistories(store).stream().map(history -> new Summary(history.formatId(), State.CONTINUOUS, history.getLastTime())))
-        .sorted(Comparator.comparingLong(Summary::timeMillis)).toList();
+            TailPins.listBackupIds(store).stream()
+                .map(
+                    id ->
+                        new Summary(
+                            ObjectKey.formatId(id),
+                            times.containsKey(id) ? State.COMPLETE : State.INCOMPLETE,
+                            times.getOrDefault(id, 0L))),
+            UploadHistory.listHistories(store).stream()
+                .map(
+                    history ->
+                        new Summary(history.formatId(), State.CONTINUOUS, history.getLastTime())))
+        .sorted(Comparator.comparingLong(Summary::timeMillis))
+        .toList();
   }
 
   /** Deletes the objects that name others. The leaders of a running cluster then collect those. */
@@ -59,7 +78,8 @@ public final class BackupRepository {
     }
     ClusterHistory history = findHistory(id).metadata().history();
     if (ownHistory.isValid(history.getCurrentId())) {
-      throw new IllegalArgumentException(id + " is this cluster's own history, and cannot be deleted");
+      throw new IllegalArgumentException(
+          id + " is this cluster's own history, and cannot be deleted");
     }
     Predicate<HistoryId> isOwner = owner -> history.isValid(owner) && !ownHistory.isValid(owner);
     deleteObjects(ObjectKey.Kind.MANIFESTS, isOwner);
@@ -81,19 +101,32 @@ public final class BackupRepository {
     UploadHistory history = id.equals(UploadHistory.LATEST) ? findLatestHistory() : findHistory(id);
     List<StoredLog> logs = reader.readCurrentLogs(history.metadata());
     long completeTime = Collections.min(runner.runRequests(logs, this::readCompleteTime));
-    return new RestorePoint(store, UploadHistory.readNewestMetadata(store, history.metadata().history()), history.readTopics(store, completeTime), logs, completeTime);
+    return new RestorePoint(
+        store,
+        UploadHistory.readNewestMetadata(store, history.metadata().history()),
+        history.readTopics(store, completeTime),
+        logs,
+        completeTime);
   }
 
   /** Source times never decrease, so a prefix has all that was acknowledged before its last one. */
   private long readCompleteTime(StoredLog log) throws IOException {
-    return log.completeTime() > 0 ? log.completeTime() : ObjectManifest.readObject(store, log.manifestKey()).getMaxSourceTime();
+    return log.completeTime() > 0
+        ? log.completeTime()
+        : ObjectManifest.readObject(store, log.manifestKey()).getMaxSourceTime();
   }
 
   private UploadHistory findLatestHistory() throws IOException {
     List<UploadHistory> histories = UploadHistory.listHistories(store);
-    List<UploadHistory> candidates = histories.stream().filter(history -> histories.stream().noneMatch(other -> other.replacesHistory(history))).toList();
+    List<UploadHistory> candidates =
+        histories.stream()
+            .filter(
+                history -> histories.stream().noneMatch(other -> other.replacesHistory(history)))
+            .toList();
     if (candidates.size() != 1) {
-      throw createIdError("'latest' needs exactly one cluster in the object store, but it has " + candidates.size());
+      throw createIdError(
+          "'latest' needs exactly one cluster in the object store, but it has "
+              + candidates.size());
     }
     return candidates.getFirst();
   }
@@ -108,21 +141,39 @@ public final class BackupRepository {
   }
 
   private IllegalArgumentException createIdError(String problem) throws IOException {
-    return new IllegalArgumentException(problem + "; its newest ids are " + listBackups().reversed().stream().filter(backup -> backup.state() != State.INCOMPLETE).limit(10).map(backup -> backup.id() + " (" + Instant.ofEpochMilli(backup.timeMillis()) + ")").toList());
+    return new IllegalArgumentException(
+        problem
+            + "; its newest ids are "
+            + listBackups().reversed().stream()
+                .filter(backup -> backup.state() != State.INCOMPLETE)
+                .limit(10)
+                .map(backup -> backup.id() + " (" + Instant.ofEpochMilli(backup.timeMillis()) + ")")
+                .toList());
   }
 
-  private void deleteObjects(ClusterKey.Kind kind, Predicate<HistoryId> isOwner) throws IOException {
-    deleteKeys(ClusterKey.listKeys(store, kind).stream().filter(key -> isOwner.test(key.owner())).map(ClusterKey::format).toList());
+  private void deleteObjects(ClusterKey.Kind kind, Predicate<HistoryId> isOwner)
+      throws IOException {
+    deleteKeys(
+        ClusterKey.listKeys(store, kind).stream()
+            .filter(key -> isOwner.test(key.owner()))
+            .map(ClusterKey::format)
+            .toList());
   }
 
   private void deleteObjects(ObjectKey.Kind kind, Predicate<HistoryId> isOwner) throws IOException {
-    deleteKeys(ObjectKey.listKeys(store, kind).stream().filter(key -> isOwner.test(key.owner())).map(ObjectKey::format).toList());
+    deleteKeys(
+        ObjectKey.listKeys(store, kind).stream()
+            .filter(key -> isOwner.test(key.owner()))
+            .map(ObjectKey::format)
+            .toList());
   }
 
   private void deleteKeys(List<String> keys) throws IOException {
-    runner.runRequests(keys, key -> {
-      store.deleteObject(key);
-      return key;
-    });
+    runner.runRequests(
+        keys,
+        key -> {
+          store.deleteObject(key);
+          return key;
+        });
   }
 }

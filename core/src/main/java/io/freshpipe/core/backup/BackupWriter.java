@@ -1,30 +1,39 @@
 package io.freshpipe.core.backup;
 
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.objects.LogTail;
-import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.core.objects.ClusterKey;
-import io.freshpipe.core.topic.TopicState;
-import java.util.List;
-import io.freshpipe.core.objects.TailPins;
+import io.freshpipe.core.objects.LogTail;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
-import java.io.IOException;
+import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.ObjectStore;
-/** Makes a backup from the objects that the cluster uploads anyway, by pinning them. Methods block. */
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.message.HistoryId;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Makes a backup from the objects that the cluster uploads anyway, by pinning them. Methods block.
+ */
 public final class BackupWriter {
   private final ObjectStore store;
   private final RequestRunner runner;
   private final Start start;
   private final StoredLogReader reader;
-private int attemptCount;
+  private int attemptCount;
 
   /**
    * What the cluster had when the backup began, read in this order.
    *
-   * @param offsets by partition, an offset that includes every event acknowledged until {@code topics} were read
+   * @param offsets by partition, an offset that includes every event acknowledged until {@code
+   *     topics} were read
    */
-  public record Start(HistoryId id, long timeMillis, ClusterMetadata metadata, List<TopicState> topics, List<Long> offsets) {}
+  public record Start(
+      HistoryId id,
+      long timeMillis,
+      ClusterMetadata metadata,
+      List<TopicState> topics,
+      List<Long> offsets) {}
 
   public BackupWriter(ObjectStore store, RequestRunner runner, Start start) {
     this.store = store;
@@ -33,35 +42,68 @@ private int attemptCount;
     reader = new StoredLogReader(store, runner);
   }
 
-  /** Writes the backup. It fails until the leaders have uploaded the start's offsets, and may be repeated. */
+  /**
+   * Writes the backup. It fails until the leaders have uploaded the start's offsets, and may be
+   * repeated.
+   */
   public void writeBackup() throws IOException {
     List<StoredLog> logs = reader.readCurrentLogs(start.metadata());
     requireOffsets(logs, start.offsets());
-    TailPins.writeKeys(store, start.id(), ++attemptCount, logs.stream().flatMap(log -> log.chunks().stream()).map(LogTail.Chunk::key).distinct().toList());
+    TailPins.writeKeys(
+        store,
+        start.id(),
+        ++attemptCount,
+        logs.stream()
+            .flatMap(log -> log.chunks().stream())
+            .map(LogTail.Chunk::key)
+            .distinct()
+            .toList());
     runner.runRequests(logs, log -> pinManifest(log.manifestKey()));
     // The records may be of streams and fields that were added since the start.
     ClusterMetadata stored = UploadHistory.readNewestMetadata(store, start.metadata().history());
-    BackupRecord.OBJECTS.writeValue(store, new ClusterKey(ClusterKey.Kind.BACKUPS, start.id(), start.timeMillis()),
-        new BackupRecord(stored.version() > start.metadata().version() ? stored : start.metadata(), start.topics(), logs.stream().map(StoredLog::getLastOffset).toList()));
+    BackupRecord.OBJECTS.writeValue(
+        store,
+        new ClusterKey(ClusterKey.Kind.BACKUPS, start.id(), start.timeMillis()),
+        new BackupRecord(
+            stored.version() > start.metadata().version() ? stored : start.metadata(),
+            start.topics(),
+            logs.stream().map(StoredLog::getLastOffset).toList()));
   }
 
   static void requireOffsets(List<StoredLog> logs, List<Long> offsets) throws IOException {
     for (int partition = 0; partition < logs.size(); partition++) {
       if (logs.get(partition).getLastOffset() < offsets.get(partition)) {
-        throw new IOException("the object store has partition %d up to offset %d, but the backup needs %d".formatted(partition, logs.get(partition).getLastOffset(), offsets.get(partition)));
+        throw new IOException(
+            "the object store has partition %d up to offset %d, but the backup needs %d"
+                .formatted(partition, logs.get(partition).getLastOffset(), offsets.get(partition)));
       }
     }
   }
 
-  /** A collection that has missed the pin has seen the manifest, if that is still the newest afterwards. */
+  /**
+   * A collection that has missed the pin has seen the manifest, if that is still the newest
+   * afterwards.
+   */
   private ObjectKey pinManifest(ObjectKey key) throws IOException {
     ObjectStore.MissingObjectException failure = null;
     try {
-      ObjectManifest.readObject(store, key).writeObject(store, new ObjectKey(ObjectKey.Kind.PINS, key.partition(), start.id(), key.term(), key.sequence(), key.lastOffset()));
+      ObjectManifest.readObject(store, key)
+          .writeObject(
+              store,
+              new ObjectKey(
+                  ObjectKey.Kind.PINS,
+                  key.partition(),
+                  start.id(),
+                  key.term(),
+                  key.sequence(),
+                  key.lastOffset()));
     } catch (ObjectStore.MissingObjectException e) {
       failure = e;
     }
-    ObjectKey newest = ObjectKey.findNewest(ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS, key.partition()), start.metadata().history());
+    ObjectKey newest =
+        ObjectKey.findNewest(
+            ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS, key.partition()),
+            start.metadata().history());
     if (newest == null || (newest.equals(key) && failure != null)) {
       throw new IOException("the object store has lost " + key.format(), failure);
     }

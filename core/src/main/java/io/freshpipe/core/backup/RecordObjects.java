@@ -1,10 +1,11 @@
 package io.freshpipe.core.backup;
 
-import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.control.RecordCodec;
-import java.io.IOException;
+import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.Envelope;
 import io.freshpipe.core.runtime.ObjectStore;
+import java.io.IOException;
+
 /** Reads and writes objects that hold one record, in the encoding of the metadata. */
 final class RecordObjects<T> {
   private static final int FORMAT_VERSION = 1;
@@ -20,6 +21,8 @@ final class RecordObjects<T> {
   }
 
   void writeValue(ObjectStore store, ClusterKey key, T value) throws IOException {
-    store.writeObject(key.format(), Envelope.encodeContents(writer -> writer.writeBytes(codec.encodeValue(value))));
+    store.writeObject(
+        key.format(),
+        Envelope.encodeContents(writer -> writer.writeBytes(codec.encodeValue(value))));
   }
 }

@@ -1,8 +1,9 @@
 package io.freshpipe.core.backup;
 
-import java.util.List;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
+
 /** Runs independent requests to the object store, perhaps concurrently. */
 public interface RequestRunner {
   /** Returns the results in the order of {@code inputs}, or throws the first failure. */

@@ -1,64 +1,80 @@
 package io.freshpipe.core.backup;
 
 import io.freshpipe.core.control.ClusterMetadata;
-import java.util.List;
-import io.freshpipe.core.restore.LogStart;
-import io.freshpipe.core.objects.ObjectManifest;
-import java.io.IOException;
-import java.util.ArrayList;
-import io.freshpipe.core.runtime.ObjectStore;
-import java.util.UUID;
-import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.control.MetadataCodec;
+import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.IndexedWatermark;
-import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.OfflineHistory;
+import io.freshpipe.core.objects.LogTail;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.partition.SnapshotStateCodec;
-import io.freshpipe.core.objects.LogTail;
+import io.freshpipe.core.restore.LogStart;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicState;
-import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.control.TopicStoreService;
-import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
 /**
- * The state from which empty nodes found a restored cluster. They download the segments once they run.
+ * The state from which empty nodes found a restored cluster. They download the segments once they
+ * run.
  *
  * @param logs by partition
- * @param completeTime the logs have every event that was acknowledged before this cluster time. A later one may be there for only some of its keys.
+ * @param completeTime the logs have every event that was acknowledged before this cluster time. A
+ *     later one may be there for only some of its keys.
  */
-public record RestorePoint(ObjectStore store, ClusterMetadata metadata, List<TopicState> topics, List<StoredLog> logs, long completeTime) {
+public record RestorePoint(
+    ObjectStore store,
+    ClusterMetadata metadata,
+    List<TopicState> topics,
+    List<StoredLog> logs,
+    long completeTime) {
   private static final long SEGMENT_INPUT_BYTES = 8 << 20;
 
   /**
-   * Returns the restored metadata on the nodes of {@code founding}. Its only history id is a hash of the restored state, so nodes that restored different states refuse each other.
+   * Returns the restored metadata on the nodes of {@code founding}. Its only history id is a hash
+   * of the restored state, so nodes that restored different states refuse each other.
    */
   public ClusterMetadata createMetadata(ClusterMetadata founding) {
     ByteWriter state = new ByteWriter();
     state.writeBytes(encodeGroupState(metadata));
     logs.forEach(log -> state.writeVarLong(log.getLastOffset()));
-    return metadata.moveToNodes(founding, UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits());
+    return metadata.moveToNodes(
+        founding, UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits());
   }
 
   /** Writes the files of one replica, and returns the state of its log's snapshot. */
-  public byte[] restoreGroup(FileStore files, ClusterMetadata restored, int groupId) throws IOException {
+  public byte[] restoreGroup(FileStore files, ClusterMetadata restored, int groupId)
+      throws IOException {
     if (groupId == ClusterMetadata.METADATA_GROUP) {
       return encodeGroupState(restored);
     }
     StoredLog log = logs.get(groupId);
     ObjectManifest manifest = ObjectManifest.readObject(store, log.manifestKey());
-    List<StoredObject> lost = manifest.findLostObjects(groupId, ObjectKey.listSizes(store, ObjectKey.Kind.SEGMENTS, groupId));
+    List<StoredObject> lost =
+        manifest.findLostObjects(
+            groupId, ObjectKey.listSizes(store, ObjectKey.Kind.SEGMENTS, groupId));
     if (!lost.isEmpty()) {
-      throw new IOException("object " + lost.getFirst().formatKey(groupId) + " is missing or truncated");
+      throw new IOException(
+          "object " + lost.getFirst().formatKey(groupId) + " is missing or truncated");
     }
-    return SnapshotStateCodec.encodeState(new IndexedWatermark(0, sealChunks(files, log, manifest)), LogStart.NONE, manifest);
+    return SnapshotStateCodec.encodeState(
+        new IndexedWatermark(0, sealChunks(files, log, manifest)), LogStart.NONE, manifest);
   }
 
   private byte[] encodeGroupState(ClusterMetadata groupMetadata) {
     return TopicStoreService.encodeSnapshot(topics, MetadataCodec.encodeMetadata(groupMetadata));
   }
 
-  private Watermark sealChunks(FileStore files, StoredLog log, ObjectManifest manifest) throws IOException {
+  private Watermark sealChunks(FileStore files, StoredLog log, ObjectManifest manifest)
+      throws IOException {
     long offset = manifest.getLastOffset();
     long sourceTime = manifest.getMaxSourceTime();
     List<RecordBatch> batches = new ArrayList<>();

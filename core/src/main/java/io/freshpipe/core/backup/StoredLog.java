@@ -1,22 +1,26 @@
 package io.freshpipe.core.backup;
 
 import io.freshpipe.core.objects.LogTail;
-import java.util.List;
 import io.freshpipe.core.objects.ObjectKey;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
 /**
  * The longest prefix of a partition's log that the store has.
  *
- * @param chunks the tails' records after the manifest's, in order. Each may overlap what precedes it.
- * @param completeTime the prefix has every event that was acknowledged before this cluster time; 0 if no tail says so
+ * @param chunks the tails' records after the manifest's, in order. Each may overlap what precedes
+ *     it.
+ * @param completeTime the prefix has every event that was acknowledged before this cluster time; 0
+ *     if no tail says so
  */
 public record StoredLog(ObjectKey manifestKey, List<LogTail.Chunk> chunks, long completeTime) {
   static StoredLog joinChunks(ObjectKey manifestKey, List<LogTail.Chunk> candidates) {
     List<LogTail.Chunk> chunks = new ArrayList<>();
     long lastOffset = manifestKey.lastOffset();
     long completeTime = 0;
-    for (LogTail.Chunk chunk : candidates.stream().sorted(Comparator.comparingLong(LogTail.Chunk::afterOffset)).toList()) {
+    for (LogTail.Chunk chunk :
+        candidates.stream().sorted(Comparator.comparingLong(LogTail.Chunk::afterOffset)).toList()) {
       if (chunk.afterOffset() <= lastOffset) {
         completeTime = Math.max(completeTime, chunk.completeTime());
         if (chunk.throughOffset() > lastOffset) {

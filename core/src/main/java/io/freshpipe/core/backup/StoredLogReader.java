@@ -1,24 +1,25 @@
 package io.freshpipe.core.backup;
 
-import io.freshpipe.protocol.message.HistoryId;
-import org.slf4j.Logger;
-import io.freshpipe.protocol.MalformedDataException;
-import java.util.Set;
-import java.util.stream.Collectors;
 import io.freshpipe.core.control.ClusterMetadata;
-import java.util.List;
+import io.freshpipe.core.objects.LogTail;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.TailPins;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
-import io.freshpipe.core.runtime.ObjectStore;
-import io.freshpipe.core.objects.TailPins;
 import java.util.HashMap;
-import java.util.Map;
-import io.freshpipe.core.objects.LogTail;
-import org.slf4j.LoggerFactory;
 import java.util.HashSet;
-import io.freshpipe.core.objects.ObjectKey;
-import java.util.function.Predicate;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Finds the {@link StoredLog} of each partition. It reads each tail's index only once. */
 final class StoredLogReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoredLogReader.class);
@@ -37,19 +38,30 @@ final class StoredLogReader {
   List<StoredLog> readCurrentLogs(ClusterMetadata metadata) throws IOException {
     // A tail is deleted once the manifests have its records, so they are listed after it.
     readTails(key -> metadata.history().isValid(key.owner()));
-    return joinLogs(ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS), metadata.history()::isValid, metadata.getPartitionCount());
+    return joinLogs(
+        ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS),
+        metadata.history()::isValid,
+        metadata.getPartitionCount());
   }
 
   List<StoredLog> readBackupLogs(HistoryId backupId, int partitionCount) throws IOException {
     Set<String> pinnedKeys = TailPins.readKeys(store, backupId::equals);
     readTails(key -> pinnedKeys.contains(key.format()));
-    return joinLogs(ObjectKey.listKeys(store, ObjectKey.Kind.PINS), backupId::equals, partitionCount);
+    return joinLogs(
+        ObjectKey.listKeys(store, ObjectKey.Kind.PINS), backupId::equals, partitionCount);
   }
 
   private void readTails(Predicate<ObjectKey> isSelected) throws IOException {
-    List<ObjectKey> keys = ObjectKey.listKeys(store, ObjectKey.Kind.TAILS).stream().filter(key -> isSelected.test(key) && !indexedTails.contains(key)).toList();
+    List<ObjectKey> keys =
+        ObjectKey.listKeys(store, ObjectKey.Kind.TAILS).stream()
+            .filter(key -> isSelected.test(key) && !indexedTails.contains(key))
+            .toList();
     for (List<LogTail.Chunk> index : runner.runRequests(keys, this::readIndex)) {
-      index.forEach(chunk -> chunksByPartition.computeIfAbsent(chunk.partition(), _ -> new ArrayList<>()).add(chunk));
+      index.forEach(
+          chunk ->
+              chunksByPartition
+                  .computeIfAbsent(chunk.partition(), _ -> new ArrayList<>())
+                  .add(chunk));
     }
     indexedTails.addAll(keys);
   }
@@ -65,8 +77,15 @@ final class StoredLogReader {
     }
   }
 
-  private List<StoredLog> joinLogs(Set<ObjectKey> manifestKeys, Predicate<HistoryId> isOwner, int partitionCount) throws IOException {
-    Map<Integer, ObjectKey> newestKeys = manifestKeys.stream().filter(key -> isOwner.test(key.owner())).collect(Collectors.toMap(ObjectKey::partition, key -> key, BinaryOperator.maxBy(ObjectKey.LOG_ORDER)));
+  private List<StoredLog> joinLogs(
+      Set<ObjectKey> manifestKeys, Predicate<HistoryId> isOwner, int partitionCount)
+      throws IOException {
+    Map<Integer, ObjectKey> newestKeys =
+        manifestKeys.stream()
+            .filter(key -> isOwner.test(key.owner()))
+            .collect(
+                Collectors.toMap(
+                    ObjectKey::partition, key -> key, BinaryOperator.maxBy(ObjectKey.LOG_ORDER)));
     List<StoredLog> logs = new ArrayList<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       ObjectKey key = newestKeys.get(partition);

@@ -1,20 +1,21 @@
 package io.freshpipe.core.backup;
 
-import java.util.Set;
 import io.freshpipe.core.control.ClusterMetadata;
-import java.util.List;
-import java.io.IOException;
-import java.util.ArrayList;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.Envelope;
-import java.util.Map;
-import io.freshpipe.protocol.message.ClusterHistory;
-import io.freshpipe.core.topic.TopicState;
-import java.util.HashSet;
 import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.control.MetadataCodec;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.message.ClusterHistory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+
 /**
  * What one cluster has uploaded between two restores. It is the source of {@code latest}.
  *
@@ -28,17 +29,24 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
   private static final long CLOCK_ERROR_MILLIS = 2000;
 
   private static final long UNTHINNED_MILLIS = TimeUnit.MINUTES.toMillis(1);
-  private static final RecordObjects<Positions> POSITIONS = new RecordObjects<>("topic positions", Positions.class);
+  private static final RecordObjects<Positions> POSITIONS =
+      new RecordObjects<>("topic positions", Positions.class);
 
   record Positions(List<TopicState> topics) {}
 
   /** Stores the positions of Kafka topics that were read before {@code timeMillis}. */
-  public static void writePositions(ObjectStore store, ClusterHistory history, List<TopicState> topics, long timeMillis) throws IOException {
-    POSITIONS.writeValue(store, new ClusterKey(ClusterKey.Kind.POSITIONS, history.getCurrentId(), timeMillis), new Positions(topics));
+  public static void writePositions(
+      ObjectStore store, ClusterHistory history, List<TopicState> topics, long timeMillis)
+      throws IOException {
+    POSITIONS.writeValue(
+        store,
+        new ClusterKey(ClusterKey.Kind.POSITIONS, history.getCurrentId(), timeMillis),
+        new Positions(topics));
   }
 
   /** Keeps the newest metadata, and of older positions one for each doubling of their age. */
-  public static void deleteOutdatedObjects(ObjectStore store, ClusterHistory history, long timeMillis) throws IOException {
+  public static void deleteOutdatedObjects(
+      ObjectStore store, ClusterHistory history, long timeMillis) throws IOException {
     List<ClusterKey> outdated = new ArrayList<>(listKeys(store, ClusterKey.Kind.METADATA, history));
     if (!outdated.isEmpty()) {
       outdated.removeLast();
@@ -58,15 +66,19 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
   static List<UploadHistory> listHistories(ObjectStore store) throws IOException {
     List<UploadHistory> histories = new ArrayList<>();
     for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.METADATA).reversed()) {
-      if (histories.stream().noneMatch(history -> history.metadata.history().isValid(key.owner()))) {
+      if (histories.stream()
+          .noneMatch(history -> history.metadata.history().isValid(key.owner()))) {
         ClusterMetadata metadata = readMetadata(store, key);
-        histories.add(new UploadHistory(metadata, listKeys(store, ClusterKey.Kind.POSITIONS, metadata.history())));
+        histories.add(
+            new UploadHistory(
+                metadata, listKeys(store, ClusterKey.Kind.POSITIONS, metadata.history())));
       }
     }
     return histories;
   }
 
-  static ClusterMetadata readNewestMetadata(ObjectStore store, ClusterHistory history) throws IOException {
+  static ClusterMetadata readNewestMetadata(ObjectStore store, ClusterHistory history)
+      throws IOException {
     List<ClusterKey> keys = listKeys(store, ClusterKey.Kind.METADATA, history);
     if (keys.isEmpty()) {
       throw new IOException("the object store has no metadata of this cluster");
@@ -84,7 +96,9 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
 
   /** Returns whether this history began with a restore, after {@code other} had stopped. */
   boolean replacesHistory(UploadHistory other) {
-    return metadata.history().firstValidVersion() > 0 && !positionKeys.isEmpty() && positionKeys.getFirst().number() > other.getLastTime();
+    return metadata.history().firstValidVersion() > 0
+        && !positionKeys.isEmpty()
+        && positionKeys.getFirst().number() > other.getLastTime();
   }
 
   /** Returns each topic's newest positions from before {@code completeTime}, or else its start. */
@@ -92,18 +106,37 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
     if (positionKeys.isEmpty()) {
       return List.of();
     }
-    List<ClusterKey> earlyKeys = positionKeys.stream().filter(key -> key.number() + CLOCK_ERROR_MILLIS <= completeTime).toList();
-    List<TopicState> earlyStates = earlyKeys.isEmpty() ? List.of() : POSITIONS.readValue(store, earlyKeys.getLast()).topics();
+    List<ClusterKey> earlyKeys =
+        positionKeys.stream()
+            .filter(key -> key.number() + CLOCK_ERROR_MILLIS <= completeTime)
+            .toList();
+    List<TopicState> earlyStates =
+        earlyKeys.isEmpty() ? List.of() : POSITIONS.readValue(store, earlyKeys.getLast()).topics();
     return POSITIONS.readValue(store, positionKeys.getLast()).topics().stream()
-        .map(newest -> earlyStates.stream().filter(early -> early.key().equals(newest.key())).findFirst()
-            .orElse(new TopicState(newest.key(), newest.topicId(), newest.loadRanges(), Map.of(), newest.loss()))).toList();
+        .map(
+            newest ->
+                earlyStates.stream()
+                    .filter(early -> early.key().equals(newest.key()))
+                    .findFirst()
+                    .orElse(
+                        new TopicState(
+                            newest.key(),
+                            newest.topicId(),
+                            newest.loadRanges(),
+                            Map.of(),
+                            newest.loss())))
+        .toList();
   }
 
-  private static List<ClusterKey> listKeys(ObjectStore store, ClusterKey.Kind kind, ClusterHistory history) throws IOException {
-    return ClusterKey.listKeys(store, kind).stream().filter(key -> history.isValid(key.owner())).toList();
+  private static List<ClusterKey> listKeys(
+      ObjectStore store, ClusterKey.Kind kind, ClusterHistory history) throws IOException {
+    return ClusterKey.listKeys(store, kind).stream()
+        .filter(key -> history.isValid(key.owner()))
+        .toList();
   }
 
-  private static ClusterMetadata readMetadata(ObjectStore store, ClusterKey key) throws IOException {
+  private static ClusterMetadata readMetadata(ObjectStore store, ClusterKey key)
+      throws IOException {
     return MetadataCodec.decodeMetadata(Envelope.readContents(store, key.format()).readBytes());
   }
 }

@@ -1,10 +1,10 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.core.restore.RecordedStart;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -155,13 +155,28 @@ public record ClusterMetadata(
         List.of());
   }
 
-  /** Returns the next version, with the nodes and placement of {@code founding} and only a new history id. */
-public ClusterMetadata moveToNodes(ClusterMetadata founding, long historyNonce) {
-HistoryId id = new HistoryId(version + 1, historyNonce);
-return new ClusterMetadata(id.metadataVersion(), founding.clusterId, founding.nodes, founding.metadataPlacement, founding.partitions, catalog, replayedEventCounts, List.of(), featureLevel, new ClusterHistory(List.of(id), id.metadataVersion()), Map.of(), secondLevelTimeMillis);
-}
+  /**
+   * Returns the next version, with the nodes and placement of {@code founding} and only a new
+   * history id.
+   */
+  public ClusterMetadata moveToNodes(ClusterMetadata founding, long historyNonce) {
+    HistoryId id = new HistoryId(version + 1, historyNonce);
+    return new ClusterMetadata(
+        id.metadataVersion(),
+        founding.clusterId,
+        founding.nodes,
+        founding.metadataPlacement,
+        founding.partitions,
+        catalog,
+        replayedEventCounts,
+        List.of(),
+        featureLevel,
+        new ClusterHistory(List.of(id), id.metadataVersion()),
+        Map.of(),
+        secondLevelTimeMillis);
+  }
 
-ClusterMetadata withRestoreEpoch(int restoreEpoch) {
+  ClusterMetadata withRestoreEpoch(int restoreEpoch) {
     return withHistory(MetadataVersions.withRestoreEpoch(version, restoreEpoch), history);
   }
 

@@ -130,7 +130,8 @@ record CommandEffect(
           PipelineCompiler.apply(
               catalog,
               apply.yaml(),
-              new ApplyOptions(apply.maxRate(), apply.rebuild(), timeMillis, oversizedGroupIds));
+              new ApplyOptions(
+                  apply.maxRate(), apply.rebuild(), timeMillis, oversizedGroupIds, apply.force()));
     } catch (PipelineException e) {
       return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }

@@ -22,10 +22,11 @@ public final class MetadataCodec {
   }
 
   public static StoredMetadata toStoredMetadata(ClusterMetadata metadata) {
-return new StoredMetadata(metadata.version(), metadata.history(), metadata.catalog(), () -> encodeMetadata(metadata));
-}
+    return new StoredMetadata(
+        metadata.version(), metadata.history(), metadata.catalog(), () -> encodeMetadata(metadata));
+  }
 
-/** Decodes metadata, or throws {@link MalformedDataException}. */
+  /** Decodes metadata, or throws {@link MalformedDataException}. */
   public static ClusterMetadata decodeMetadata(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);
     if (input.readByte() == MetadataVersion1Reader.FORMAT_VERSION) {

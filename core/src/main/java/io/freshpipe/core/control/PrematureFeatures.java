@@ -104,7 +104,7 @@ public final class PrematureFeatures {
   private static boolean isPremature(Feature feature, Catalog catalog, long timeMillis) {
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
     return feature.minEventTime()
-        > Math.max(0, timeMillis - stream.retentionMillis())
+        > Math.max(0, stream.computeExpiryTime(timeMillis))
             + stream.computeHorizonMarginMillis()
             + RetentionHorizons.CLOCK_ERROR_MILLIS;
   }
@@ -115,7 +115,7 @@ public final class PrematureFeatures {
       return feature;
     }
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
-    long expiryTime = timeMillis - stream.retentionMillis();
+    long expiryTime = stream.computeExpiryTime(timeMillis);
     return feature.withMinEventTime(
         Math.max(
             stream.retentionHorizon(),

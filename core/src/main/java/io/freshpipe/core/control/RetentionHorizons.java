@@ -81,7 +81,7 @@ final class RetentionHorizons {
    * is not enough, since this node's time lags briefly after a suspension.
    */
   private boolean checkPremature(StreamSchema stream, long timeMillis) {
-    if (stream.retentionHorizon() > Math.max(0, timeMillis - stream.retentionMillis())) {
+    if (stream.retentionHorizon() > Math.max(0, stream.computeExpiryTime(timeMillis))) {
       return !prematureStreamIds.add(stream.id());
     }
     prematureStreamIds.remove(stream.id());
@@ -90,7 +90,7 @@ final class RetentionHorizons {
 
   /** Returns an event time before every window's oldest bucket at {@code timeMillis}. */
   private static long computeHorizon(Catalog catalog, StreamSchema stream, long timeMillis) {
-    if (stream.retentionMillis() >= timeMillis) {
+    if (stream.computeExpiryTime(timeMillis) <= 0) {
       return 0;
     }
     long marginMillis =
@@ -99,6 +99,6 @@ final class RetentionHorizons {
             .filter(feature -> feature.streamId() == stream.id())
             .mapToLong(ViewDefinition.Feature::resolutionMillis)
             .reduce(stream.computeHorizonMarginMillis(), Math::max);
-    return timeMillis - CLOCK_ERROR_MILLIS - stream.retentionMillis() - marginMillis;
+    return stream.computeExpiryTime(timeMillis) - CLOCK_ERROR_MILLIS - marginMillis;
   }
 }

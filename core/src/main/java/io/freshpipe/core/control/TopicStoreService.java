@@ -102,11 +102,16 @@ public final class TopicStoreService {
    * Returns the state of a log snapshot: the store without dropped streams, and {@code otherState}.
    */
   byte[] encodeSnapshot(byte[] otherState, Catalog catalog) {
-    return encodeSnapshot(store.listStates().stream()
-                .filter(state -> !catalog.isStreamDropped(state.key().streamId()))
-                .toList(), otherState); }
+    return encodeSnapshot(
+        store.listStates().stream()
+            .filter(state -> !catalog.isStreamDropped(state.key().streamId()))
+            .toList(),
+        otherState);
+  }
 
-public static byte[] encodeSnapshot(List<TopicState> states, byte[] otherState) { return SNAPSHOTS.encodeValue(new Snapshot(states, otherState)); }
+  public static byte[] encodeSnapshot(List<TopicState> states, byte[] otherState) {
+    return SNAPSHOTS.encodeValue(new Snapshot(states, otherState));
+  }
 
   /** Restores the store, and returns the other state, which is all that release 0.2.0 wrote. */
   byte[] installSnapshot(byte[] state) {

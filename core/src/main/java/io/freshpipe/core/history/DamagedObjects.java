@@ -1,17 +1,18 @@
 package io.freshpipe.core.history;
 
-import java.util.Map;
-import io.freshpipe.protocol.MalformedDataException;
-import java.util.List;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
 import io.freshpipe.core.objects.ObjectManifest;
-import org.slf4j.LoggerFactory;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.ObjectStore;
-import java.util.concurrent.ConcurrentHashMap;
+import io.freshpipe.protocol.MalformedDataException;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The stored segments of one partition that were found missing or corrupt. Thread-safe. */
 public final class DamagedObjects {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamagedObjects.class);
@@ -34,7 +35,9 @@ public final class DamagedObjects {
   /** Returns the damaged objects of {@code manifest} in offset order, and forgets the others. */
   public List<StoredObject> listObjects(ObjectManifest manifest) {
     objects.keySet().removeIf(object -> !manifest.containsObject(object));
-    return objects.keySet().stream().sorted(Comparator.comparingLong(StoredObject::lastOffset)).toList();
+    return objects.keySet().stream()
+        .sorted(Comparator.comparingLong(StoredObject::lastOffset))
+        .toList();
   }
 
   boolean containsObject(@Nullable StoredObject object) {
@@ -43,7 +46,8 @@ public final class DamagedObjects {
 
   /** Records a failed read, unless the store has not answered. */
   void recordFailure(StoredObject object, Exception cause) {
-    if (cause instanceof MalformedDataException || cause instanceof ObjectStore.MissingObjectException) {
+    if (cause instanceof MalformedDataException
+        || cause instanceof ObjectStore.MissingObjectException) {
       addObject(object, cause instanceof MalformedDataException, cause.toString());
     }
   }

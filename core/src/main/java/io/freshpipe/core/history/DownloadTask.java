@@ -1,12 +1,13 @@
 package io.freshpipe.core.history;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
-import io.freshpipe.core.runtime.FileStore;
-import java.io.IOException;
-import java.util.Deque;
 import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.SlicedTask;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
 /** Writes a local file for a stored segment: a whole copy, or a stub. */
 final class DownloadTask implements SlicedTask<Segment> {
   private static final int CHUNK_BYTES = 1 << 20;

@@ -33,7 +33,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   private final NavigableMap<Long, List<EventProbe>> probesBySection = new TreeMap<>();
   private final Map<Integer, StoredCopy> copies = new TreeMap<>();
   private int recordIndex;
-private boolean mayReadStore = true;
+  private boolean mayReadStore = true;
 
   private long sectionId;
   private List<EventProbe> probes = List.of();
@@ -59,9 +59,11 @@ private boolean mayReadStore = true;
   }
 
   /** See {@link SegmentFile#forbidStoreReads}. */
-void forbidStoreReads() { mayReadStore = false; }
+  void forbidStoreReads() {
+    mayReadStore = false;
+  }
 
-@Override
+  @Override
   public @Nullable Map<Integer, StoredCopy> runSlice() throws IOException {
     if (recordIndex < candidates.length()) {
       collectProbes();
@@ -163,7 +165,9 @@ void forbidStoreReads() { mayReadStore = false; }
       return null;
     }
     SectionLookup sectionLookup = new SectionLookup(segment, section, probes, cache, meter);
-if (!mayReadStore) { sectionLookup.forbidStoreReads(); }
-return sectionLookup;
+    if (!mayReadStore) {
+      sectionLookup.forbidStoreReads();
+    }
+    return sectionLookup;
   }
 }

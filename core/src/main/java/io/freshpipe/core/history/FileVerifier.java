@@ -15,7 +15,7 @@ final class FileVerifier implements Closeable {
   private final byte[] chunk;
   private final CRC32C checksum = new CRC32C();
   private final CRC32C objectChecksum = new CRC32C();
-private long position;
+  private long position;
   private long chunkPosition;
 
   FileVerifier(FileStore.Reader file, SegmentName name) {
@@ -35,7 +35,7 @@ private long position;
     file.readFully(position, chunk, 0, length);
     checksum.update(chunk, 0, Math.clamp(remainingBytes - SegmentFormat.TRAILER_BYTES, 0, length));
     objectChecksum.update(chunk, 0, length);
-chunkPosition = position;
+    chunkPosition = position;
     position += length;
     return length;
   }
@@ -49,15 +49,22 @@ chunkPosition = position;
   }
 
   /** Returns the checksum of all bytes read, which unlike the file's own covers the trailer. */
-long getObjectChecksum() { return objectChecksum.getValue(); }
+  long getObjectChecksum() {
+    return objectChecksum.getValue();
+  }
 
-void requireChecksum(long expectedChecksum) {
- if (getObjectChecksum() != expectedChecksum) {
-  throw new MalformedDataException("the object with offsets " + name.firstOffset() + " to " + name.lastOffset() + " fails its checksum");
- }
-}
+  void requireChecksum(long expectedChecksum) {
+    if (getObjectChecksum() != expectedChecksum) {
+      throw new MalformedDataException(
+          "the object with offsets "
+              + name.firstOffset()
+              + " to "
+              + name.lastOffset()
+              + " fails its checksum");
+    }
+  }
 
-/** Returns the summary after the last chunk, or throws if the file is damaged. */
+  /** Returns the summary after the last chunk, or throws if the file is damaged. */
   SegmentSummary verifyFile() throws IOException {
     SegmentFooter footer = SegmentFooter.read(new TailReader(), name);
     if (footer.fileChecksum() != checksum.getValue()) {

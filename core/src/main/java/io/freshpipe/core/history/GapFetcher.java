@@ -69,12 +69,16 @@ final class GapFetcher {
     return isWaitingForSpace;
   }
 
-  /** Returns whether some of {@code offsets} are required and missing, and the last search of the peers has failed. */
-boolean hasFailedGap(OffsetRange offsets) {
- return failureCount > 0 && !segments.refreshCoverage().covers(offsets.intersect(requiredOffsets));
-}
+  /**
+   * Returns whether some of {@code offsets} are required and missing, and the last search of the
+   * peers has failed.
+   */
+  boolean hasFailedGap(OffsetRange offsets) {
+    return failureCount > 0
+        && !segments.refreshCoverage().covers(offsets.intersect(requiredOffsets));
+  }
 
-private void startFetches() {
+  private void startFetches() {
     // Each urgent file can show that no older one is urgent, so none is fetched ahead.
     int maxCopyCount =
         workClass == WorkClass.RECOVERY ? 1 : HistoryResources.MAX_BACKGROUND_COPY_COUNT;

@@ -21,16 +21,16 @@ public final class HistoryResources {
    */
   static final int MAX_BACKGROUND_COPY_COUNT = 2;
 
-/** A download has no read-ahead, and mostly waits for the store. */
-private static final int MAX_DOWNLOAD_COUNT = 4;
+  /** A download has no read-ahead, and mostly waits for the store. */
+  private static final int MAX_DOWNLOAD_COUNT = 4;
 
   private final TaskExecutor executor;
   private final TaskExecutor rewriteExecutor;
   private final LimitedExecutor urgentFetchExecutor;
   private final TaskExecutor backgroundFetchExecutor;
   private final TaskExecutor scrubExecutor;
-private final TaskExecutor uploadExecutor;
-private final TaskExecutor downloadExecutor;
+  private final TaskExecutor uploadExecutor;
+  private final TaskExecutor downloadExecutor;
   private final LookupCache cache;
   private final long minFreeBytes;
   private final LongSupplier maxRewriteBytes;
@@ -65,8 +65,8 @@ private final TaskExecutor downloadExecutor;
     backgroundFetchExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT);
     scrubExecutor = new LimitedExecutor(executor, 1);
     scrubber = new Scrubber(scrubExecutor);
-uploadExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT);
-downloadExecutor = new LimitedExecutor(executor, MAX_DOWNLOAD_COUNT);
+    uploadExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT);
+    downloadExecutor = new LimitedExecutor(executor, MAX_DOWNLOAD_COUNT);
     cache = new LookupCache(cacheBytes);
   }
 
@@ -109,11 +109,15 @@ downloadExecutor = new LimitedExecutor(executor, MAX_DOWNLOAD_COUNT);
     return backgroundFetchExecutor;
   }
 
-  TaskExecutor getUploadExecutor() { return uploadExecutor; }
+  TaskExecutor getUploadExecutor() {
+    return uploadExecutor;
+  }
 
-TaskExecutor getDownloadExecutor() { return downloadExecutor; }
+  TaskExecutor getDownloadExecutor() {
+    return downloadExecutor;
+  }
 
-TaskExecutor getScrubExecutor() {
+  TaskExecutor getScrubExecutor() {
     return scrubExecutor;
   }
 

@@ -1,9 +1,10 @@
 package io.freshpipe.core.history;
 
-import io.freshpipe.protocol.MalformedDataException;
-import io.freshpipe.core.runtime.FileStore;
-import java.io.IOException;
 import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
+
 /** Reads a stored segment with one request for each call. */
 record ObjectReader(SegmentDirectory directory, StoredObject object) implements FileStore.Reader {
   @Override
@@ -12,14 +13,16 @@ record ObjectReader(SegmentDirectory directory, StoredObject object) implements 
   }
 
   @Override
-  public void readFully(long position, byte[] destination, int start, int length) throws IOException {
+  public void readFully(long position, byte[] destination, int start, int length)
+      throws IOException {
     if (length == 0) {
       return;
     }
     String key = object.formatKey(directory.getPartition());
     byte[] contents = directory.getStore().readRange(key, position, length);
     if (contents.length != length) {
-      throw new MalformedDataException("object " + key + " has fewer than " + object.sizeBytes() + " bytes");
+      throw new MalformedDataException(
+          "object " + key + " has fewer than " + object.sizeBytes() + " bytes");
     }
     System.arraycopy(contents, 0, destination, start, length);
   }

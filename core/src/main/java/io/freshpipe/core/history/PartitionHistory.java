@@ -36,8 +36,8 @@ public final class PartitionHistory {
   private final GapFetcher urgentFetcher;
   private final GapFetcher backgroundFetcher;
   private final SegmentMaintenance maintenance;
-private final SegmentUploads uploads;
-private final SegmentDownloads downloads;
+  private final SegmentUploads uploads;
+  private final SegmentDownloads downloads;
   private final List<Runnable> actionsAfterLoad = new ArrayList<>();
   private long loadRetryNanos = Long.MAX_VALUE;
   private long spaceWaitStartNanos = Long.MAX_VALUE;
@@ -69,7 +69,9 @@ private final SegmentDownloads downloads;
     this.runtime = runtime;
     this.resources = resources;
     segments =
-        new SegmentSet(new SegmentDirectory(runtime.files(), partition, resources.getCache(), runtime.objectStorage()));
+        new SegmentSet(
+            new SegmentDirectory(
+                runtime.files(), partition, resources.getCache(), runtime.objectStorage()));
     tasks = new TaskGroup(partition);
     urgentFetcher =
         new GapFetcher(
@@ -79,8 +81,9 @@ private final SegmentDownloads downloads;
             segments, runtime, tasks, resources.getBackgroundFetchExecutor(), WorkClass.REPAIR);
     maintenance = new SegmentMaintenance(segments, runtime, tasks, resources);
     uploads = new SegmentUploads(segments, tasks, resources);
-downloads = new SegmentDownloads(segments, runtime, tasks, resources, urgentFetcher, backgroundFetcher);
-resources.getScrubber().addPartition(segments, tasks);
+    downloads =
+        new SegmentDownloads(segments, runtime, tasks, resources, urgentFetcher, backgroundFetcher);
+    resources.getScrubber().addPartition(segments, tasks);
     startLoad();
   }
 
@@ -93,15 +96,19 @@ resources.getScrubber().addPartition(segments, tasks);
     return loaded;
   }
 
-public SegmentUploads getUploads() { return uploads; }
+  public SegmentUploads getUploads() {
+    return uploads;
+  }
 
-public DamagedObjects getDamagedObjects() { return segments.getDirectory().getDamagedObjects(); }
+  public DamagedObjects getDamagedObjects() {
+    return segments.getDirectory().getDamagedObjects();
+  }
 
-/** Drives eviction and the other downloads of a loaded history. Call it with every tick. */
-public void followManifest(SegmentDownloads.Target target) {
-maintenance.setUploadsRewrites(target.isLeader());
-downloads.onTick(target);
-}
+  /** Drives eviction and the other downloads of a loaded history. Call it with every tick. */
+  public void followManifest(SegmentDownloads.Target target) {
+    maintenance.setUploadsRewrites(target.isLeader());
+    downloads.onTick(target);
+  }
 
   /**
    * Stores contiguous committed batches, with at least one record, which may overlap existing
@@ -190,22 +197,52 @@ downloads.onTick(target);
       Consumer<Map<Integer, StoredCopy>> onResult,
       Consumer<Exception> onFailure) {
     BitSet copy = (BitSet) candidates.clone();
-    runAfterLoad(() -> submitLookup(isBackfill ? WorkClass.REPLAY : WorkClass.LIVE, records, copy, onResult, onFailure));
-}
+    runAfterLoad(
+        () ->
+            submitLookup(
+                isBackfill ? WorkClass.REPLAY : WorkClass.LIVE,
+                records,
+                copy,
+                onResult,
+                onFailure));
+  }
 
-/** A live lookup that needs the object store starts again on other workers, so that it delays no other. */
-private void submitLookup(WorkClass workClass, byte[] records, BitSet candidates, Consumer<Map<Integer, StoredCopy>> onResult, Consumer<Exception> onFailure) {
-long maxMissingTime = segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
-// The timings of other workers are no measure of the disk.
-SlowReadMeter meter = workClass == WorkClass.LIVE ? resources.createSlowReadMeter(runtime.clock()) : null;
-DuplicateLookupTask task = new DuplicateLookupTask(pinSnapshot(), resources.getCache(), meter, records, candidates, maxMissingTime);
-if (workClass == WorkClass.LIVE) { task.forbidStoreReads(); }
-tasks.submitTask(resources.getExecutor(), workClass, workClass == WorkClass.REPLAY ? TaskExecutor.BACKFILL_JOB_ID : LookupSize.selectJobId(partition, candidates.cardinality()), task, onResult,
-cause -> {
-if (cause instanceof StoreRequiredException) {
-submitLookup(WorkClass.STORE_REQUEST, records, candidates, onResult, onFailure);
-} else { onFailure.accept(cause); }
-}); }
+  /**
+   * A live lookup that needs the object store starts again on other workers, so that it delays no
+   * other.
+   */
+  private void submitLookup(
+      WorkClass workClass,
+      byte[] records,
+      BitSet candidates,
+      Consumer<Map<Integer, StoredCopy>> onResult,
+      Consumer<Exception> onFailure) {
+    long maxMissingTime = segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
+    // The timings of other workers are no measure of the disk.
+    SlowReadMeter meter =
+        workClass == WorkClass.LIVE ? resources.createSlowReadMeter(runtime.clock()) : null;
+    DuplicateLookupTask task =
+        new DuplicateLookupTask(
+            pinSnapshot(), resources.getCache(), meter, records, candidates, maxMissingTime);
+    if (workClass == WorkClass.LIVE) {
+      task.forbidStoreReads();
+    }
+    tasks.submitTask(
+        resources.getExecutor(),
+        workClass,
+        workClass == WorkClass.REPLAY
+            ? TaskExecutor.BACKFILL_JOB_ID
+            : LookupSize.selectJobId(partition, candidates.cardinality()),
+        task,
+        onResult,
+        cause -> {
+          if (cause instanceof StoreRequiredException) {
+            submitLookup(WorkClass.STORE_REQUEST, records, candidates, onResult, onFailure);
+          } else {
+            onFailure.accept(cause);
+          }
+        });
+  }
 
   /**
    * Yields at least every live record whose source time or event time is {@code minTimeMillis} or

@@ -121,7 +121,8 @@ final class RewritePlanner {
       }
       long newWeight = totalWeight + weights[index];
       boolean exceedsSpan = newestTime > oldestTime && newestTime - oldestTime > maxSpanMillis;
-      bufferedBytes += Math.min(range.getSegment().getContentBytes(), SectionEncoder.MAX_STRIPE_BYTES);
+      bufferedBytes +=
+          Math.min(range.getSegment().getContentBytes(), SectionEncoder.MAX_STRIPE_BYTES);
       heap = heap.addInput(heaps.get(index));
       if (newWeight > MAX_SEGMENT_BYTES
           || (index - start >= 2 && heap.getTotalBytes() > maxHeapBytes)
@@ -151,7 +152,8 @@ final class RewritePlanner {
   private static long computeWeight(SegmentRange range) {
     Segment segment = range.getSegment();
     long weight =
-        Math.max(segment.getContentBytes(), segment.getSummary().getRecordCount() * MIN_RECORD_WEIGHT);
+        Math.max(
+            segment.getContentBytes(), segment.getSummary().getRecordCount() * MIN_RECORD_WEIGHT);
     if (isFullyPurged(segment.getSummary())) {
       return Math.clamp(weight, MIN_WEIGHT, MAX_SEGMENT_BYTES / MIN_FAN_IN);
     }

@@ -1,12 +1,12 @@
 package io.freshpipe.core.history;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Finds a partition's next rewrite with a constant amount of work. Each call examines the newest
@@ -17,16 +17,18 @@ final class RewriteSearch {
 
   private final LongSupplier maxHeapBytes;
   private long windowEndOffset = Long.MAX_VALUE;
-private Predicate<Segment> isInput = _ -> true;
+  private Predicate<Segment> isInput = _ -> true;
 
   RewriteSearch(LongSupplier maxHeapBytes) {
     this.maxHeapBytes = maxHeapBytes;
   }
 
   /** Restricts later searches to the segments that {@code isAllowed} accepts. */
-void restrictInputs(Predicate<Segment> isAllowed) { isInput = isAllowed; }
+  void restrictInputs(Predicate<Segment> isAllowed) {
+    isInput = isAllowed;
+  }
 
-/** Returns the adjacent ranges to rewrite, or an empty list. */
+  /** Returns the adjacent ranges to rewrite, or an empty list. */
   List<SegmentRange> findInputs(
       Coverage coverage,
       RetentionRules rules,
@@ -39,7 +41,12 @@ void restrictInputs(Predicate<Segment> isAllowed) { isInput = isAllowed; }
     Function<List<SegmentRange>, List<SegmentRange>> planRewrite =
         window -> {
           RewritePlanner planner =
-              new RewritePlanner(window.stream().filter(range -> isInput.test(range.getSegment())).toList(), rules, logTimeMillis, sealedSourceTime, maxHeapBytes.getAsLong());
+              new RewritePlanner(
+                  window.stream().filter(range -> isInput.test(range.getSegment())).toList(),
+                  rules,
+                  logTimeMillis,
+                  sealedSourceTime,
+                  maxHeapBytes.getAsLong());
           List<SegmentRange> expired = planner.planRetention(freeBytes);
           return expired.isEmpty() && allowsMerge ? planner.planMerge() : expired;
         };

@@ -69,9 +69,13 @@ final class SectionLookup implements Closeable {
     return false;
   }
 
-  boolean hasReadFile() { return file.isOpen(); }
+  boolean hasReadFile() {
+    return file.isOpen();
+  }
 
-void forbidStoreReads() { file.forbidStoreReads(); }
+  void forbidStoreReads() {
+    file.forbidStoreReads();
+  }
 
   @Override
   public void close() throws IOException {

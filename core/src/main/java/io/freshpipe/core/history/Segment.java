@@ -30,7 +30,7 @@ final class Segment {
   private volatile Health health = Health.INTACT;
   private volatile long verifiedMillis;
   private volatile boolean isUpgradeRequested;
-private volatile boolean isUploadDue;
+  private volatile boolean isUploadDue;
   // Immutable. LookupCache replaces it under its lock.
   private volatile List<SparseFilter> cachedFilters = List.of();
 
@@ -64,27 +64,35 @@ private volatile boolean isUploadDue;
   }
 
   /** Returns the size with all records, which for a stub is that of its object. */
-long getContentBytes() {
-StoredObject object = findObject();
-return object == null ? sizeBytes : object.sizeBytes();
-}
+  long getContentBytes() {
+    StoredObject object = findObject();
+    return object == null ? sizeBytes : object.sizeBytes();
+  }
 
-boolean isStub() { return summary.stub() != null; }
+  boolean isStub() {
+    return summary.stub() != null;
+  }
 
-/** Returns the object that has the records, if the file is a stub. */
-@Nullable StoredObject findObject() {
-Stub stub = summary.stub();
-return stub == null ? null : stub.object();
-}
+  /** Returns the object that has the records, if the file is a stub. */
+  @Nullable StoredObject findObject() {
+    Stub stub = summary.stub();
+    return stub == null ? null : stub.object();
+  }
 
-SegmentDirectory getDirectory() { return directory; }
+  SegmentDirectory getDirectory() {
+    return directory;
+  }
 
-/** Returns whether a leader has rewritten the segment, and has yet to upload it. */
-boolean isUploadDue() { return isUploadDue; }
+  /** Returns whether a leader has rewritten the segment, and has yet to upload it. */
+  boolean isUploadDue() {
+    return isUploadDue;
+  }
 
-void setUploadDue(boolean isDue) { isUploadDue = isDue; }
+  void setUploadDue(boolean isDue) {
+    isUploadDue = isDue;
+  }
 
-SegmentSummary getSummary() {
+  SegmentSummary getSummary() {
     return summary;
   }
 

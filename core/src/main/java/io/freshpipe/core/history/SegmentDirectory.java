@@ -1,8 +1,8 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ObjectStore;
-import io.freshpipe.core.runtime.FileStore;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentDirectory {
   private final FileStore files;
   private final String partitionPath;
-private final int partition;
-private final @Nullable ObjectStorage storage;
-private final DamagedObjects damagedObjects;
+  private final int partition;
+  private final @Nullable ObjectStorage storage;
+  private final DamagedObjects damagedObjects;
   private final @Nullable LookupCache cache;
   private final AtomicBoolean healthChanged = new AtomicBoolean();
   // Keeps the last slice of a cancelled task from recreating a deleted partition.
@@ -26,10 +26,14 @@ private final DamagedObjects damagedObjects;
     this(files, partition, null, null);
   }
 
-  SegmentDirectory(FileStore files, int partition, @Nullable LookupCache cache, @Nullable ObjectStorage storage) {
-this.partition = partition;
-this.storage = storage;
-damagedObjects = new DamagedObjects(partition);
+  SegmentDirectory(
+      FileStore files,
+      int partition,
+      @Nullable LookupCache cache,
+      @Nullable ObjectStorage storage) {
+    this.partition = partition;
+    this.storage = storage;
+    damagedObjects = new DamagedObjects(partition);
     this.cache = cache;
     this.files = files;
     partitionPath = PartitionHistory.getPartitionPath(partition);
@@ -39,18 +43,25 @@ damagedObjects = new DamagedObjects(partition);
     return files;
   }
 
-  int getPartition() { return partition; }
+  int getPartition() {
+    return partition;
+  }
 
-ObjectStore getStore() throws IOException {
-if (storage == null) {
-throw new IOException("records of " + partitionPath + " are in an object store, but this node's configuration has no object_store");
-}
-return storage.store();
-}
+  ObjectStore getStore() throws IOException {
+    if (storage == null) {
+      throw new IOException(
+          "records of "
+              + partitionPath
+              + " are in an object store, but this node's configuration has no object_store");
+    }
+    return storage.store();
+  }
 
-DamagedObjects getDamagedObjects() { return damagedObjects; }
+  DamagedObjects getDamagedObjects() {
+    return damagedObjects;
+  }
 
-@Nullable LookupCache findCache() {
+  @Nullable LookupCache findCache() {
     return cache;
   }
 

@@ -1,16 +1,19 @@
 package io.freshpipe.core.history;
 
-import java.util.function.LongSupplier;
-import java.util.List;
+import io.freshpipe.core.objects.ObjectManifest;
+import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.WorkClass;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.freshpipe.core.objects.ObjectManifest;
-import java.util.concurrent.TimeUnit;
-import io.freshpipe.core.objects.StoredObject;
-import io.freshpipe.core.runtime.WorkClass;
+
 /**
- * Makes a replica's files agree with the committed manifest. It replaces old segments by stubs, replaces the stubs of objects that the manifest has dropped, and fills the gaps that no peer fills. Event loop only.
+ * Makes a replica's files agree with the committed manifest. It replaces old segments by stubs,
+ * replaces the stubs of objects that the manifest has dropped, and fills the gaps that no peer
+ * fills. Event loop only.
  */
 public final class SegmentDownloads {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentDownloads.class);
@@ -37,9 +40,19 @@ public final class SegmentDownloads {
    * @param evictionTime objects with an earlier {@link StoredObject#maxSourceTime} need only a stub
    * @param maxEvictedOffset local records above this offset stay
    */
-  public record Target(ObjectManifest manifest, long evictionTime, LongSupplier maxEvictedOffset, boolean isLeader) {}
+  public record Target(
+      ObjectManifest manifest,
+      long evictionTime,
+      LongSupplier maxEvictedOffset,
+      boolean isLeader) {}
 
-  SegmentDownloads(SegmentSet segments, NodeRuntime runtime, TaskGroup tasks, HistoryResources resources, GapFetcher urgentFetcher, GapFetcher backgroundFetcher) {
+  SegmentDownloads(
+      SegmentSet segments,
+      NodeRuntime runtime,
+      TaskGroup tasks,
+      HistoryResources resources,
+      GapFetcher urgentFetcher,
+      GapFetcher backgroundFetcher) {
     this.segments = segments;
     this.runtime = runtime;
     this.tasks = tasks;
@@ -59,7 +72,8 @@ public final class SegmentDownloads {
     for (int i = 0; i < OBJECTS_PER_TICK && !isDownloading && nowNanos >= resumeNanos; i++) {
       if (nextIndex >= objects.size()) {
         nextIndex = 0;
-        resumeNanos = nowNanos + PASS_INTERVAL_NANOS + objects.size() * PASS_INTERVAL_NANOS_PER_OBJECT;
+        resumeNanos =
+            nowNanos + PASS_INTERVAL_NANOS + objects.size() * PASS_INTERVAL_NANOS_PER_OBJECT;
       } else {
         checkObject(objects.get(nextIndex++));
       }
@@ -79,19 +93,24 @@ public final class SegmentDownloads {
       hasOutdatedStub |= stubObject != null && !target.manifest().containsObject(stubObject);
     }
     boolean isUrgent = urgentFetcher.hasFailedGap(offsets);
-    boolean isEvictable = (object.maxSourceTime() < target.evictionTime() || runtime.files().getFreeBytes() < resources.getMinFreeBytes())
-        && (!hasLocalRecords || object.lastOffset() <= target.maxEvictedOffset().getAsLong());
+    boolean isEvictable =
+        (object.maxSourceTime() < target.evictionTime()
+                || runtime.files().getFreeBytes() < resources.getMinFreeBytes())
+            && (!hasLocalRecords || object.lastOffset() <= target.maxEvictedOffset().getAsLong());
     if (isEvictable && hasLocalRecords) {
       startDownload(object, DownloadTask.Mode.EVICTION, isUrgent);
     } else if (isUrgent || hasOutdatedStub || backgroundFetcher.hasFailedGap(offsets)) {
-      startDownload(object, isEvictable ? DownloadTask.Mode.STUB : DownloadTask.Mode.WHOLE_COPY, isUrgent);
+      startDownload(
+          object, isEvictable ? DownloadTask.Mode.STUB : DownloadTask.Mode.WHOLE_COPY, isUrgent);
     }
   }
 
   private void startDownload(StoredObject object, DownloadTask.Mode mode, boolean isUrgent) {
     SegmentDirectory directory = segments.getDirectory();
     isDownloading = true;
-    tasks.submitTask(resources.getDownloadExecutor(), isUrgent ? WorkClass.STORE_REQUEST : WorkClass.STORE_TRANSFER,
+    tasks.submitTask(
+        resources.getDownloadExecutor(),
+        isUrgent ? WorkClass.STORE_REQUEST : WorkClass.STORE_TRANSFER,
         new DownloadTask(directory, object, segments.allocateSequence(), mode),
         segment -> {
           isDownloading = false;
@@ -102,7 +121,10 @@ public final class SegmentDownloads {
           startNextDownload();
         },
         cause -> {
-          LOGGER.debug("Cannot download {}: {}", object.formatKey(directory.getPartition()), cause.toString());
+          LOGGER.debug(
+              "Cannot download {}: {}",
+              object.formatKey(directory.getPartition()),
+              cause.toString());
           isDownloading = false;
           directory.getDamagedObjects().recordFailure(object, cause);
           resumeNanos = runtime.clock().getMonotonicNanos() + RETRY_DELAY_NANOS;

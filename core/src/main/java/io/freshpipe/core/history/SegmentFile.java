@@ -10,7 +10,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one segment, opening it at the first read. A failure marks the file or its object damaged. */
+/**
+ * Reads one segment, opening it at the first read. A failure marks the file or its object damaged.
+ */
 final class SegmentFile implements Closeable {
   private static final int MAX_CACHED_FILE_BYTES = 16 << 10;
   private static final long WHOLE_FILE_POSITION = -1;
@@ -20,7 +22,7 @@ final class SegmentFile implements Closeable {
   private final @Nullable LookupCache cache;
   private FileStore.@Nullable Reader reader;
   private @Nullable SlowReadMeter meter;
-private boolean mayReadStore = true;
+  private boolean mayReadStore = true;
 
   SegmentFile(Segment segment) {
     this(segment, new PageDecoder());
@@ -37,7 +39,8 @@ private boolean mayReadStore = true;
    * permanently.
    */
   SegmentFile(Segment segment, PageDecoder decoder, @Nullable LookupCache cache) {
-    this.cache = segment.getSizeBytes() <= MAX_CACHED_FILE_BYTES && !segment.isStub() ? cache : null;
+    this.cache =
+        segment.getSizeBytes() <= MAX_CACHED_FILE_BYTES && !segment.isStub() ? cache : null;
     this.segment = segment;
     this.decoder = decoder;
   }
@@ -47,19 +50,21 @@ private boolean mayReadStore = true;
   }
 
   /** Makes reads of a stub's records fail with a {@link StoreRequiredException}. */
-void forbidStoreReads() { mayReadStore = false; }
+  void forbidStoreReads() {
+    mayReadStore = false;
+  }
 
-void readFully(long position, byte[] destination, int start, int length) throws IOException {
-StoredObject object = segment.findObject();
-if (object != null) {
-long localPosition = Stub.findLocalPosition(segment.getSummary(), position, length);
-if (localPosition < 0) {
-readFromStore(object, position, destination, start, length);
-} else {
-readFromDisk(localPosition, destination, start, length);
-}
-return;
-}
+  void readFully(long position, byte[] destination, int start, int length) throws IOException {
+    StoredObject object = segment.findObject();
+    if (object != null) {
+      long localPosition = Stub.findLocalPosition(segment.getSummary(), position, length);
+      if (localPosition < 0) {
+        readFromStore(object, position, destination, start, length);
+      } else {
+        readFromDisk(localPosition, destination, start, length);
+      }
+      return;
+    }
     if (cache == null || position < 0 || position > segment.getSizeBytes() - length) {
       readFromDisk(position, destination, start, length);
       return;
@@ -73,22 +78,32 @@ return;
     System.arraycopy(contents, (int) position, destination, start, length);
   }
 
-  private void readFromStore(StoredObject object, long position, byte[] destination, int start, int length) throws IOException {
-if (!mayReadStore) { throw new StoreRequiredException(); }
-try {
-new ObjectReader(segment.getDirectory(), object).readFully(position, destination, start, length);
-} catch (IOException | MalformedDataException e) {
-throw reportStoreFailure(object, e);
-}
-}
+  private void readFromStore(
+      StoredObject object, long position, byte[] destination, int start, int length)
+      throws IOException {
+    if (!mayReadStore) {
+      throw new StoreRequiredException();
+    }
+    try {
+      new ObjectReader(segment.getDirectory(), object)
+          .readFully(position, destination, start, length);
+    } catch (IOException | MalformedDataException e) {
+      throw reportStoreFailure(object, e);
+    }
+  }
 
-/** The stub stays in use, since no peer has a better one. */
-private IOException reportStoreFailure(StoredObject object, Exception cause) {
-segment.getDirectory().getDamagedObjects().recordFailure(object, cause);
-return new IOException("cannot read object " + object.formatKey(segment.getDirectory().getPartition()) + ": " + cause.getMessage(), cause);
-}
+  /** The stub stays in use, since no peer has a better one. */
+  private IOException reportStoreFailure(StoredObject object, Exception cause) {
+    segment.getDirectory().getDamagedObjects().recordFailure(object, cause);
+    return new IOException(
+        "cannot read object "
+            + object.formatKey(segment.getDirectory().getPartition())
+            + ": "
+            + cause.getMessage(),
+        cause);
+  }
 
-private void readFromDisk(long position, byte[] destination, int start, int length)
+  private void readFromDisk(long position, byte[] destination, int start, int length)
       throws IOException {
     long startNanos = meter == null ? 0 : meter.startRead();
     try {
@@ -138,9 +153,10 @@ private void readFromDisk(long position, byte[] destination, int start, int leng
   void decodeColumn(byte[] source, int start, int length, DecodedColumn column, long[] positions)
       throws IOException {
     try {
-      column.decodePage(decoder, source, start, length, positions); } catch (MalformedDataException e) {
-StoredObject object = segment.findObject();
-throw object == null ? reportDamage(e) : reportStoreFailure(object, e);
+      column.decodePage(decoder, source, start, length, positions);
+    } catch (MalformedDataException e) {
+      StoredObject object = segment.findObject();
+      throw object == null ? reportDamage(e) : reportStoreFailure(object, e);
     }
   }
 

@@ -38,7 +38,8 @@ record SegmentFooter(SegmentSummary summary, long fileChecksum, int version) {
     try (PageDecoder decoder = new PageDecoder()) {
       ByteReader page = decoder.decodePage(tail, tail.length - footerLength, (int) summaryLength);
       Stub stub = version == Stub.FILE_VERSION ? Stub.readFrom(page) : null;
-SegmentSummary summary = SegmentSummary.read(page, stub == null ? version : stub.version()).withStub(stub);
+      SegmentSummary summary =
+          SegmentSummary.read(page, stub == null ? version : stub.version()).withStub(stub);
       // No checksum covers the version, but the page has one, and fits only its version's layout.
       if (page.hasRemaining() || computeSectionsEnd(summary) != bodyBytes - summaryLength) {
         throw new MalformedDataException("the summary does not have format version " + version);
@@ -53,9 +54,11 @@ SegmentSummary summary = SegmentSummary.read(page, stub == null ? version : stub
   }
 
   private static long computeSectionsEnd(SegmentSummary summary) {
-if (summary.stub() != null) {
-return Stub.listLocalSpans(summary).stream().mapToLong(span -> span.end() - span.start()).sum();
-}
+    if (summary.stub() != null) {
+      return Stub.listLocalSpans(summary).stream()
+          .mapToLong(span -> span.end() - span.start())
+          .sum();
+    }
     return summary.sections().stream()
         .flatMap(section -> section.filters().stream())
         .mapToLong(filter -> filter.getPagePosition(filter.pageCount()))

@@ -36,8 +36,8 @@ final class SegmentMaintenance {
   private long nextPlanningNanos;
   private long nextIdlePlanningNanos;
   private long nextDeletionNanos;
-private long nextStubRewriteNanos;
-private boolean uploadsRewrites;
+  private long nextStubRewriteNanos;
+  private boolean uploadsRewrites;
   private long nextRecheckNanos;
   private long nextPrefetchNanos;
   private long manifestChangeCount;
@@ -80,9 +80,11 @@ private boolean uploadsRewrites;
   }
 
   /** Only a replica that uploads the result rewrites stubs. */
-void setUploadsRewrites(boolean uploads) { uploadsRewrites = uploads; }
+  void setUploadsRewrites(boolean uploads) {
+    uploadsRewrites = uploads;
+  }
 
-private boolean isDiskShort() {
+  private boolean isDiskShort() {
     return runtime.files().getFreeBytes() < resources.getMinFreeBytes();
   }
 
@@ -116,9 +118,12 @@ private boolean isDiskShort() {
     long logTimeMillis = context.logTimeMillis();
     RetentionRules rules = resources.getRetentionRules(context.catalog());
     boolean rewritesStubs = uploadsRewrites && getNanos() >= nextStubRewriteNanos;
-DamagedObjects damagedObjects = segments.getDirectory().getDamagedObjects();
-rewriteSearch.restrictInputs(segment -> !segment.isStub() || (rewritesStubs && !damagedObjects.containsObject(segment.findObject())));
-List<SegmentRange> inputs =
+    DamagedObjects damagedObjects = segments.getDirectory().getDamagedObjects();
+    rewriteSearch.restrictInputs(
+        segment ->
+            !segment.isStub()
+                || (rewritesStubs && !damagedObjects.containsObject(segment.findObject())));
+    List<SegmentRange> inputs =
         rewriteSearch.findInputs(
             segments.refreshCoverage(),
             rules,
@@ -136,15 +141,15 @@ List<SegmentRange> inputs =
         segment -> {
           rewriting = false;
           nextPlanningNanos = 0;
-segment.setUploadDue(uploadsRewrites);
+          segment.setUploadDue(uploadsRewrites);
           segments.addSegment(segment);
         },
         cause -> {
           LOGGER.warn("Cannot rewrite {}: {}", segments.getDirectory().getPath(), cause.toString());
           rewriting = false;
           nextPlanningNanos = getNanos() + RETRY_DELAY_NANOS;
-// While the store fails, local segments get their turn.
-nextStubRewriteNanos = nextPlanningNanos + 2 * IDLE_PLANNING_INTERVAL_NANOS;
+          // While the store fails, local segments get their turn.
+          nextStubRewriteNanos = nextPlanningNanos + 2 * IDLE_PLANNING_INTERVAL_NANOS;
         });
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentManifest {
   private static final int VERSION = 2;
-private static final int VERSION_WITHOUT_STUBS = 1;
+  private static final int VERSION_WITHOUT_STUBS = 1;
   private static final int ENTRIES_PER_PAGE = 256;
 
   record Entry(long sequence, long sizeBytes, long verifiedMillis, SegmentSummary summary) {
@@ -37,7 +37,7 @@ private static final int VERSION_WITHOUT_STUBS = 1;
     private final SegmentDirectory directory;
     private final Map<SegmentName, Entry> entries = new HashMap<>();
     private @Nullable ByteReader contents;
-private int version;
+    private int version;
 
     ReadTask(SegmentDirectory directory) {
       this.directory = directory;
@@ -49,7 +49,7 @@ private int version;
         if (contents == null) {
           contents = readFile();
           version = contents.readByte();
-return version == VERSION || version == VERSION_WITHOUT_STUBS ? null : entries;
+          return version == VERSION || version == VERSION_WITHOUT_STUBS ? null : entries;
         }
         readPage(contents.readBytes());
         return contents.hasRemaining() ? null : entries;
@@ -131,9 +131,11 @@ return version == VERSION || version == VERSION_WITHOUT_STUBS ? null : entries;
     writer.writeSignedVarLong(segment.getVerifiedMillis());
     segment.getSummary().writeTo(writer);
     segment.getSummary().sections().forEach(section -> writer.writeByte(section.version()));
-Stub stub = segment.getSummary().stub();
-writer.writeBoolean(stub != null);
-if (stub != null) { stub.writeTo(writer); }
+    Stub stub = segment.getSummary().stub();
+    writer.writeBoolean(stub != null);
+    if (stub != null) {
+      stub.writeTo(writer);
+    }
   }
 
   private static Entry readEntry(ByteReader reader, int version) {
@@ -142,6 +144,7 @@ if (stub != null) { stub.writeTo(writer); }
         reader.readVarLong(),
         reader.readSignedVarLong(),
         SegmentSummary.read(reader, SegmentFormat.VERSION)
-            .mapSections(section -> section.withVersion(reader.readByte())).withStub(version == VERSION && reader.readBoolean() ? Stub.readFrom(reader) : null));
+            .mapSections(section -> section.withVersion(reader.readByte()))
+            .withStub(version == VERSION && reader.readBoolean() ? Stub.readFrom(reader) : null));
   }
 }

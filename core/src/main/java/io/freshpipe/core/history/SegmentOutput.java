@@ -45,14 +45,16 @@ final class SegmentOutput implements Closeable {
   FileStore.Writer finishFile(SegmentSummary summary, PageEncoder pageEncoder) throws IOException {
     ByteWriter footer = new ByteWriter();
     Stub stub = summary.stub();
-if (stub != null) { stub.writeTo(footer); }
-summary.writeTo(footer);
+    if (stub != null) {
+      stub.writeTo(footer);
+    }
+    summary.writeTo(footer);
     int summaryLength = pageEncoder.writePage(footer, buffer);
     writeBuffered(buffer.getSize() - flushedBufferBytes);
     buffer.writeLong(summaryLength);
     buffer.writeLong(checksum.getValue());
     long version = stub == null ? SegmentFormat.VERSION : Stub.FILE_VERSION;
-buffer.writeLong(SegmentFormat.MAGIC | version << SegmentFormat.VERSION_SHIFT);
+    buffer.writeLong(SegmentFormat.MAGIC | version << SegmentFormat.VERSION_SHIFT);
     writeBuffered(SegmentFormat.TRAILER_BYTES);
     return file;
   }

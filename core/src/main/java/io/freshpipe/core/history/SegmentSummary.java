@@ -22,10 +22,17 @@ record SegmentSummary(
     long maxSourceTime,
     long maxLiveSourceTime,
     long maxPrefixTime,
-    List<SectionSummary> sections, @Nullable Stub stub) {
-SegmentSummary(long firstOffset, long lastOffset, long maxSourceTime, long maxLiveSourceTime, long maxPrefixTime, List<SectionSummary> sections) {
-this(firstOffset, lastOffset, maxSourceTime, maxLiveSourceTime, maxPrefixTime, sections, null);
-}
+    List<SectionSummary> sections,
+    @Nullable Stub stub) {
+  SegmentSummary(
+      long firstOffset,
+      long lastOffset,
+      long maxSourceTime,
+      long maxLiveSourceTime,
+      long maxPrefixTime,
+      List<SectionSummary> sections) {
+    this(firstOffset, lastOffset, maxSourceTime, maxLiveSourceTime, maxPrefixTime, sections, null);
+  }
 
   static SegmentSummary read(ByteReader reader, int version) {
     return new SegmentSummary(
@@ -53,11 +60,20 @@ this(firstOffset, lastOffset, maxSourceTime, maxLiveSourceTime, maxPrefixTime, s
         maxSourceTime,
         maxLiveSourceTime,
         maxPrefixTime,
-        sections.stream().map(mapper).toList(), stub); }
+        sections.stream().map(mapper).toList(),
+        stub);
+  }
 
-SegmentSummary withStub(@Nullable Stub newStub) {
-return new SegmentSummary(firstOffset, lastOffset, maxSourceTime, maxLiveSourceTime, maxPrefixTime, sections, newStub);
-}
+  SegmentSummary withStub(@Nullable Stub newStub) {
+    return new SegmentSummary(
+        firstOffset,
+        lastOffset,
+        maxSourceTime,
+        maxLiveSourceTime,
+        maxPrefixTime,
+        sections,
+        newStub);
+  }
 
   @Nullable SectionSummary findSection(long sectionId) {
     for (SectionSummary section : sections) {

@@ -1,17 +1,18 @@
 package io.freshpipe.core.history;
 
-import java.util.function.Consumer;
-import io.freshpipe.protocol.catalog.Catalog;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
-import org.slf4j.LoggerFactory;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.WorkClass;
-import java.util.function.LongFunction;
+import io.freshpipe.protocol.catalog.Catalog;
 import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Selects and uploads the segments with which a leader improves its manifest. Event loop only. */
 public final class SegmentUploads {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentUploads.class);
@@ -34,13 +35,25 @@ public final class SegmentUploads {
    *
    * @param createKey takes the last offset, and returns a new key
    */
-  public boolean tryStartUpload(ObjectManifest manifest, LongFunction<ObjectKey> createKey, Consumer<StoredObject> onVerified, Consumer<Exception> onFailure) {
-    Consumer<Segment> upload = segment -> tasks.submitTask(resources.getUploadExecutor(), WorkClass.STORE_TRANSFER,
-        new UploadTask(segments.getDirectory(), segment, createKey.apply(segment.getName().lastOffset())),
-        object -> {
-          segment.setUploadDue(false);
-          onVerified.accept(object);
-        }, onFailure);
+  public boolean tryStartUpload(
+      ObjectManifest manifest,
+      LongFunction<ObjectKey> createKey,
+      Consumer<StoredObject> onVerified,
+      Consumer<Exception> onFailure) {
+    Consumer<Segment> upload =
+        segment ->
+            tasks.submitTask(
+                resources.getUploadExecutor(),
+                WorkClass.STORE_TRANSFER,
+                new UploadTask(
+                    segments.getDirectory(),
+                    segment,
+                    createKey.apply(segment.getName().lastOffset())),
+                object -> {
+                  segment.setUploadDue(false);
+                  onVerified.accept(object);
+                },
+                onFailure);
     Segment segment = findNextSegment(manifest);
     if (segment != null) {
       upload.accept(segment);
@@ -48,19 +61,28 @@ public final class SegmentUploads {
     }
     List<SegmentRange> inputs = findRepairInputs(manifest);
     if (!inputs.isEmpty()) {
-      tasks.submitTask(resources.getRewriteExecutor(), WorkClass.MAINTENANCE,
-          new RewriteTask(segments.getDirectory(), inputs, new RetentionRules(Catalog.EMPTY), segments.allocateSequence()),
+      tasks.submitTask(
+          resources.getRewriteExecutor(),
+          WorkClass.MAINTENANCE,
+          new RewriteTask(
+              segments.getDirectory(),
+              inputs,
+              new RetentionRules(Catalog.EMPTY),
+              segments.allocateSequence()),
           rewritten -> {
             segments.addSegment(rewritten);
             upload.accept(rewritten);
-          }, onFailure);
+          },
+          onFailure);
     }
     return !inputs.isEmpty();
   }
 
   private @Nullable Segment findNextSegment(ObjectManifest manifest) {
     Coverage coverage = segments.refreshCoverage();
-    List<SegmentRange> next = coverage.findRanges(new OffsetRange(manifest.getLastOffset(), manifest.getLastOffset() + 1));
+    List<SegmentRange> next =
+        coverage.findRanges(
+            new OffsetRange(manifest.getLastOffset(), manifest.getLastOffset() + 1));
     if (!next.isEmpty()) {
       return next.getFirst().getSegment();
     }
@@ -71,7 +93,8 @@ public final class SegmentUploads {
       searchedCoverage = coverage;
     }
     long endOffset = searchEndOffset;
-    Iterator<SegmentRange> ranges = coverage.searchDescending(bounds -> bounds.firstOffset() <= endOffset);
+    Iterator<SegmentRange> ranges =
+        coverage.searchDescending(bounds -> bounds.firstOffset() <= endOffset);
     for (int i = 0; i < RANGES_PER_SEARCH && ranges.hasNext(); i++) {
       SegmentRange range = ranges.next();
       searchEndOffset = range.getLastOffset();
@@ -84,10 +107,15 @@ public final class SegmentUploads {
     return null;
   }
 
-  /** A segment that this leader did not rewrite must lower the object count, so a new leader repeats few uploads. */
+  /**
+   * A segment that this leader did not rewrite must lower the object count, so a new leader repeats
+   * few uploads.
+   */
   private static boolean improvesManifest(Segment segment, ObjectManifest manifest) {
     SegmentName name = segment.getName();
-    return !segment.isStub() && manifest.findReplaced(name.firstOffset(), name.lastOffset()).size() >= (segment.isUploadDue() ? 1 : 2);
+    return !segment.isStub()
+        && manifest.findReplaced(name.firstOffset(), name.lastOffset()).size()
+            >= (segment.isUploadDue() ? 1 : 2);
   }
 
   /** Returns the local records of a damaged object, or an empty list. */
@@ -95,9 +123,19 @@ public final class SegmentUploads {
     for (StoredObject object : segments.getDirectory().getDamagedObjects().listObjects(manifest)) {
       OffsetRange offsets = new OffsetRange(object.firstOffset() - 1, object.lastOffset());
       if (segments.getCoverage().covers(offsets)) {
-        List<SegmentRange> ranges = new HistorySnapshot(segments.getCoverage()).getRanges(offsets.afterOffset(), offsets.throughOffset());
-        if (ranges.stream().noneMatch(range -> segments.getDirectory().getDamagedObjects().containsObject(range.getSegment().findObject()))) {
-          LOGGER.info("Replacing object {} from local segments", object.formatKey(segments.getDirectory().getPartition()));
+        List<SegmentRange> ranges =
+            new HistorySnapshot(segments.getCoverage())
+                .getRanges(offsets.afterOffset(), offsets.throughOffset());
+        if (ranges.stream()
+            .noneMatch(
+                range ->
+                    segments
+                        .getDirectory()
+                        .getDamagedObjects()
+                        .containsObject(range.getSegment().findObject()))) {
+          LOGGER.info(
+              "Replacing object {} from local segments",
+              object.formatKey(segments.getDirectory().getPartition()));
           return ranges;
         }
       }

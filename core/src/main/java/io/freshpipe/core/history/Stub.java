@@ -1,11 +1,13 @@
 package io.freshpipe.core.history;
 
-import io.freshpipe.protocol.ByteReader;
-import java.util.List;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.List;
+
 /**
- * What a stub file knows of its segment. The file has each section's index and filters, so that a duplicate lookup needs the store only after a match. The stripes are in {@code object}.
+ * What a stub file knows of its segment. The file has each section's index and filters, so that a
+ * duplicate lookup needs the store only after a match. The stripes are in {@code object}.
  *
  * @param version the format version of the object
  */
@@ -27,10 +29,21 @@ record Stub(StoredObject object, int version) {
 
   /** Returns the parts of a segment that its stub file starts with, in order. */
   static List<Span> listLocalSpans(SegmentSummary summary) {
-    return summary.sections().stream().map(section -> new Span(section.indexPosition(), section.filters().getLast().getPagePosition(section.filters().getLast().pageCount()))).toList();
+    return summary.sections().stream()
+        .map(
+            section ->
+                new Span(
+                    section.indexPosition(),
+                    section
+                        .filters()
+                        .getLast()
+                        .getPagePosition(section.filters().getLast().pageCount())))
+        .toList();
   }
 
-  /** Returns the position in the stub file of a segment's bytes, or -1 if only the object has them. */
+  /**
+   * Returns the position in the stub file of a segment's bytes, or -1 if only the object has them.
+   */
   static long findLocalPosition(SegmentSummary summary, long position, int length) {
     long localStart = 0;
     for (Span span : listLocalSpans(summary)) {

@@ -1,13 +1,14 @@
 package io.freshpipe.core.history;
 
-import io.freshpipe.protocol.MalformedDataException;
-import org.jspecify.annotations.Nullable;
 import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.runtime.FileStore;
-import java.io.IOException;
 import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Copies a segment to the store, and reads it back. It verifies both the source and the copy. */
 final class UploadTask implements SlicedTask<StoredObject> {
   private final SegmentDirectory directory;
@@ -34,7 +35,8 @@ final class UploadTask implements SlicedTask<StoredObject> {
     } else if (copy == null) {
       readSource(source::verifyFile);
       destination.publish();
-      copy = new FileVerifier(new ObjectReader(directory, describeObject(source)), segment.getName());
+      copy =
+          new FileVerifier(new ObjectReader(directory, describeObject(source)), segment.getName());
     } else if (copy.hasRemaining()) {
       copy.readChunk();
     } else {
@@ -47,7 +49,8 @@ final class UploadTask implements SlicedTask<StoredObject> {
   @Override
   public void close() throws IOException {
     segment.unpin();
-    try (FileVerifier _ = source; FileStore.Writer _ = destination) {
+    try (FileVerifier _ = source;
+        FileStore.Writer _ = destination) {
       source = null;
       destination = null;
     }
@@ -56,12 +59,21 @@ final class UploadTask implements SlicedTask<StoredObject> {
   /** A log that has lost entries may lack the object of a stub, which is then copied. */
   private FileVerifier openSource() throws IOException {
     StoredObject object = segment.findObject();
-    return new FileVerifier(object == null ? segment.openFileForRandomReads() : new ObjectReader(directory, object), segment.getName());
+    return new FileVerifier(
+        object == null ? segment.openFileForRandomReads() : new ObjectReader(directory, object),
+        segment.getName());
   }
 
   private StoredObject describeObject(FileVerifier verified) {
     SegmentSummary summary = segment.getSummary();
-    return new StoredObject(key.owner(), key.term(), key.sequence(), summary.firstOffset(), summary.lastOffset(), verified.getSizeBytes(), verified.getObjectChecksum(),
+    return new StoredObject(
+        key.owner(),
+        key.term(),
+        key.sequence(),
+        summary.firstOffset(),
+        summary.lastOffset(),
+        verified.getSizeBytes(),
+        verified.getObjectChecksum(),
         summary.maxSourceTime());
   }
 

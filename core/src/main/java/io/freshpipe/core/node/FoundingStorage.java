@@ -1,7 +1,5 @@
 package io.freshpipe.core.node;
 
-import java.util.Map;
-import java.util.TreeMap;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.MetadataCodec;
@@ -15,21 +13,26 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.WalDevice;
 import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The storage with which a node founds a cluster. */
 public final class FoundingStorage {
   private FoundingStorage() {}
 
-/** Supplies the state of each group's first snapshot. */
-public interface StateSource {
-/** Also writes any files that the state needs. */
-byte[] createState(FileStore files, ClusterMetadata metadata, int groupId) throws IOException;
-}
+  /** Supplies the state of each group's first snapshot. */
+  public interface StateSource {
+    /** Also writes any files that the state needs. */
+    byte[] createState(FileStore files, ClusterMetadata metadata, int groupId) throws IOException;
+  }
 
-/** Returns the states of a new cluster whose logs start after {@code logStart}. */
-public static StateSource startLogsAfter(Watermark logStart) {
-return (_, metadata, groupId) -> groupId == ClusterMetadata.METADATA_GROUP ? MetadataCodec.encodeMetadata(metadata) : SnapshotStateCodec.encodeMark(new IndexedWatermark(0, logStart));
-}
+  /** Returns the states of a new cluster whose logs start after {@code logStart}. */
+  public static StateSource startLogsAfter(Watermark logStart) {
+    return (_, metadata, groupId) ->
+        groupId == ClusterMetadata.METADATA_GROUP
+            ? MetadataCodec.encodeMetadata(metadata)
+            : SnapshotStateCodec.encodeMark(new IndexedWatermark(0, logStart));
+  }
 
   /**
    * Writes a founding node's share of a new cluster to empty storage.
@@ -39,7 +42,8 @@ return (_, metadata, groupId) -> groupId == ClusterMetadata.METADATA_GROUP ? Met
   public static void formatStorage(
       int nodeId,
       ClusterMetadata metadata,
-      StateSource states, WalDevice device,
+      StateSource states,
+      WalDevice device,
       FileStore files,
       NodeClock clock,
       Runnable onDurable)
@@ -55,13 +59,14 @@ return (_, metadata, groupId) -> groupId == ClusterMetadata.METADATA_GROUP ? Met
       Placement placement = metadata.getPlacement(groupId);
       if (placement.target().contains(nodeId)) {
         byte[] state = states.createState(files, metadata, groupId);
-        snapshots.put(groupId, LogSnapshot.createFounding(placement.target(), placement.epoch(), state));
+        snapshots.put(
+            groupId, LogSnapshot.createFounding(placement.target(), placement.epoch(), state));
       }
     }
     // A failure until here leaves no metadata and no log, so the node could found nothing.
-ControlPlane.writeInitialCache(files, metadata);
-snapshots.forEach(wal::createGroup);
-wal.runWhenDurable(onDurable);
+    ControlPlane.writeInitialCache(files, metadata);
+    snapshots.forEach(wal::createGroup);
+    wal.runWhenDurable(onDurable);
     wal.flush();
   }
 }

@@ -217,6 +217,11 @@ public class Node {
         .filter(eventTimes -> !eventTimes.equals(SourceProgress.NO_EVENT_TIMES));
   }
 
+  /** Returns cluster time, or 0 while one wrong clock could set it. */
+  public long getTrustedTimeMillis() {
+    return context.getTrustedTimeMillis();
+  }
+
   public void recordBlockedProducer(BlockedProducer producer) {
     monitor.getProducers().recordBlockedProducer(producer);
   }

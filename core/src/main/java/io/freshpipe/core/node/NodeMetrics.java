@@ -1,10 +1,10 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
+import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.WorkClass;
@@ -50,5 +50,6 @@ public record NodeMetrics(
       List<Response.StageWatermark> watermarks,
       long historyBytes,
       long historyRecordCount,
-      long missingOffsetCount, StoreStatus objects) {}
+      long missingOffsetCount,
+      StoreStatus objects) {}
 }

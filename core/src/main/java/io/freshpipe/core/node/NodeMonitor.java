@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.partition.StoreStatus;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -14,6 +13,7 @@ import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.partition.ResourceLimits;
+import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
@@ -163,7 +163,10 @@ final class NodeMonitor {
                                 copy.partition(),
                                 false,
                                 copy.describeWatermarks(context.getNowNanos()),
-                                0, 0, 0, StoreStatus.NONE)))
+                                0,
+                                0,
+                                0,
+                                StoreStatus.NONE)))
             .toList(),
         createReport(_ -> true),
         admission.getSlackNanos(),

@@ -211,7 +211,10 @@ final class Replica implements PartitionLog.Downstream {
     return views.getUrgentAfterOffset(partition);
   }
 
-@Override public long getMinBaseOffset() { return views.getMinBaseOffset(partition); }
+  @Override
+  public long getMinBaseOffset() {
+    return views.getMinBaseOffset(partition);
+  }
 
   /** Returns about how many records the next {@link #advanceStages} takes. */
   int estimateBatchRecordCount() {
@@ -446,7 +449,8 @@ final class Replica implements PartitionLog.Downstream {
         describeWatermarks(context.getNowNanos()),
         history.getDiskBytes(),
         history.getRecordCount(),
-        history.getMissingOffsetCount(), log.describeObjects());
+        history.getMissingOffsetCount(),
+        log.describeObjects());
   }
 
   /** Returns what blocks the writes or the move of a serving replica, or null. */

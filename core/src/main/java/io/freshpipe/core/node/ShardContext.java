@@ -1,13 +1,11 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.control.MetadataCodec;
-import io.freshpipe.core.partition.TailUploader;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClockVoters;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.indexnode.ServingHost;
@@ -16,6 +14,7 @@ import io.freshpipe.core.partition.BacklogScheduler;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.ResourceLimits;
+import io.freshpipe.core.partition.TailUploader;
 import io.freshpipe.core.processor.ProjectionWorkers;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.restore.LocalHistory;
@@ -24,6 +23,7 @@ import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.core.serving.AnswerComposers;
@@ -61,7 +61,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private final PeerNetwork network;
   private final SuspensionBound suspensionBound;
   private final HistoryResources historyResources;
-private final @Nullable TailUploader tailUploader;
+  private final @Nullable TailUploader tailUploader;
   private final ResourceLimits limits;
   private final UpdateBatchPool updatePool = new UpdateBatchPool();
   private final SourceWatermarks sourceWatermarks = new SourceWatermarks();
@@ -112,8 +112,14 @@ private final @Nullable TailUploader tailUploader;
             HistoryResources.DEFAULT_MIN_FREE_BYTES,
             heapBudget.getAccount(HeapShare.HISTORY_MERGES)::computeIdleLimitBytes);
     ObjectStorage storage = this.runtime.objectStorage();
-tailUploader = storage == null ? null : new TailUploader(this, storage, () -> metadata == null ? null : MetadataCodec.toStoredMetadata(metadata));
-rowStores =
+    tailUploader =
+        storage == null
+            ? null
+            : new TailUploader(
+                this,
+                storage,
+                () -> metadata == null ? null : MetadataCodec.toStoredMetadata(metadata));
+    rowStores =
         new RowStoreManager(
             rowMemory,
             scheduler,
@@ -198,7 +204,10 @@ rowStores =
     return historyResources;
   }
 
-@Override public @Nullable TailUploader findTailUploader() { return tailUploader; }
+  @Override
+  public @Nullable TailUploader findTailUploader() {
+    return tailUploader;
+  }
 
   @Override
   public Catalog getCatalog() {

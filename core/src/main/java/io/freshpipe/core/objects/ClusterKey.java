@@ -1,16 +1,18 @@
 package io.freshpipe.core.objects;
 
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.Comparator;
-import io.freshpipe.core.runtime.ObjectStore;
-import java.util.regex.Matcher;
-import io.freshpipe.protocol.message.HistoryId;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** The key of an object that belongs to no partition. */
 public record ClusterKey(Kind kind, HistoryId owner, long number) {
-  private static final Pattern PATTERN = Pattern.compile("\\w+/(" + ObjectKey.ID_PATTERN + ")-(\\d{1,18})");
+  private static final Pattern PATTERN =
+      Pattern.compile("\\w+/(" + ObjectKey.ID_PATTERN + ")-(\\d{1,18})");
 
   /** A directory of the store. */
   public enum Kind {
@@ -19,8 +21,8 @@ public record ClusterKey(Kind kind, HistoryId owner, long number) {
     /** The positions of Kafka topics. The number is a cluster time after they were read. */
     POSITIONS,
     /** See {@link TailPins}. */
-TAIL_PINS,
-/** A complete backup. The number is its cluster time. */
+    TAIL_PINS,
+    /** A complete backup. The number is its cluster time. */
     BACKUPS;
 
     String getDirectory() {
@@ -30,8 +32,15 @@ TAIL_PINS,
 
   /** Returns the keys in ascending order of their numbers. */
   public static List<ClusterKey> listKeys(ObjectStore store, Kind kind) throws IOException {
-    return store.listObjects(kind.getDirectory()).stream().map(object -> PATTERN.matcher(object.name())).filter(Matcher::matches)
-        .map(name -> new ClusterKey(kind, ObjectKey.parseId(name.group(1)), Long.parseLong(name.group(2)))).sorted(Comparator.comparingLong(ClusterKey::number)).toList();
+    return store.listObjects(kind.getDirectory()).stream()
+        .map(object -> PATTERN.matcher(object.name()))
+        .filter(Matcher::matches)
+        .map(
+            name ->
+                new ClusterKey(
+                    kind, ObjectKey.parseId(name.group(1)), Long.parseLong(name.group(2))))
+        .sorted(Comparator.comparingLong(ClusterKey::number))
+        .toList();
   }
 
   public String format() {

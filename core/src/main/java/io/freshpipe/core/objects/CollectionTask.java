@@ -1,25 +1,28 @@
 package io.freshpipe.core.objects;
 
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
-import io.freshpipe.protocol.message.HistoryId;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Set;
-import io.freshpipe.core.runtime.SlicedTask;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import io.freshpipe.protocol.MalformedDataException;
-import java.util.function.BinaryOperator;
-import java.util.ArrayDeque;
-import io.freshpipe.protocol.message.ClusterHistory;
-import java.util.List;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.Deque;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Deletes a partition's objects that nothing needs, with one request in each slice. Several clusters may share the store, and need one another's objects. journal/object-store.md has the argument for each rule.
+ * Deletes a partition's objects that nothing needs, with one request in each slice. Several
+ * clusters may share the store, and need one another's objects. journal/object-store.md has the
+ * argument for each rule.
  */
 public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
   private final ObjectStore store;
@@ -42,26 +45,41 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
    * @param unusedKeys the objects to delete once their delay has passed
    * @param lostObjects those of the own manifest that are absent or have another size
    */
-  public record Result(Set<ObjectKey> unusedKeys, List<StoredObject> lostObjects, boolean isManifestStored) {}
+  public record Result(
+      Set<ObjectKey> unusedKeys, List<StoredObject> lostObjects, boolean isManifestStored) {}
 
   private interface Step {
     void run() throws IOException;
   }
 
   /**
-   * Creates the task of a leader that has committed an entry in its term, and has no upload in progress.
+   * Creates the task of a leader that has committed an entry in its term, and has no upload in
+   * progress.
    *
    * @param ownKey the key under which it has stored {@code ownManifest}
    * @param expiredKeys unused objects of earlier passes, which are deleted if they are still unused
    */
-  public CollectionTask(ObjectStore store, ObjectKey ownKey, ObjectManifest ownManifest, ClusterHistory history, Set<ObjectKey> expiredKeys) {
+  public CollectionTask(
+      ObjectStore store,
+      ObjectKey ownKey,
+      ObjectManifest ownManifest,
+      ClusterHistory history,
+      Set<ObjectKey> expiredKeys) {
     this.store = store;
     this.ownKey = ownKey;
     this.ownManifest = ownManifest;
     this.history = history;
     this.expiredKeys = expiredKeys;
-    // A writer stores its manifest before its first segment, and a backup stores its pins before it checks the manifests. So the listings have the opposite order.
-    steps.addAll(List.of(this::listSegments, this::listManifests, this::listTails, this::listPins, this::readTailPins, this::planDeletions));
+    // A writer stores its manifest before its first segment, and a backup stores its pins before it
+    // checks the manifests. So the listings have the opposite order.
+    steps.addAll(
+        List.of(
+            this::listSegments,
+            this::listManifests,
+            this::listTails,
+            this::listPins,
+            this::readTailPins,
+            this::planDeletions));
   }
 
   @Override
@@ -70,8 +88,9 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
       steps.removeFirst().run();
       return null;
     }
-    
-    return new Result(unusedKeys,
+
+    return new Result(
+        unusedKeys,
         ownManifest.findLostObjects(ownKey.partition(), segmentSizes),
         isManifestStored);
   }
@@ -85,13 +104,18 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
     isManifestStored = keys.contains(ownKey);
     addNames(ownManifest);
     for (ObjectKey key : keys) {
-      if (isManifestStored && !key.equals(ownKey) && history.isValid(key.owner()) && ObjectKey.LOG_ORDER.compare(key, ownKey) <= 0) {
+      if (isManifestStored
+          && !key.equals(ownKey)
+          && history.isValid(key.owner())
+          && ObjectKey.LOG_ORDER.compare(key, ownKey) <= 0) {
         addDeletion(key);
       } else {
         newestByOwner.merge(key.owner(), key, BinaryOperator.maxBy(ObjectKey.LOG_ORDER));
       }
     }
-    newestByOwner.values().stream().filter(key -> !key.equals(ownKey)).forEach(this::addManifestRead);
+    newestByOwner.values().stream()
+        .filter(key -> !key.equals(ownKey))
+        .forEach(this::addManifestRead);
   }
 
   private void listPins() throws IOException {
@@ -132,7 +156,9 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
   private long readStoredOffset(int partition) throws IOException {
     Long offset = storedOffsetsByPartition.get(partition);
     if (offset == null) {
-      ObjectKey newest = ObjectKey.findNewest(ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS, partition), history);
+      ObjectKey newest =
+          ObjectKey.findNewest(
+              ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS, partition), history);
       offset = newest == null ? 0 : newest.lastOffset();
       storedOffsetsByPartition.put(partition, offset);
     }
@@ -140,24 +166,32 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
   }
 
   private void readTailPins() throws IOException {
-    if (!obsoleteTails.isEmpty() || !unusedKeys.isEmpty()) { namedKeys.addAll(TailPins.readKeys(store, _ -> true));
+    if (!obsoleteTails.isEmpty() || !unusedKeys.isEmpty()) {
+      namedKeys.addAll(TailPins.readKeys(store, _ -> true));
     }
   }
 
   private void planDeletions() {
-    segmentSizes.keySet().stream().filter(key -> !mayBeCommittedLater(key)).forEach(unusedKeys::add);
+    segmentSizes.keySet().stream()
+        .filter(key -> !mayBeCommittedLater(key))
+        .forEach(unusedKeys::add);
     // A writer's newest tail has the time up to which its partitions are complete.
     Map<Long, ObjectKey> newestTails = new LinkedHashMap<>();
-    obsoleteTails.forEach(key -> newestTails.merge(key.term(), key, BinaryOperator.maxBy(ObjectKey.LOG_ORDER)));
+    obsoleteTails.forEach(
+        key -> newestTails.merge(key.term(), key, BinaryOperator.maxBy(ObjectKey.LOG_ORDER)));
     unusedKeys.addAll(newestTails.values());
-    obsoleteTails.stream().filter(key -> !unusedKeys.contains(key) && !namedKeys.contains(key.format())).forEach(this::addDeletion);
+    obsoleteTails.stream()
+        .filter(key -> !unusedKeys.contains(key) && !namedKeys.contains(key.format()))
+        .forEach(this::addDeletion);
     unusedKeys.removeIf(key -> namedKeys.contains(key.format()));
     unusedKeys.stream().filter(expiredKeys::contains).forEach(this::addDeletion);
     unusedKeys.removeAll(expiredKeys);
   }
 
   private boolean mayBeCommittedLater(ObjectKey segment) {
-    return segment.owner().equals(ownKey.owner()) ? segment.term() > ownKey.term() : newestByOwner.containsKey(segment.owner());
+    return segment.owner().equals(ownKey.owner())
+        ? segment.term() > ownKey.term()
+        : newestByOwner.containsKey(segment.owner());
   }
 
   private void addDeletion(ObjectKey key) {

@@ -1,13 +1,17 @@
 package io.freshpipe.core.objects;
 
-import io.freshpipe.protocol.ByteReader;
-import java.util.function.Consumer;
-import io.freshpipe.protocol.MalformedDataException;
-import io.freshpipe.protocol.ByteWriter;
-import java.io.IOException;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
-/** The framing of every object but a segment: a version byte, a CRC-32C, and the length-prefixed contents. */
+
+/**
+ * The framing of every object but a segment: a version byte, a CRC-32C, and the length-prefixed
+ * contents.
+ */
 public final class Envelope {
   private static final int FORMAT_VERSION = 1;
 
@@ -31,7 +35,8 @@ public final class Envelope {
     try {
       int version = reader.readByte();
       if (version != FORMAT_VERSION) {
-        throw new MalformedDataException("its format version is " + version + ", but this release reads " + FORMAT_VERSION);
+        throw new MalformedDataException(
+            "its format version is " + version + ", but this release reads " + FORMAT_VERSION);
       }
       long expectedChecksum = reader.readLong();
       byte[] contents = reader.readBytes();

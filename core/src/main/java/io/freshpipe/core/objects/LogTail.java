@@ -1,14 +1,16 @@
 package io.freshpipe.core.objects;
 
-import io.freshpipe.protocol.ByteReader;
-import java.util.List;
-import io.freshpipe.protocol.record.RecordBatch;
 import com.github.luben.zstd.Zstd;
-import io.freshpipe.protocol.ByteWriter;
-import java.io.IOException;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.io.IOException;
+import java.util.List;
+
 /**
- * An object with the newest committed batches of the partitions that one shard leads. It is the length of the index, the index, and one compressed chunk for each entry that has records.
+ * An object with the newest committed batches of the partitions that one shard leads. It is the
+ * length of the index, the index, and one compressed chunk for each entry that has records.
  */
 public final class LogTail {
   private static final int FIRST_READ_BYTES = 4096;
@@ -17,14 +19,29 @@ public final class LogTail {
   /**
    * One partition's part of a new tail.
    *
-   * @param completeTime every event that the partition acknowledged before this cluster time is at or below {@code throughOffset}; 0 if that is unknown
+   * @param completeTime every event that the partition acknowledged before this cluster time is at
+   *     or below {@code throughOffset}; 0 if that is unknown
    */
-  public record Input(int partition, long afterOffset, long throughOffset, long completeTime, List<RecordBatch> batches) {}
+  public record Input(
+      int partition,
+      long afterOffset,
+      long throughOffset,
+      long completeTime,
+      List<RecordBatch> batches) {}
 
   /** An {@link Input} in the index, with the position of its batches. */
-  public record Chunk(ObjectKey key, int partition, long afterOffset, long throughOffset, long completeTime, long position, int length) {
+  public record Chunk(
+      ObjectKey key,
+      int partition,
+      long afterOffset,
+      long throughOffset,
+      long completeTime,
+      long position,
+      int length) {
     public List<RecordBatch> readBatches(ObjectStore store) throws IOException {
-      ByteReader contents = Envelope.decodeContents(key.format(), new ByteReader(store.readRange(key.format(), position, length)));
+      ByteReader contents =
+          Envelope.decodeContents(
+              key.format(), new ByteReader(store.readRange(key.format(), position, length)));
       int rawLength = contents.readVarInt();
       ByteReader batches = new ByteReader(Zstd.decompress(contents.readBytes(), rawLength));
       return batches.readList(() -> RecordBatch.decode(batches.readBytes()));
@@ -35,7 +52,9 @@ public final class LogTail {
 
   public static byte[] encodeTail(List<Input> inputs) {
     ByteWriter chunks = new ByteWriter();
-    byte[] index = Envelope.encodeContents(writer -> writer.writeList(inputs, input -> writeChunk(input, writer, chunks)));
+    byte[] index =
+        Envelope.encodeContents(
+            writer -> writer.writeList(inputs, input -> writeChunk(input, writer, chunks)));
     ByteWriter tail = new ByteWriter(Long.BYTES + index.length + chunks.getSize());
     tail.writeLong(index.length);
     tail.writeRaw(index, 0, index.length);
@@ -49,8 +68,19 @@ public final class LogTail {
     if (indexEnd > start.length) {
       start = store.readRange(key.format(), 0, Math.clamp(indexEnd, 0, Integer.MAX_VALUE));
     }
-    ByteReader index = Envelope.decodeContents(key.format(), new ByteReader(start, Long.BYTES, start.length - Long.BYTES));
-    return index.readList(() -> new Chunk(key, index.readVarInt(), index.readVarLong(), index.readVarLong(), index.readVarLong(), indexEnd + index.readVarLong(), index.readVarInt()));
+    ByteReader index =
+        Envelope.decodeContents(
+            key.format(), new ByteReader(start, Long.BYTES, start.length - Long.BYTES));
+    return index.readList(
+        () ->
+            new Chunk(
+                key,
+                index.readVarInt(),
+                index.readVarLong(),
+                index.readVarLong(),
+                index.readVarLong(),
+                indexEnd + index.readVarLong(),
+                index.readVarInt()));
   }
 
   private static void writeChunk(Input input, ByteWriter index, ByteWriter chunks) {
@@ -58,10 +88,12 @@ public final class LogTail {
     if (input.throughOffset() > input.afterOffset()) {
       ByteWriter batches = new ByteWriter();
       batches.writeList(input.batches(), batch -> batches.writeBytes(batch.payload()));
-      byte[] chunk = Envelope.encodeContents(writer -> {
-        writer.writeVarLong(batches.getSize());
-        writer.writeBytes(Zstd.compress(batches.toByteArray(), COMPRESSION_LEVEL));
-      });
+      byte[] chunk =
+          Envelope.encodeContents(
+              writer -> {
+                writer.writeVarLong(batches.getSize());
+                writer.writeBytes(Zstd.compress(batches.toByteArray(), COMPRESSION_LEVEL));
+              });
       chunks.writeRaw(chunk, 0, chunk.length);
     }
     index.writeVarLong(input.partition());

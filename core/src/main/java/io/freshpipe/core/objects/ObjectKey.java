@@ -1,36 +1,41 @@
 package io.freshpipe.core.objects;
 
-import org.jspecify.annotations.Nullable;
-import io.freshpipe.protocol.message.HistoryId;
-import java.util.regex.Pattern;
-import java.util.Comparator;
-import java.util.Set;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.Locale;
-import java.util.HexFormat;
-import io.freshpipe.protocol.message.ClusterHistory;
-import java.util.List;
 import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
-import io.freshpipe.core.runtime.ObjectStore;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The key of an object that belongs to a partition. No key is written twice with different contents, so a delayed request cannot undo a later one.
+ * The key of an object that belongs to a partition. No key is written twice with different
+ * contents, so a delayed request cannot undo a later one.
  *
  * @param owner the history id of the writer, or the id of a backup
  * @param term the leader's term; in a tail, a random number of its writer
  * @param sequence in a manifest, the index of its log entry
  * @param lastOffset 0 in a tail
  */
-public record ObjectKey(Kind kind, int partition, HistoryId owner, long term, long sequence, long lastOffset) {
+public record ObjectKey(
+    Kind kind, int partition, HistoryId owner, long term, long sequence, long lastOffset) {
   /** The order of one owner's manifests. */
-  public static final Comparator<ObjectKey> LOG_ORDER = Comparator.comparingLong(ObjectKey::term).thenComparingLong(ObjectKey::sequence);
+  public static final Comparator<ObjectKey> LOG_ORDER =
+      Comparator.comparingLong(ObjectKey::term).thenComparingLong(ObjectKey::sequence);
 
   public static final String ID_PATTERN = "\\d{1,18}-[0-9a-f]{16}";
 
-  private static final Pattern PATTERN = Pattern.compile("\\w+/(\\d{1,9})/(" + ID_PATTERN + ")-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
+  private static final Pattern PATTERN =
+      Pattern.compile("\\w+/(\\d{1,9})/(" + ID_PATTERN + ")-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
 
   /** A directory of the store. */
   public enum Kind {
@@ -54,15 +59,19 @@ public record ObjectKey(Kind kind, int partition, HistoryId owner, long term, lo
   /** Parses a text that matches {@link #ID_PATTERN}. */
   public static HistoryId parseId(String text) {
     int separatorIndex = text.indexOf('-');
-    return new HistoryId(Long.parseLong(text.substring(0, separatorIndex)), HexFormat.fromHexDigitsToLong(text.substring(separatorIndex + 1)));
+    return new HistoryId(
+        Long.parseLong(text.substring(0, separatorIndex)),
+        HexFormat.fromHexDigitsToLong(text.substring(separatorIndex + 1)));
   }
 
   /** Returns one partition's objects with their sizes. Other programs' objects are omitted. */
-  public static Map<ObjectKey, Long> listSizes(ObjectStore store, Kind kind, int partition) throws IOException {
+  public static Map<ObjectKey, Long> listSizes(ObjectStore store, Kind kind, int partition)
+      throws IOException {
     return parseListing(kind, store.listObjects(kind.getDirectory() + "/" + partition));
   }
 
-  public static Set<ObjectKey> listKeys(ObjectStore store, Kind kind, int partition) throws IOException {
+  public static Set<ObjectKey> listKeys(ObjectStore store, Kind kind, int partition)
+      throws IOException {
     return listSizes(store, kind, partition).keySet();
   }
 
@@ -72,12 +81,23 @@ public record ObjectKey(Kind kind, int partition, HistoryId owner, long term, lo
   }
 
   /** Returns the newest of a partition's manifests that {@code history} continues, or null. */
-  public static @Nullable ObjectKey findNewest(Collection<ObjectKey> manifests, ClusterHistory history) {
+  public static @Nullable ObjectKey findNewest(
+      Collection<ObjectKey> manifests, ClusterHistory history) {
     return manifests.stream().filter(key -> history.isValid(key.owner)).max(LOG_ORDER).orElse(null);
   }
 
   public String format() {
-    return kind.getDirectory() + "/" + partition + "/" + formatId(owner) + "-" + term + "-" + sequence + "-" + lastOffset;
+    return kind.getDirectory()
+        + "/"
+        + partition
+        + "/"
+        + formatId(owner)
+        + "-"
+        + term
+        + "-"
+        + sequence
+        + "-"
+        + lastOffset;
   }
 
   private static Map<ObjectKey, Long> parseListing(Kind kind, List<FileStore.FileInfo> listing) {
@@ -85,7 +105,15 @@ public record ObjectKey(Kind kind, int partition, HistoryId owner, long term, lo
     for (FileStore.FileInfo object : listing) {
       Matcher name = PATTERN.matcher(object.name());
       if (name.matches()) {
-        sizes.put(new ObjectKey(kind, Integer.parseInt(name.group(1)), parseId(name.group(2)), Long.parseLong(name.group(3)), Long.parseLong(name.group(4)), Long.parseLong(name.group(5))), object.sizeBytes());
+        sizes.put(
+            new ObjectKey(
+                kind,
+                Integer.parseInt(name.group(1)),
+                parseId(name.group(2)),
+                Long.parseLong(name.group(3)),
+                Long.parseLong(name.group(4)),
+                Long.parseLong(name.group(5))),
+            object.sizeBytes());
       }
     }
     return sizes;

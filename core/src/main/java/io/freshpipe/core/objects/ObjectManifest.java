@@ -1,18 +1,20 @@
 package io.freshpipe.core.objects;
 
-import java.util.HashMap;
-import java.util.Map;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteReader;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Collections;
 import io.freshpipe.protocol.ByteWriter;
 import java.io.IOException;
-import io.freshpipe.core.runtime.ObjectStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * The objects that hold a partition's offsets from 1 on, without a gap.
  *
- * @param objects in offset order. Replicas seal at different offsets, so neighbors may overlap, but each has an offset that no other has.
+ * @param objects in offset order. Replicas seal at different offsets, so neighbors may overlap, but
+ *     each has an offset that no other has.
  */
 public record ObjectManifest(List<StoredObject> objects) {
   public static final ObjectManifest EMPTY = new ObjectManifest(List.of());
@@ -37,28 +39,37 @@ public record ObjectManifest(List<StoredObject> objects) {
     return objects.isEmpty() ? 0 : objects.getLast().lastOffset();
   }
 
-  public long getMaxSourceTime() { return objects.isEmpty() ? 0 : objects.getLast().maxSourceTime(); }
+  public long getMaxSourceTime() {
+    return objects.isEmpty() ? 0 : objects.getLast().maxSourceTime();
+  }
 
-public boolean containsObject(StoredObject object) {
+  public boolean containsObject(StoredObject object) {
     int index = findIndex(object.lastOffset());
     return index < objects.size() && objects.get(index).equals(object);
   }
 
-  /** Returns the objects that a listing of the partition's segments lacks, or has with another size. */
-public List<StoredObject> findLostObjects(int partition, Map<ObjectKey, Long> listedSizes) {
-Map<String, Long> sizes = new HashMap<>();
-listedSizes.forEach((key, sizeBytes) -> sizes.put(key.format(), sizeBytes));
-return objects.stream().filter(object -> sizes.getOrDefault(object.formatKey(partition), 0L) != object.sizeBytes()).toList();
-}
+  /**
+   * Returns the objects that a listing of the partition's segments lacks, or has with another size.
+   */
+  public List<StoredObject> findLostObjects(int partition, Map<ObjectKey, Long> listedSizes) {
+    Map<String, Long> sizes = new HashMap<>();
+    listedSizes.forEach((key, sizeBytes) -> sizes.put(key.format(), sizeBytes));
+    return objects.stream()
+        .filter(object -> sizes.getOrDefault(object.formatKey(partition), 0L) != object.sizeBytes())
+        .toList();
+  }
 
-/** Returns the objects that a new one with these offsets would make redundant. */
+  /** Returns the objects that a new one with these offsets would make redundant. */
   public List<StoredObject> findReplaced(long firstOffset, long lastOffset) {
     List<StoredObject> replaced = new ArrayList<>();
     int index = findIndex(firstOffset);
     long keptOffset = index == 0 ? 0 : objects.get(index - 1).lastOffset();
     for (; index < objects.size() && objects.get(index).firstOffset() <= lastOffset; index++) {
       StoredObject object = objects.get(index);
-      long lastOwnOffset = index + 1 < objects.size() ? objects.get(index + 1).firstOffset() - 1 : object.lastOffset();
+      long lastOwnOffset =
+          index + 1 < objects.size()
+              ? objects.get(index + 1).firstOffset() - 1
+              : object.lastOffset();
       if (firstOffset <= keptOffset + 1 && lastOwnOffset <= lastOffset) {
         replaced.add(object);
       } else {

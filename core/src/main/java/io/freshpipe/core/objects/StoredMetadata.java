@@ -1,17 +1,21 @@
 package io.freshpipe.core.objects;
 
-import java.io.IOException;
 import io.freshpipe.core.runtime.ObjectStore;
-import java.util.function.Supplier;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ClusterHistory;
+import java.io.IOException;
+import java.util.function.Supplier;
+
 /**
  * A version of the cluster's metadata, which the store gets before any record that depends on it.
  *
  * @param encoder any thread may call it
  */
-public record StoredMetadata(long version, ClusterHistory history, Catalog catalog, Supplier<byte[]> encoder) {
+public record StoredMetadata(
+    long version, ClusterHistory history, Catalog catalog, Supplier<byte[]> encoder) {
   public void writeObject(ObjectStore store) throws IOException {
-    store.writeObject(new ClusterKey(ClusterKey.Kind.METADATA, history.getCurrentId(), version).format(), Envelope.encodeContents(writer -> writer.writeBytes(encoder.get())));
+    store.writeObject(
+        new ClusterKey(ClusterKey.Kind.METADATA, history.getCurrentId(), version).format(),
+        Envelope.encodeContents(writer -> writer.writeBytes(encoder.get())));
   }
 }

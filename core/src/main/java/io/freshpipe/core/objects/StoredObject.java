@@ -3,6 +3,7 @@ package io.freshpipe.core.objects;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.HistoryId;
+
 /**
  * A history segment in the object store.
  *
@@ -11,9 +12,25 @@ import io.freshpipe.protocol.message.HistoryId;
  * @param checksum the CRC-32C of all its bytes
  * @param maxSourceTime that of its last batch
  */
-public record StoredObject(HistoryId historyId, long term, long sequence, long firstOffset, long lastOffset, long sizeBytes, long checksum, long maxSourceTime) {
+public record StoredObject(
+    HistoryId historyId,
+    long term,
+    long sequence,
+    long firstOffset,
+    long lastOffset,
+    long sizeBytes,
+    long checksum,
+    long maxSourceTime) {
   public static StoredObject readFrom(ByteReader reader) {
-    return new StoredObject(HistoryId.readFrom(reader), reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readSignedVarLong());
+    return new StoredObject(
+        HistoryId.readFrom(reader),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readSignedVarLong());
   }
 
   public void writeTo(ByteWriter writer) {
@@ -28,6 +45,7 @@ public record StoredObject(HistoryId historyId, long term, long sequence, long f
   }
 
   public String formatKey(int partition) {
-    return new ObjectKey(ObjectKey.Kind.SEGMENTS, partition, historyId, term, sequence, lastOffset).format();
+    return new ObjectKey(ObjectKey.Kind.SEGMENTS, partition, historyId, term, sequence, lastOffset)
+        .format();
   }
 }

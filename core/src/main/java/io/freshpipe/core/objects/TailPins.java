@@ -1,24 +1,32 @@
 package io.freshpipe.core.objects;
 
-import io.freshpipe.protocol.message.HistoryId;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Collection;
-import java.io.IOException;
-import java.util.function.Predicate;
 import io.freshpipe.core.runtime.ObjectStore;
-import java.util.Set;
 import io.freshpipe.protocol.ByteReader;
-/** The objects that list a backup's tails, one for each attempt. They are written first, and deleted last. */
+import io.freshpipe.protocol.message.HistoryId;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The objects that list a backup's tails, one for each attempt. They are written first, and deleted
+ * last.
+ */
 public final class TailPins {
   private TailPins() {}
 
   /** Returns the ids of all backups, complete or not. */
   public static List<HistoryId> listBackupIds(ObjectStore store) throws IOException {
-    return ClusterKey.listKeys(store, ClusterKey.Kind.TAIL_PINS).stream().map(ClusterKey::owner).distinct().toList();
+    return ClusterKey.listKeys(store, ClusterKey.Kind.TAIL_PINS).stream()
+        .map(ClusterKey::owner)
+        .distinct()
+        .toList();
   }
 
-  public static Set<String> readKeys(ObjectStore store, Predicate<HistoryId> isBackupSelected) throws IOException {
+  public static Set<String> readKeys(ObjectStore store, Predicate<HistoryId> isBackupSelected)
+      throws IOException {
     Set<String> tails = new HashSet<>();
     for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.TAIL_PINS)) {
       if (isBackupSelected.test(key.owner())) {
@@ -29,7 +37,12 @@ public final class TailPins {
     return tails;
   }
 
-  public static void writeKeys(ObjectStore store, HistoryId backupId, int attempt, Collection<ObjectKey> tails) throws IOException {
-    store.writeObject(new ClusterKey(ClusterKey.Kind.TAIL_PINS, backupId, attempt).format(), Envelope.encodeContents(writer -> writer.writeList(tails, key -> writer.writeString(key.format()))));
+  public static void writeKeys(
+      ObjectStore store, HistoryId backupId, int attempt, Collection<ObjectKey> tails)
+      throws IOException {
+    store.writeObject(
+        new ClusterKey(ClusterKey.Kind.TAIL_PINS, backupId, attempt).format(),
+        Envelope.encodeContents(
+            writer -> writer.writeList(tails, key -> writer.writeString(key.format()))));
   }
 }

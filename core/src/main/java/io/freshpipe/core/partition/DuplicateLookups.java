@@ -121,11 +121,13 @@ final class DuplicateLookups {
               }
             },
             failure -> {
-              if (lookups.contains(lookup) && lookup.isAwaited() && write.request.allowsDeferral()) {
-write.deferKeys(candidates);
-appender.appendWrite(write);
-}
-if (lookups.remove(lookup) && lookup.isAwaited()) {
+              if (lookups.contains(lookup)
+                  && lookup.isAwaited()
+                  && write.request.allowsDeferral()) {
+                write.deferKeys(candidates);
+                appender.appendWrite(write);
+              }
+              if (lookups.remove(lookup) && lookup.isAwaited()) {
                 guard.failWrite(
                     write, ErrorCode.UNAVAILABLE, "the history lookup failed: " + failure);
               }

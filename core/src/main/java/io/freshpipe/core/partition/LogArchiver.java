@@ -93,7 +93,10 @@ final class LogArchiver {
       log.getRecentEntries().retainEntriesThrough(mark.index());
       group.compact(
           mark.index(),
-          SnapshotStateCodec.encodeState(mark, log.getStarts().getStart(mark.index()), log.getManifests().getManifest(mark.index())));
+          SnapshotStateCodec.encodeState(
+              mark,
+              log.getStarts().getStart(mark.index()),
+              log.getManifests().getManifest(mark.index())));
     }
   }
 

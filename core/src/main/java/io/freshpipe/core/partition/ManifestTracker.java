@@ -1,14 +1,15 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.raft.LogEntry;
-import java.util.NavigableMap;
-import io.freshpipe.core.objects.StoredObject;
-import java.util.TreeMap;
 import io.freshpipe.core.objects.ObjectManifest;
-import org.jspecify.annotations.Nullable;
-import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** A replica's {@link ObjectManifest}, as of each log entry that changes it. */
 public final class ManifestTracker {
   private final RaftGroup group;

@@ -28,8 +28,8 @@ public interface PartitionHost extends StageHost {
 
   HistoryResources getHistoryResources();
 
-/** Returns null if the node has no object store. */
-@Nullable TailUploader findTailUploader();
+  /** Returns null if the node has no object store. */
+  @Nullable TailUploader findTailUploader();
 
   /** Returns why this node should lead no group, or null. */
   @Nullable TransferReason findImpairment();

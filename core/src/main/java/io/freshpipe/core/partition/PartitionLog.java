@@ -43,8 +43,8 @@ public final class PartitionLog implements RaftListener {
   private final PartitionHistory history;
   private final LogArchiver archiver;
   private final LogStartTracker starts;
-private final ManifestTracker manifests;
-private final @Nullable StoreMaintenance storeMaintenance;
+  private final ManifestTracker manifests;
+  private final @Nullable StoreMaintenance storeMaintenance;
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
   private final RecentIdsMaintainer recentIds;
@@ -92,8 +92,8 @@ private final @Nullable StoreMaintenance storeMaintenance;
     /** Returns the offset after which a view needs history before it can serve. */
     long getUrgentAfterOffset();
 
-/** Returns the lowest offset of the bases from which a restart would serve. */
-long getMinBaseOffset();
+    /** Returns the lowest offset of the bases from which a restart would serve. */
+    long getMinBaseOffset();
 
     /** Returns a repeatable task that deletes the row bases beyond {@code afterOffset}. */
     SlicedTask<?> createBaseDeletion(long afterOffset);
@@ -113,7 +113,7 @@ long getMinBaseOffset();
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
     starts = new LogStartTracker(group, host.getLocalHistory(), host.getRuntime().random());
     manifests = new ManifestTracker(group);
-recentEntries = new RecentEntries(group);
+    recentEntries = new RecentEntries(group);
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
     recentIds = new RecentIdsMaintainer(this, host);
@@ -134,8 +134,15 @@ recentEntries = new RecentEntries(group);
                 committedOffset,
                 downstream.createBaseDeletion(committedOffset),
                 () -> group.getBlockedReason() == null));
-TailUploader tails = host.findTailUploader();
-storeMaintenance = tails == null ? null : new StoreMaintenance(this, host, tails, () -> Math.min(downstream.getMinBaseOffset(), recentIds.findLoadAfterOffset()));
+    TailUploader tails = host.findTailUploader();
+    storeMaintenance =
+        tails == null
+            ? null
+            : new StoreMaintenance(
+                this,
+                host,
+                tails,
+                () -> Math.min(downstream.getMinBaseOffset(), recentIds.findLoadAfterOffset()));
   }
 
   public RaftGroup getGroup() {
@@ -168,9 +175,15 @@ storeMaintenance = tails == null ? null : new StoreMaintenance(this, host, tails
     return starts;
   }
 
-public ManifestTracker getManifests() { return manifests; }
+  public ManifestTracker getManifests() {
+    return manifests;
+  }
 
-public StoreStatus describeObjects() { return storeMaintenance == null || !group.isLeader() ? StoreStatus.NONE : storeMaintenance.describeLeader(); }
+  public StoreStatus describeObjects() {
+    return storeMaintenance == null || !group.isLeader()
+        ? StoreStatus.NONE
+        : storeMaintenance.describeLeader();
+  }
 
   /** Returns the mark of the log's base, up to which records are only in history. */
   public IndexedWatermark getSnapshotWatermark() {
@@ -232,7 +245,9 @@ public StoreStatus describeObjects() { return storeMaintenance == null || !group
     isServing = downstream.isServing();
     sampledProcessedIndex = downstream.getProcessedIndex();
     updateHistoryContext();
-if (storeMaintenance != null) { storeMaintenance.runHousekeeping(nowNanos); }
+    if (storeMaintenance != null) {
+      storeMaintenance.runHousekeeping(nowNanos);
+    }
     if (recentIds.isLoaded()) {
       recentIds.evictIds(writes.getLookups().computeEvictionLimit(), nowNanos);
     } else if (offeredSnapshot == null && isIdLoadDue()) {
@@ -253,14 +268,16 @@ if (storeMaintenance != null) { storeMaintenance.runHousekeeping(nowNanos); }
     archiver.endSeal();
     accountMemory(0, 0);
     recentIds.cancelLoad();
-if (storeMaintenance != null) { storeMaintenance.close(); }
+    if (storeMaintenance != null) {
+      storeMaintenance.close();
+    }
     history.deleteAll(onDeleted);
   }
 
   @Override
   public void onEntryAppended(LogEntry entry) {
     starts.addEntry(entry);
-manifests.addEntry(entry);
+    manifests.addEntry(entry);
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
       return;
@@ -297,7 +314,7 @@ manifests.addEntry(entry);
   @Override
   public void onEntryDiscarded(LogEntry entry) {
     starts.discardEntry(entry);
-manifests.discardEntry(entry);
+    manifests.discardEntry(entry);
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
       return;
@@ -373,7 +390,7 @@ manifests.discardEntry(entry);
   public void onSnapshotInstalled() {
     mark = getSnapshotWatermark();
     starts.loadStarts();
-manifests.loadManifests();
+    manifests.loadManifests();
     lastBatchIndex = 0;
     lastOffset = mark.getOffset();
     recentIds.addUncountedRange(lastSourceTime, mark.getSourceTime());

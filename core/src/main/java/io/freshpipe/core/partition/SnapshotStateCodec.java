@@ -1,8 +1,8 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.protocol.ByteReader;
@@ -18,7 +18,7 @@ public final class SnapshotStateCodec {
 
   // Tag 1 is reserved: snapshots from before release 0.3.0 may have it.
   private static final int START_TAG = 2;
-private static final int MANIFEST_TAG = 3;
+  private static final int MANIFEST_TAG = 3;
 
   private SnapshotStateCodec() {}
 
@@ -26,14 +26,17 @@ private static final int MANIFEST_TAG = 3;
     return encodeState(snapshotWatermark, LogStart.NONE, ObjectManifest.EMPTY);
   }
 
-  public static byte[] encodeState(IndexedWatermark snapshotWatermark, LogStart start, ObjectManifest manifest) {
+  public static byte[] encodeState(
+      IndexedWatermark snapshotWatermark, LogStart start, ObjectManifest manifest) {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
     writer.writeVarLong(snapshotWatermark.getOffset());
     writer.writeVarLong(snapshotWatermark.getSourceTime());
     writer.writeField(START_TAG, () -> start.writeTo(writer));
-    if (!manifest.objects().isEmpty()) { writer.writeField(MANIFEST_TAG, () -> manifest.writeTo(writer)); }
-return writer.toByteArray();
+    if (!manifest.objects().isEmpty()) {
+      writer.writeField(MANIFEST_TAG, () -> manifest.writeTo(writer));
+    }
+    return writer.toByteArray();
   }
 
   static IndexedWatermark decodeMark(LogSnapshot base) {
@@ -47,12 +50,12 @@ return writer.toByteArray();
   }
 
   static ObjectManifest decodeManifest(LogSnapshot base) {
-ByteReader reader = new ByteReader(base.state());
-readWatermark(reader);
-return reader.seekField(MANIFEST_TAG) ? ObjectManifest.readFrom(reader) : ObjectManifest.EMPTY;
-}
+    ByteReader reader = new ByteReader(base.state());
+    readWatermark(reader);
+    return reader.seekField(MANIFEST_TAG) ? ObjectManifest.readFrom(reader) : ObjectManifest.EMPTY;
+  }
 
-private static Watermark readWatermark(ByteReader reader) {
+  private static Watermark readWatermark(ByteReader reader) {
     if (!reader.hasRemaining()) {
       return Watermark.INITIAL;
     }

@@ -1,27 +1,30 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.history.SegmentDownloads;
+import io.freshpipe.core.objects.CollectionTask;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.ObjectManifest;
+import io.freshpipe.core.objects.StoredMetadata;
+import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
-import io.freshpipe.core.objects.CollectionTask;
-import io.freshpipe.core.objects.StoredMetadata;
-import io.freshpipe.core.objects.ObjectKey;
-import java.util.Set;
-import java.util.function.Consumer;
-import io.freshpipe.core.objects.ObjectManifest;
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.protocol.message.ClusterHistory;
-import java.util.concurrent.TimeUnit;
-import io.freshpipe.core.history.SegmentDownloads;
-import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.core.raft.RaftGroup;
-import java.util.stream.Collectors;
-import io.freshpipe.core.objects.StoredObject;
 import java.util.Map;
-import io.freshpipe.core.runtime.WorkClass;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A replica's use of the object store. Every replica follows the committed manifest. The leader also uploads segments, commits them, stores the manifest and collects unused objects, one step at a time.
+ * A replica's use of the object store. Every replica follows the committed manifest. The leader
+ * also uploads segments, commits them, stores the manifest and collects unused objects, one step at
+ * a time.
  */
 final class StoreMaintenance {
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -45,14 +48,17 @@ final class StoreMaintenance {
   private long nextCollectionNanos;
 
   /** {@code restartOffset} returns the offset after which a restart would read history. */
-  StoreMaintenance(PartitionLog log, PartitionHost host, TailUploader tails, LongSupplier restartOffset) {
+  StoreMaintenance(
+      PartitionLog log, PartitionHost host, TailUploader tails, LongSupplier restartOffset) {
     this.log = log;
     this.host = host;
     this.tails = tails;
     group = log.getGroup();
     storage = tails.getStorage();
     this.restartOffset = storage.keepsRestartInput() ? restartOffset : () -> Long.MAX_VALUE;
-    nextCollectionNanos = host.getNowNanos() + host.getRuntime().random().nextLong(storage.getCollectionIntervalNanos());
+    nextCollectionNanos =
+        host.getNowNanos()
+            + host.getRuntime().random().nextLong(storage.getCollectionIntervalNanos());
     tails.addLog(log);
   }
 
@@ -61,11 +67,15 @@ final class StoreMaintenance {
   }
 
   StoreStatus describeLeader() {
-ObjectManifest manifest = log.getManifests().getManifest(group.getCommitIndex());
-return new StoreStatus(manifest.objects().stream().mapToLong(StoredObject::sizeBytes).sum(), Math.max(0, log.getSealedMark().getOffset() - manifest.getLastOffset()), log.getHistory().getDamagedObjects().listObjects(manifest).size(), tails.getFailureNanos());
-}
+    ObjectManifest manifest = log.getManifests().getManifest(group.getCommitIndex());
+    return new StoreStatus(
+        manifest.objects().stream().mapToLong(StoredObject::sizeBytes).sum(),
+        Math.max(0, log.getSealedMark().getOffset() - manifest.getLastOffset()),
+        log.getHistory().getDamagedObjects().listObjects(manifest).size(),
+        tails.getFailureNanos());
+  }
 
-void runHousekeeping(long nowNanos) {
+  void runHousekeeping(long nowNanos) {
     tails.uploadIfDue(nowNanos);
     if (!log.getHistory().isLoaded()) {
       return;
@@ -73,7 +83,13 @@ void runHousekeeping(long nowNanos) {
     // An earlier manifest would evict the segment that the last one has added.
     ObjectManifest durable = log.getManifests().findLastManifest(group.getDurableCommitIndex());
     long timeMillis = host.getTrustedTimeMillis();
-    log.getHistory().followManifest(new SegmentDownloads.Target(durable == null || timeMillis == 0 ? ObjectManifest.EMPTY : durable, timeMillis - storage.localHistoryMillis(), restartOffset, group.isLeader()));
+    log.getHistory()
+        .followManifest(
+            new SegmentDownloads.Target(
+                durable == null || timeMillis == 0 ? ObjectManifest.EMPTY : durable,
+                timeMillis - storage.localHistoryMillis(),
+                restartOffset,
+                group.isLeader()));
     if (!isBusy && nowNanos >= retryNanos && group.canPropose() && hasCommittedInTerm()) {
       ObjectManifest committed = log.getManifests().findLastManifest(group.getCommitIndex());
       StoredMetadata metadata = tails.findCurrentMetadata();
@@ -86,22 +102,43 @@ void runHousekeeping(long nowNanos) {
   /** Until then, a later leader may commit an object that this log lacks. */
   private boolean hasCommittedInTerm() {
     long index = group.getCommitIndex();
-    return group.getTerm() == (index > group.getSnapshot().index() ? group.getEntry(index).term() : group.getSnapshot().term());
+    return group.getTerm()
+        == (index > group.getSnapshot().index()
+            ? group.getEntry(index).term()
+            : group.getSnapshot().term());
   }
 
   private void startLeaderStep(ObjectManifest manifest, StoredMetadata metadata, long nowNanos) {
     HistoryId historyId = metadata.history().getCurrentId();
     ObjectKey key = storedKey;
     boolean isCollectionDue = nowNanos >= nextCollectionNanos;
-    if (key == null || key.term() != group.getTerm() || !key.owner().equals(historyId)
-        || (!manifest.equals(storedManifest) && (isCollectionDue || nowNanos >= nextManifestNanos))) {
+    if (key == null
+        || key.term() != group.getTerm()
+        || !key.owner().equals(historyId)
+        || (!manifest.equals(storedManifest)
+            && (isCollectionDue || nowNanos >= nextManifestNanos))) {
       nextManifestNanos = nowNanos + MANIFEST_INTERVAL_NANOS;
-      storeManifest(manifest, metadata, createKey(ObjectKey.Kind.MANIFESTS, historyId, group.getCommitIndex(), manifest.getLastOffset()));
+      storeManifest(
+          manifest,
+          metadata,
+          createKey(
+              ObjectKey.Kind.MANIFESTS,
+              historyId,
+              group.getCommitIndex(),
+              manifest.getLastOffset()));
     } else if (isCollectionDue) {
       nextCollectionNanos = nowNanos + storage.getCollectionIntervalNanos();
       startCollection(key, metadata.history(), nowNanos);
     } else {
-      isBusy = log.getHistory().getUploads().tryStartUpload(manifest, lastOffset -> createKey(ObjectKey.Kind.SEGMENTS, historyId, ++uploadCount, lastOffset), this::commitObject, this::handleFailure);
+      isBusy =
+          log.getHistory()
+              .getUploads()
+              .tryStartUpload(
+                  manifest,
+                  lastOffset ->
+                      createKey(ObjectKey.Kind.SEGMENTS, historyId, ++uploadCount, lastOffset),
+                  this::commitObject,
+                  this::handleFailure);
     }
   }
 
@@ -114,36 +151,50 @@ void runHousekeeping(long nowNanos) {
   }
 
   private void storeManifest(ObjectManifest manifest, StoredMetadata metadata, ObjectKey key) {
-    submitTask(() -> {
-      tails.storeMetadata(metadata);
-      manifest.writeObject(storage.store(), key);
-      return key;
-    }, _ -> {
-      storedKey = key;
-      storedManifest = manifest;
-    });
+    submitTask(
+        () -> {
+          tails.storeMetadata(metadata);
+          manifest.writeObject(storage.store(), key);
+          return key;
+        },
+        _ -> {
+          storedKey = key;
+          storedManifest = manifest;
+        });
   }
 
   private void startCollection(ObjectKey key, ClusterHistory history, long nowNanos) {
-    Set<ObjectKey> expiredKeys = unusedSinceNanos.entrySet().stream().filter(entry -> nowNanos - entry.getValue() >= storage.getDeletionDelayNanos()).map(Map.Entry::getKey).collect(Collectors.toSet());
-    submitTask(new CollectionTask(storage.store(), key, storedManifest, history, expiredKeys), result -> {
-      nextCollectionNanos = host.getNowNanos() + storage.getCollectionIntervalNanos();
-      unusedSinceNanos.keySet().retainAll(result.unusedKeys());
-      result.unusedKeys().forEach(unused -> unusedSinceNanos.putIfAbsent(unused, nowNanos));
-      log.getHistory().getDamagedObjects().setMissingObjects(result.lostObjects());
-      if (!result.isManifestStored()) {
-        storedKey = null;
-        tails.forgetUploads();
-      }
-    });
+    Set<ObjectKey> expiredKeys =
+        unusedSinceNanos.entrySet().stream()
+            .filter(entry -> nowNanos - entry.getValue() >= storage.getDeletionDelayNanos())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    submitTask(
+        new CollectionTask(storage.store(), key, storedManifest, history, expiredKeys),
+        result -> {
+          nextCollectionNanos = host.getNowNanos() + storage.getCollectionIntervalNanos();
+          unusedSinceNanos.keySet().retainAll(result.unusedKeys());
+          result.unusedKeys().forEach(unused -> unusedSinceNanos.putIfAbsent(unused, nowNanos));
+          log.getHistory().getDamagedObjects().setMissingObjects(result.lostObjects());
+          if (!result.isManifestStored()) {
+            storedKey = null;
+            tails.forgetUploads();
+          }
+        });
   }
 
   private <T> void submitTask(SlicedTask<T> task, Consumer<T> onSuccess) {
     isBusy = true;
-    host.getScheduler().submitTask(WorkClass.STORE_TRANSFER, group.getGroupId(), task, result -> {
-      isBusy = false;
-      onSuccess.accept(result);
-    }, this::handleFailure);
+    host.getScheduler()
+        .submitTask(
+            WorkClass.STORE_TRANSFER,
+            group.getGroupId(),
+            task,
+            result -> {
+              isBusy = false;
+              onSuccess.accept(result);
+            },
+            this::handleFailure);
   }
 
   private void handleFailure(Exception cause) {
@@ -154,7 +205,9 @@ void runHousekeeping(long nowNanos) {
     tails.logFailure(cause);
   }
 
-  private ObjectKey createKey(ObjectKey.Kind kind, HistoryId historyId, long sequence, long lastOffset) {
-    return new ObjectKey(kind, group.getGroupId(), historyId, group.getTerm(), sequence, lastOffset);
+  private ObjectKey createKey(
+      ObjectKey.Kind kind, HistoryId historyId, long sequence, long lastOffset) {
+    return new ObjectKey(
+        kind, group.getGroupId(), historyId, group.getTerm(), sequence, lastOffset);
   }
 }

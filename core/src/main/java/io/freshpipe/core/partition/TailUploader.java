@@ -1,26 +1,29 @@
 package io.freshpipe.core.partition;
 
-import java.util.List;
+import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.objects.LogTail;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.StoredMetadata;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.io.IOException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import io.freshpipe.core.objects.StoredMetadata;
-import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.objects.LogTail;
-import io.freshpipe.core.runtime.TaskExecutor;
 import org.slf4j.Logger;
-import io.freshpipe.core.runtime.ObjectStorage;
-import java.io.IOException;
-import io.freshpipe.core.freshness.IndexedWatermark;
-import java.util.concurrent.TimeUnit;
-import io.freshpipe.core.raft.RaftGroup;
-import java.util.Comparator;
-import io.freshpipe.protocol.record.RecordBatch;
-import java.util.Map;
 import org.slf4j.LoggerFactory;
-import io.freshpipe.core.runtime.WorkClass;
+
 /**
- * Uploads the new entries of all partitions that a shard leads as one {@link LogTail}, so that the number of requests does not grow with the partitions. Event loop only, unless a method says otherwise.
+ * Uploads the new entries of all partitions that a shard leads as one {@link LogTail}, so that the
+ * number of requests does not grow with the partitions. Event loop only, unless a method says
+ * otherwise.
  */
 public final class TailUploader {
   private static final Logger LOGGER = LoggerFactory.getLogger(TailUploader.class);
@@ -40,20 +43,29 @@ public final class TailUploader {
   private long uploadCount;
   private long nextUploadNanos;
   private long nextWarningNanos;
-private long failingSinceNanos = Long.MAX_VALUE;
+  private long failingSinceNanos = Long.MAX_VALUE;
 
-  public TailUploader(PartitionHost host, ObjectStorage storage, Supplier<@Nullable StoredMetadata> metadataSource) {
+  public TailUploader(
+      PartitionHost host,
+      ObjectStorage storage,
+      Supplier<@Nullable StoredMetadata> metadataSource) {
     this.host = host;
     this.storage = storage;
     this.metadataSource = metadataSource;
     writerId = host.getRuntime().random().nextLong(1L << 56);
   }
 
-  ObjectStorage getStorage() { return storage; }
+  ObjectStorage getStorage() {
+    return storage;
+  }
 
-  void addLog(PartitionLog log) { uploadedOffsets.put(log, 0L); }
+  void addLog(PartitionLog log) {
+    uploadedOffsets.put(log, 0L);
+  }
 
-  void removeLog(PartitionLog log) { uploadedOffsets.remove(log); }
+  void removeLog(PartitionLog log) {
+    uploadedOffsets.remove(log);
+  }
 
   /** Uploads the metadata and the entries again, since the store has lost objects. */
   void forgetUploads() {
@@ -63,21 +75,27 @@ private long failingSinceNanos = Long.MAX_VALUE;
 
   /** Returns null while the history id may change, or a log may have records of a newer catalog. */
   @Nullable StoredMetadata findCurrentMetadata() {
-    return host.getLocalHistory().allowsWrites() && !host.hasNewerMetadataSince(0) ? metadataSource.get() : null;
+    return host.getLocalHistory().allowsWrites() && !host.hasNewerMetadataSince(0)
+        ? metadataSource.get()
+        : null;
   }
 
   /** Writes {@code metadata} unless the store has its catalog. A worker calls it. */
   void storeMetadata(StoredMetadata metadata) throws IOException {
     StoredMetadata stored = storedMetadata;
-    if (stored == null || !stored.history().equals(metadata.history()) || !stored.catalog().equals(metadata.catalog())) {
+    if (stored == null
+        || !stored.history().equals(metadata.history())
+        || !stored.catalog().equals(metadata.catalog())) {
       metadata.writeObject(storage.store());
       storedMetadata = metadata;
     }
   }
 
-  long getFailureNanos() { return Math.max(0, host.getNowNanos() - failingSinceNanos); }
+  long getFailureNanos() {
+    return Math.max(0, host.getNowNanos() - failingSinceNanos);
+  }
 
-void logFailure(Exception cause) {
+  void logFailure(Exception cause) {
     if (host.getNowNanos() >= nextWarningNanos) {
       nextWarningNanos = host.getNowNanos() + WARNING_INTERVAL_NANOS;
       LOGGER.warn("Work on the object store failed, and will be retried: {}", cause.toString());
@@ -110,9 +128,11 @@ void logFailure(Exception cause) {
         nextUploadNanos = nowNanos;
       } else if (group.isLeader() && mark.watermark().hasProof()) {
         long afterOffset = Math.max(entry.getValue(), log.getSnapshotWatermark().getOffset());
-        long afterIndex = Math.min(mark.index(), BatchSnapshot.findConsumedIndex(group, afterOffset));
+        long afterIndex =
+            Math.min(mark.index(), BatchSnapshot.findConsumedIndex(group, afterOffset));
         long throughIndex = mark.index();
-        while (throughIndex > afterIndex + 1 && group.getBytesBetween(afterIndex, throughIndex) > MAX_CHUNK_BYTES) {
+        while (throughIndex > afterIndex + 1
+            && group.getBytesBetween(afterIndex, throughIndex) > MAX_CHUNK_BYTES) {
           throughIndex = (afterIndex + throughIndex) / 2;
           nextUploadNanos = nowNanos;
         }
@@ -121,34 +141,62 @@ void logFailure(Exception cause) {
         while (batches.isEmpty() && throughIndex < mark.index()) {
           batches = log.collectBatches(afterOffset, ++throughIndex);
         }
-        long completeTime = throughIndex < mark.index() ? 0 : Math.max(0, host.getTrustedTimeMillis() - mark.watermark().computeAgeMillis(host.getNowNanos()));
-        inputs.put(log, new LogTail.Input(group.getGroupId(), afterOffset, batches.isEmpty() ? afterOffset : batches.getLast().getLastOffset(), completeTime, batches));
+        long completeTime =
+            throughIndex < mark.index()
+                ? 0
+                : Math.max(
+                    0,
+                    host.getTrustedTimeMillis()
+                        - mark.watermark().computeAgeMillis(host.getNowNanos()));
+        inputs.put(
+            log,
+            new LogTail.Input(
+                group.getGroupId(),
+                afterOffset,
+                batches.isEmpty() ? afterOffset : batches.getLast().getLastOffset(),
+                completeTime,
+                batches));
       }
     }
     return inputs;
   }
 
   private void startUpload(Map<PartitionLog, LogTail.Input> inputs, StoredMetadata metadata) {
-    List<LogTail.Input> sorted = inputs.values().stream().sorted(Comparator.comparingInt(LogTail.Input::partition)).toList();
-    ObjectKey key = new ObjectKey(ObjectKey.Kind.TAILS, sorted.getFirst().partition(), metadata.history().getCurrentId(), writerId, ++uploadCount, 0);
+    List<LogTail.Input> sorted =
+        inputs.values().stream().sorted(Comparator.comparingInt(LogTail.Input::partition)).toList();
+    ObjectKey key =
+        new ObjectKey(
+            ObjectKey.Kind.TAILS,
+            sorted.getFirst().partition(),
+            metadata.history().getCurrentId(),
+            writerId,
+            ++uploadCount,
+            0);
     isUploading = true;
-    host.getScheduler().submitTask(WorkClass.STORE_REQUEST, TaskExecutor.URGENT_JOB_ID, () -> {
-      storeMetadata(metadata);
-      storage.store().writeObject(key.format(), LogTail.encodeTail(sorted));
-      return key;
-    }, _ -> {
-      isUploading = false;
-      failingSinceNanos = Long.MAX_VALUE;
-inputs.forEach((log, input) -> {
-        if (uploadedOffsets.containsKey(log)) {
-          uploadedOffsets.putLast(log, input.throughOffset());
-        }
-      });
-    }, cause -> {
-      isUploading = false;
-      nextUploadNanos = host.getNowNanos() + INTERVAL_NANOS;
-      failingSinceNanos = Math.min(failingSinceNanos, host.getNowNanos());
-logFailure(cause);
-    });
+    host.getScheduler()
+        .submitTask(
+            WorkClass.STORE_REQUEST,
+            TaskExecutor.URGENT_JOB_ID,
+            () -> {
+              storeMetadata(metadata);
+              storage.store().writeObject(key.format(), LogTail.encodeTail(sorted));
+              return key;
+            },
+            _ -> {
+              isUploading = false;
+              failingSinceNanos = Long.MAX_VALUE;
+              inputs.forEach(
+                  (log, input) -> {
+                    if (uploadedOffsets.containsKey(log)) {
+                      uploadedOffsets.putLast(log, input.throughOffset());
+                    }
+                  });
+            },
+            cause -> {
+              isUploading = false;
+              nextUploadNanos = host.getNowNanos() + INTERVAL_NANOS;
+              failingSinceNanos = Math.min(failingSinceNanos, host.getNowNanos());
+              logFailure(cause);
+            });
   }
 }

@@ -10,10 +10,15 @@ import java.util.Set;
  * @param rebuild whether new versions replay all of their features, instead of reusing stored ones
  * @param timeMillis the cluster time, which new fields of existing streams record
  * @param oversizedGroupIds the groups that are known to have an oversized row
+ * @param force whether a retention may become shorter
  */
 public record ApplyOptions(
-    long maxReplayRate, boolean rebuild, long timeMillis, Set<Integer> oversizedGroupIds) {
+    long maxReplayRate,
+    boolean rebuild,
+    long timeMillis,
+    Set<Integer> oversizedGroupIds,
+    boolean force) {
   public ApplyOptions(long maxReplayRate, boolean rebuild, long timeMillis) {
-    this(maxReplayRate, rebuild, timeMillis, Set.of());
+    this(maxReplayRate, rebuild, timeMillis, Set.of(), false);
   }
 }

@@ -1,17 +1,18 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.core.expression.Suggestions;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
-import io.freshpipe.core.expression.Suggestions;
 import java.util.regex.Pattern;
+
 /** Parses the durations of the pipeline file and of a node's configuration. */
 public final class DurationParser {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,15}) ?(ms|s|m|h|d)");
   private static final long MAX_DURATION_DAYS = 36_500;
 
-private DurationParser() {}
+  private DurationParser() {}
 
-/** Throws {@link IllegalArgumentException} if {@code text} is invalid. */
+  /** Throws {@link IllegalArgumentException} if {@code text} is invalid. */
   public static long parseMillis(String text) {
     Matcher matcher = DURATION.matcher(text);
     if (!matcher.matches()) {
@@ -33,4 +34,5 @@ private DurationParser() {}
           "expected a duration from 1ms to " + MAX_DURATION_DAYS + "d, but found " + text);
     }
     return millis;
-  }}
+  }
+}

@@ -198,7 +198,9 @@ final class HistoryCheck {
    */
   static boolean canExcludeEvents(StreamSchema stream, long minEventTime) {
     return minEventTime > 0
-        && Math.abs(minEventTime - stream.firstHorizon()) > stream.computeHorizonMarginMillis();
+        && (stream.retentionGrowth() != null
+            || Math.abs(minEventTime - stream.firstHorizon())
+                > stream.computeHorizonMarginMillis());
   }
 
   private StreamSchema getStream(Feature feature) {

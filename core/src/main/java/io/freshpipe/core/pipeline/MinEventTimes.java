@@ -40,7 +40,7 @@ final class MinEventTimes {
     boolean couldKeepExpiredEvents =
         feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
             && original.findStream(stream.id()) != null;
-    long expiryTime = couldKeepExpiredEvents ? timeMillis - stream.retentionMillis() : 0;
+    long expiryTime = couldKeepExpiredEvents ? stream.computeExpiryTime(timeMillis) : 0;
     // Retention has kept what an existing feature needs, so an equivalent one inherits its time.
     return catalog.views().stream()
         .map(ViewEntry::definition)

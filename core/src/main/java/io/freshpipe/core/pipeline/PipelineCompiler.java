@@ -109,8 +109,7 @@ public final class PipelineCompiler {
 
   private void applyStream(YamlValue value) {
     Catalog catalog = buildCatalog();
-    StreamSchema stream =
-        new StreamCompiler(catalog, value, options.timeMillis(), diagnostics).compile();
+    StreamSchema stream = new StreamCompiler(catalog, value, options, diagnostics).compile();
     StreamSchema previous = catalog.findStream(stream.id());
     if (previous == null) {
       streams.add(stream);
@@ -123,6 +122,13 @@ public final class PipelineCompiler {
     streams.set(streams.indexOf(previous), stream);
     if (!stream.getTopic().equals(previous.getTopic())) {
       changes.add(TopicCompiler.describeTopic(stream));
+    }
+    if (stream.retentionMillis() != previous.retentionMillis()) {
+      changes.add(
+          "changed the retention of stream "
+              + stream.name()
+              + " to "
+              + formatDuration(stream.retentionMillis()));
     }
     if (stream.rejectsUnknownFields() != previous.rejectsUnknownFields()) {
       changes.add("changed on_unknown_field of stream " + stream.name());
@@ -225,12 +231,13 @@ public final class PipelineCompiler {
    * Release 0.1.0 stored a windowless {@code last(event_time)} with the retention as its window.
    */
   private boolean isBoundedLastEventTime(@Nullable Object stored, @Nullable Object applied) {
-    if (!(applied instanceof Feature feature)) {
+    if (!(applied instanceof Feature feature && stored instanceof Feature storedFeature)) {
       return false;
     }
     StreamSchema stream = Objects.requireNonNull(buildCatalog().findStream(feature.streamId()));
-    long windowMillis = stream.retentionMillis();
-    return ViewScopes.findRetainedField(feature, stream) == ViewScopes.RETAINED_EVENT_TIME
+    long windowMillis = storedFeature.windowMillis();
+    return stream.hasHadRetention(windowMillis)
+        && ViewScopes.findRetainedField(feature, stream) == ViewScopes.RETAINED_EVENT_TIME
         && new Feature(
                 "",
                 stream.id(),

@@ -28,6 +28,7 @@ final class StreamCompiler {
 
   private final Catalog catalog;
   private final Diagnostics diagnostics;
+  private final ApplyOptions options;
   private final String name;
   private final YamlValue.Section section;
   private final @Nullable StreamSchema existing;
@@ -46,7 +47,8 @@ final class StreamCompiler {
     REJECT_BATCH
   }
 
-  StreamCompiler(Catalog catalog, YamlValue stream, long timeMillis, Diagnostics diagnostics) {
+  StreamCompiler(Catalog catalog, YamlValue stream, ApplyOptions options, Diagnostics diagnostics) {
+    this.options = options;
     this.catalog = catalog;
     this.diagnostics = diagnostics;
     name = stream.getName();
@@ -63,7 +65,7 @@ final class StreamCompiler {
             "on_invalid",
             "on_unknown_field");
     existing = catalog.findStream(name);
-    fieldAddedTime = existing == null ? 0 : timeMillis;
+    fieldAddedTime = existing == null ? 0 : options.timeMillis();
     if (existing != null) {
       fields.addAll(existing.fields());
       keys.addAll(existing.keys());
@@ -96,24 +98,31 @@ final class StreamCompiler {
           .createError("event_id_field and event_time_field are both " + quoteText(eventIdField));
     }
     long retentionMillis =
-        readSetting(
-            "retention", YamlValue::readDurationMillis, StreamSchema::retentionMillis, null);
+        existing == null
+            ? section.getValue("retention").readDurationMillis()
+            : existing.retentionMillis();
     StreamTopic topic = mergeTopic();
-    return new StreamSchema(
-        existing == null ? catalog.nextStreamId() : existing.id(),
-        name,
-        retentionMillis,
-        List.copyOf(fields),
-        List.copyOf(keys),
-        eventIdField,
-        eventTimeField,
-        List.copyOf(sources),
-        readRejectsInvalidBatch(),
-        existing == null ? 0 : existing.retentionHorizon(),
-        existing == null ? 0 : existing.firstHorizon(),
-        topic.equals(StreamTopic.NONE) ? null : topic,
-        existing == null ? LegacyOrder.NONE : existing.legacyOrder(),
-        readRejectsUnknownFields());
+    StreamSchema stream =
+        new StreamSchema(
+            existing == null ? catalog.nextStreamId() : existing.id(),
+            name,
+            retentionMillis,
+            List.copyOf(fields),
+            List.copyOf(keys),
+            eventIdField,
+            eventTimeField,
+            List.copyOf(sources),
+            readRejectsInvalidBatch(),
+            existing == null ? 0 : existing.retentionHorizon(),
+            existing == null ? 0 : existing.firstHorizon(),
+            topic.equals(StreamTopic.NONE) ? null : topic,
+            existing == null ? LegacyOrder.NONE : existing.legacyOrder(),
+            readRejectsUnknownFields(),
+            existing == null ? null : existing.retentionGrowth());
+    YamlValue retention = section.findValue("retention");
+    return retention == null
+        ? stream
+        : RetentionChange.applyRetention(stream, retention, catalog, options);
   }
 
   /** Returns the stream's topic, and makes it one of the sources. */
@@ -146,17 +155,12 @@ final class StreamCompiler {
             == InvalidRecordPolicy.REJECT_BATCH;
   }
 
-  /** Reads a setting that cannot change. A new stream requires it if there is no default. */
+  /** Reads a setting that cannot change. */
   private <T> T readSetting(
-      String key,
-      Function<YamlValue, T> reader,
-      Function<StreamSchema, T> getter,
-      @Nullable T defaultValue) {
+      String key, Function<YamlValue, T> reader, Function<StreamSchema, T> getter, T defaultValue) {
     YamlValue value = section.findValue(key);
     if (existing == null) {
-      return value == null && defaultValue != null
-          ? defaultValue
-          : reader.apply(section.getValue(key));
+      return value == null ? defaultValue : reader.apply(value);
     }
     T current = getter.apply(existing);
     if (value != null && !reader.apply(value).equals(current)) {
@@ -164,7 +168,7 @@ final class StreamCompiler {
           "the "
               + key
               + " of an existing stream cannot change from "
-              + (current instanceof Long millis ? PipelineCompiler.formatDuration(millis) : current)
+              + current
               + "; define a new stream");
     }
     return current;

@@ -18,6 +18,7 @@ import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.catalog.ViewEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Checks one view of a pipeline file against the streams, and resolves its defaults. */
 final class ViewCompiler {
@@ -144,7 +146,7 @@ final class ViewCompiler {
         where == null
             && analysis != null
             && analysis.plainInputIndex() != CompiledExpression.NO_INPUT;
-    long windowMillis = resolveWindow(feature, function, stream, isPlainField);
+    long windowMillis = resolveWindow(name, feature, function, stream, isPlainField);
     features.add(
         new Feature(
             name,
@@ -166,7 +168,26 @@ final class ViewCompiler {
     resultTypes.add(resultType);
   }
 
-  private static long resolveWindow(
+  /** Returns the stream's retention, or the one with which this version was first applied. */
+  private long findRetentionWindow(String featureName, StreamSchema stream) {
+    if (stream.retentionGrowth() == null) {
+      return stream.retentionMillis();
+    }
+    ViewEntry existing =
+        catalog.findView(
+            section.value().getName(),
+            section.getValue("version").readPositiveInt(Integer.MAX_VALUE));
+    return Stream.ofNullable(existing)
+        .flatMap(view -> view.definition().features().stream())
+        .filter(stored -> stored.name().equals(featureName))
+        .mapToLong(ViewDefinition.Feature::windowMillis)
+        .filter(stream::hasHadRetention)
+        .findFirst()
+        .orElse(stream.retentionMillis());
+  }
+
+  private long resolveWindow(
+      String featureName,
       YamlValue.Section feature,
       FeatureFunction function,
       StreamSchema stream,
@@ -178,7 +199,9 @@ final class ViewCompiler {
             .value()
             .createError("'window' is required; only the function last may omit it");
       }
-      return isPlainField ? ViewDefinition.UNBOUNDED_WINDOW : stream.retentionMillis();
+      return isPlainField
+          ? ViewDefinition.UNBOUNDED_WINDOW
+          : findRetentionWindow(featureName, stream);
     }
     long windowMillis = window.readDurationMillis();
     if (windowMillis > stream.retentionMillis()) {

@@ -9,9 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
@@ -123,7 +121,14 @@ final class YamlValue {
     return (int) value;
   }
 
-long readDurationMillis() { String text = readText(); try { return DurationParser.parseMillis(text); } catch (IllegalArgumentException e) { throw createError(String.valueOf(e.getMessage())); } }
+  long readDurationMillis() {
+    String text = readText();
+    try {
+      return DurationParser.parseMillis(text);
+    } catch (IllegalArgumentException e) {
+      throw createError(String.valueOf(e.getMessage()));
+    }
+  }
 
   <E extends Enum<E>> E readEnum(String kind, E[] constants) {
     String text = readText();

@@ -22,8 +22,8 @@ public record LogEntry(long index, long term, Kind kind, byte[] payload) {
     MEMBERSHIP(2),
     /** The start of a history id in a partition's log. */
     START(3),
-/** An object that joins a partition's manifest. */
-OBJECT(4);
+    /** An object that joins a partition's manifest. */
+    OBJECT(4);
 
     private final int code;
 

@@ -56,7 +56,9 @@ public enum HeapShare {
     upperLimitBytes = upperLimitMib << 20;
   }
 
-  /** The tasks of {@code LIVE}, {@code REPAIR}, {@code REPLAY_COPY} and the store reserve no heap. */
+  /**
+   * The tasks of {@code LIVE}, {@code REPAIR}, {@code REPLAY_COPY} and the store reserve no heap.
+   */
   public static HeapShare selectForTasks(WorkClass workClass) {
     return switch (workClass) {
       case LIVE, ROW_LOAD -> ROW_LOADS;

@@ -1,9 +1,9 @@
 package io.freshpipe.core.runtime;
 
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything through which a node reaches the outside. Production and the simulator each supply
@@ -23,7 +23,8 @@ public record NodeRuntime(
     FileStore files,
     RemoteFiles remoteFiles,
     Consumer<WorkClass> workerWakeup,
-    ParallelRunner stageRunner, @Nullable ObjectStorage objectStorage) {
+    ParallelRunner stageRunner,
+    @Nullable ObjectStorage objectStorage) {
   /** Creates a runtime whose event loop runs all stages by itself, with no object store. */
   public NodeRuntime(
       NodeClock clock,
@@ -43,6 +44,7 @@ public record NodeRuntime(
         files,
         remoteFiles,
         workerWakeup,
-        ParallelRunner.SEQUENTIAL, null);
+        ParallelRunner.SEQUENTIAL,
+        null);
   }
 }

@@ -2,15 +2,19 @@ package io.freshpipe.core.runtime;
 
 import java.io.IOException;
 import java.util.List;
+
 /**
- * Immutable objects that all nodes share. Keys are relative, with {@code /} as the separator. Methods block, with a timeout, so only background tasks call them. A call that fails may still take effect. Reads and listings reflect every completed change. Thread-safe.
+ * Immutable objects that all nodes share. Keys are relative, with {@code /} as the separator.
+ * Methods block, with a timeout, so only background tasks call them. A call that fails may still
+ * take effect. Reads and listings reflect every completed change. Thread-safe.
  */
 public interface ObjectStore {
   /** Returns the objects under {@code directory}, at any depth, in no particular order. */
   List<FileStore.FileInfo> listObjects(String directory) throws IOException;
 
   /**
-   * Returns the bytes from {@code position} on: {@code maxLength} of them, or fewer if the object ends before.
+   * Returns the bytes from {@code position} on: {@code maxLength} of them, or fewer if the object
+   * ends before.
    *
    * @throws MissingObjectException if there is no such object
    */

@@ -18,8 +18,10 @@ public enum WorkClass {
   REPLAY_COPY,
   /** Replay and backfill, which run only on slack. */
   REPLAY,
-/** A request to the object store for which a write, a replica or a backup waits. Needs no permit. */
-STORE_REQUEST,
-/** Uploads, evictions and the collection of objects. It has a guaranteed minimum byte rate. */
-STORE_TRANSFER
+  /**
+   * A request to the object store for which a write, a replica or a backup waits. Needs no permit.
+   */
+  STORE_REQUEST,
+  /** Uploads, evictions and the collection of objects. It has a guaranteed minimum byte rate. */
+  STORE_TRANSFER
 }

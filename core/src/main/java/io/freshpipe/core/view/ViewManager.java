@@ -300,11 +300,13 @@ public final class ViewManager {
   }
 
   /** Returns the lowest base offset of a partition's {@code READY} groups. */
-public long getMinBaseOffset(int partition) {
-return views.values().stream().mapToLong(view -> getReplica(view, partition).getRequiredBaseOffset()).reduce(isMigrationPending ? 0 : Long.MAX_VALUE, Math::min);
-}
+  public long getMinBaseOffset(int partition) {
+    return views.values().stream()
+        .mapToLong(view -> getReplica(view, partition).getRequiredBaseOffset())
+        .reduce(isMigrationPending ? 0 : Long.MAX_VALUE, Math::min);
+  }
 
-/** Returns a repeatable task that deletes a partition's bases beyond {@code afterOffset}. */
+  /** Returns a repeatable task that deletes a partition's bases beyond {@code afterOffset}. */
   public SlicedTask<?> createBaseDeletion(int partition, long afterOffset) {
     return getDirectory(partition).createDeletion(file -> file.offset() > afterOffset);
   }

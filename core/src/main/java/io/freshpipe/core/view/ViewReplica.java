@@ -162,12 +162,14 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   /** Returns the offset after which a restart must fold history before it serves. */
-long getRequiredBaseOffset() {
-if (!job.isRequired()) { return Long.MAX_VALUE; }
-return state instanceof Live live ? live.rows().getBase().getOffset() : 0;
-}
+  long getRequiredBaseOffset() {
+    if (!job.isRequired()) {
+      return Long.MAX_VALUE;
+    }
+    return state instanceof Live live ? live.rows().getBase().getOffset() : 0;
+  }
 
-boolean isLocating() {
+  boolean isLocating() {
     return state instanceof Locating;
   }
 

@@ -1,8 +1,9 @@
 package io.freshpipe.core.history;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import io.freshpipe.core.runtime.FileStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
 /** Tells the stubs on a simulated disk from whole segments. */
 public final class StubInspector {
   private StubInspector() {}
@@ -10,7 +11,10 @@ public final class StubInspector {
   /** Returns how many offsets of a partition have their records only in the store. */
   public static long countEvictedOffsets(FileStore files, int partition) {
     try {
-      return OfflineHistory.listRanges(files, partition).stream().filter(range -> range.getSegment().isStub()).mapToLong(range -> range.getLastOffset() - range.getFirstOffset() + 1).sum();
+      return OfflineHistory.listRanges(files, partition).stream()
+          .filter(range -> range.getSegment().isStub())
+          .mapToLong(range -> range.getLastOffset() - range.getFirstOffset() + 1)
+          .sum();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

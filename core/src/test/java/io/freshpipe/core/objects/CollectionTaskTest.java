@@ -1,15 +1,17 @@
 package io.freshpipe.core.objects;
 
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshpipe.core.runtime.FileStore;
-import java.util.Set;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.ClusterHistory;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.freshpipe.protocol.message.HistoryId;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
 class CollectionTaskTest {
   private static final HistoryId OWN_ID = new HistoryId(5, 1);
   private static final HistoryId OTHER_ID = new HistoryId(5, 2);
@@ -39,7 +41,12 @@ class CollectionTaskTest {
   @Test
   void keepsTailUntilManifestsOfAllItsPartitionsHaveItsRecords() throws IOException {
     ObjectKey key = new ObjectKey(ObjectKey.Kind.TAILS, 0, OWN_ID, 1, 1, 0);
-    store.writeObject(key.format(), LogTail.encodeTail(List.of(new LogTail.Input(0, 0, 0, 1, List.of()), new LogTail.Input(1, 0, 2, 1, List.of()))));
+    store.writeObject(
+        key.format(),
+        LogTail.encodeTail(
+            List.of(
+                new LogTail.Input(0, 0, 0, 1, List.of()),
+                new LogTail.Input(1, 0, 2, 1, List.of()))));
     storeManifest(OWN_ID, 1, 1);
     storeManifest(OTHER_ID, 1, 2);
     assertThat(collectAndList("tails")).containsExactly(key.format());
@@ -61,8 +68,10 @@ class CollectionTaskTest {
     return object;
   }
 
-  private ObjectKey storeManifest(HistoryId owner, int partition, long lastOffset) throws IOException {
-    ObjectKey key = new ObjectKey(ObjectKey.Kind.MANIFESTS, partition, owner, TERM, lastOffset, lastOffset);
+  private ObjectKey storeManifest(HistoryId owner, int partition, long lastOffset)
+      throws IOException {
+    ObjectKey key =
+        new ObjectKey(ObjectKey.Kind.MANIFESTS, partition, owner, TERM, lastOffset, lastOffset);
     ObjectManifest.EMPTY.writeObject(store, key);
     return key;
   }
@@ -71,7 +80,15 @@ class CollectionTaskTest {
     ObjectKey ownKey = storeManifest(OWN_ID, 0, 0);
     Set<ObjectKey> expiredKeys = Set.of();
     for (int pass = 0; pass < 2; pass++) {
-      expiredKeys = SlicedTask.runToCompletion(new CollectionTask(store, ownKey, ObjectManifest.EMPTY, ClusterHistory.INITIAL.withId(OWN_ID, false), expiredKeys)).unusedKeys();
+      expiredKeys =
+          SlicedTask.runToCompletion(
+                  new CollectionTask(
+                      store,
+                      ownKey,
+                      ObjectManifest.EMPTY,
+                      ClusterHistory.INITIAL.withId(OWN_ID, false),
+                      expiredKeys))
+              .unusedKeys();
     }
     return store.listObjects(directory).stream().map(FileStore.FileInfo::name).toList();
   }

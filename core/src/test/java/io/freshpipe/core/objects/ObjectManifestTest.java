@@ -1,11 +1,13 @@
 package io.freshpipe.core.objects;
 
-import org.junit.jupiter.api.Test;
-import java.util.Comparator;
-import io.freshpipe.protocol.message.HistoryId;
-import java.util.SplittableRandom;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.protocol.message.HistoryId;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
 class ObjectManifestTest {
   private static final int MAX_OFFSET = 60;
 
@@ -16,14 +18,17 @@ class ObjectManifestTest {
     for (int sequence = 0; sequence < 20_000; sequence++) {
       long firstOffset = random.nextLong(1, Math.min(MAX_OFFSET, manifest.getLastOffset() + 2));
       long lastOffset = firstOffset + random.nextInt(12);
-      if (lastOffset <= manifest.getLastOffset() && manifest.findReplaced(firstOffset, lastOffset).isEmpty()) {
+      if (lastOffset <= manifest.getLastOffset()
+          && manifest.findReplaced(firstOffset, lastOffset).isEmpty()) {
         continue;
       }
       long expectedCount = Math.max(lastOffset, manifest.getLastOffset());
-      StoredObject added = new StoredObject(HistoryId.INITIAL, 1, sequence, firstOffset, lastOffset, 1, 0, 0);
+      StoredObject added =
+          new StoredObject(HistoryId.INITIAL, 1, sequence, firstOffset, lastOffset, 1, 0, 0);
       manifest = manifest.withObject(added);
       assertThat(manifest.containsObject(added)).isTrue();
-      assertThat(manifest.objects()).isSortedAccordingTo(Comparator.comparingLong(StoredObject::lastOffset));
+      assertThat(manifest.objects())
+          .isSortedAccordingTo(Comparator.comparingLong(StoredObject::lastOffset));
       assertThat(countOffsetsWithout(manifest, null)).isEqualTo(expectedCount);
       for (StoredObject object : manifest.objects()) {
         assertThat(countOffsetsWithout(manifest, object)).isLessThan(expectedCount);
@@ -33,7 +38,9 @@ class ObjectManifestTest {
 
   private static long countOffsetsWithout(ObjectManifest manifest, StoredObject omitted) {
     BitSet offsets = new BitSet();
-    manifest.objects().stream().filter(object -> !object.equals(omitted)).forEach(object -> offsets.set((int) object.firstOffset(), (int) object.lastOffset() + 1));
+    manifest.objects().stream()
+        .filter(object -> !object.equals(omitted))
+        .forEach(object -> offsets.set((int) object.firstOffset(), (int) object.lastOffset() + 1));
     return offsets.cardinality();
   }
 }

@@ -162,7 +162,7 @@ class PipelineCompilerTest {
           """
       retention: 30d | retension: 30d | 3 | did you mean 'retention'?
       retention: 30d | retention: 30 | 3 | expected an integer and a unit
-      retention: 30d | retention: 31d | 3 | cannot change from 30d
+      retention: 30d | retention: 1s | 3 | drop that version first
       amount: long | amount: double | 4 | cannot change from long
       amount: long | Amount: long | 4 | only by case
       amount: long | event_time: long | 4 | predefined

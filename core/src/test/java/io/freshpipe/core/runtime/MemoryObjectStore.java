@@ -1,15 +1,18 @@
 package io.freshpipe.core.runtime;
 
-import java.nio.file.NoSuchFileException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
+
 /** An {@link ObjectStore} on the heap, with no faults. */
 public class MemoryObjectStore implements ObjectStore {
   public final MemoryFileStore files = new MemoryFileStore();
 
   @Override
   public List<FileStore.FileInfo> listObjects(String directory) {
-    return files.listAllFiles().stream().filter(file -> file.name().startsWith(directory + "/")).toList();
+    return files.listAllFiles().stream()
+        .filter(file -> file.name().startsWith(directory + "/"))
+        .toList();
   }
 
   @Override

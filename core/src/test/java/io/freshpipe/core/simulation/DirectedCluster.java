@@ -61,10 +61,10 @@ final class DirectedCluster implements AutoCloseable {
 
   DirectedCluster(SimulatedCluster.Shape shape, IntUnaryOperator machineNumbers) {
     this(new SimulatedCluster(new SplittableRandom(1), shape, machineNumbers));
-}
+  }
 
-DirectedCluster(SimulatedCluster cluster) {
-this.cluster = cluster;
+  DirectedCluster(SimulatedCluster cluster) {
+    this.cluster = cluster;
     timeline = cluster.getTimeline();
     timeline.runFor(3 * SECOND);
   }

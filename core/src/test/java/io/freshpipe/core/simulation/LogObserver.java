@@ -1,17 +1,17 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.protocol.ByteReader;
-import io.freshpipe.core.objects.StoredObject;
-import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.IndexCopy;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.node.ReplicaInspector;
+import io.freshpipe.core.objects.ObjectManifest;
+import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.LogPosition;
 import io.freshpipe.core.raft.Membership;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,7 +54,7 @@ final class LogObserver {
     final Map<LogPosition, Long> acceptedNanos = new HashMap<>();
     final Map<Long, LogEntry> committedEntries = new HashMap<>();
     final List<TrueRecord> records = new ArrayList<>();
-ObjectManifest manifest = ObjectManifest.EMPTY;
+    ObjectManifest manifest = ObjectManifest.EMPTY;
 
     /** The nodes whose log has held each membership. */
     final Map<Membership, Set<Integer>> holderIdsByMembership = new HashMap<>();
@@ -110,9 +110,11 @@ ObjectManifest manifest = ObjectManifest.EMPTY;
     return getTruth(partition).records;
   }
 
-  ObjectManifest getManifest(int partition) { return getTruth(partition).manifest; }
+  ObjectManifest getManifest(int partition) {
+    return getTruth(partition).manifest;
+  }
 
-long getCommitIndex(int groupId) {
+  long getCommitIndex(int groupId) {
     return getTruth(groupId).committedEntries.size() + 1L;
   }
 
@@ -292,9 +294,10 @@ long getCommitIndex(int groupId) {
               + first.term());
     }
     if (first == null && entry.kind() == LogEntry.Kind.OBJECT) {
-truth.manifest = truth.manifest.withObject(StoredObject.readFrom(new ByteReader(entry.payload())));
-}
-if (first == null && entry.kind() == LogEntry.Kind.DATA && group.getGroupId() >= 0) {
+      truth.manifest =
+          truth.manifest.withObject(StoredObject.readFrom(new ByteReader(entry.payload())));
+    }
+    if (first == null && entry.kind() == LogEntry.Kind.DATA && group.getGroupId() >= 0) {
       RecordBatch batch = RecordBatch.decode(entry.payload());
       long acceptedNanos = truth.acceptedNanos.get(new LogPosition(entry.term(), entry.index()));
       truth.records.addAll(TrueRecord.decodeBatch(batch, truth.records.size() + 1L, acceptedNanos));

@@ -1,35 +1,39 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.objects.StoredObject;
-import io.freshpipe.core.control.AdminCommand;
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.backup.RestorePoint;
-import io.freshpipe.client.WriteResult;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import java.util.HashMap;
-import io.freshpipe.core.control.AdminResult;
-import java.util.Map;
-import java.time.Duration;
-import java.util.List;
 import io.freshpipe.core.backup.StoredLog;
-import java.io.IOException;
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.history.StubInspector;
+import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.Partitioner;
-import io.freshpipe.client.WriteOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.freshpipe.core.simulation.Timeline.SECOND;
-import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.api.Test;
+
 /** Old history moves to the object store, whose faults cost only background work. */
 class ObjectStoreTest {
   private StoreFixture fixture;
 
   @AfterEach
-  void closeCluster() { fixture.close(); }
+  void closeCluster() {
+    fixture.close();
+  }
 
   @Test
   void outageDelaysOnlyReplaysAndOldDuplicates() {
@@ -52,13 +56,21 @@ class ObjectStoreTest {
     // The filters on the disk show that this late event is new.
     Map<String, Object> lateEvent = new HashMap<>(oldEvent);
     lateEvent.putAll(Map.of("event_id", "late", "card", "other"));
-    assertThat(fixture.test.writeEvents(fixture.client, "payments", List.of(lateEvent))).allMatch(WriteResult::isAcknowledged);
-    List<WriteResult> results = fixture.test.startWrite(fixture.client, "payments", List.of(oldEvent, fixture.createEvent(findOtherCard())), WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(3)));
+    assertThat(fixture.test.writeEvents(fixture.client, "payments", List.of(lateEvent)))
+        .allMatch(WriteResult::isAcknowledged);
+    List<WriteResult> results =
+        fixture.test.startWrite(
+            fixture.client,
+            "payments",
+            List.of(oldEvent, fixture.createEvent(findOtherCard())),
+            WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(3)));
     fixture.runSeconds(4);
     assertThat(results).extracting(WriteResult::isAcknowledged).containsExactly(false, true);
 
     fixture.store.setErrorProbability(0);
-    assertThat(fixture.test.writeEvents(fixture.client, "payments", List.of(oldEvent))).extracting(WriteResult::status).containsExactly(WriteStatus.DUPLICATE);
+    assertThat(fixture.test.writeEvents(fixture.client, "payments", List.of(oldEvent)))
+        .extracting(WriteResult::status)
+        .containsExactly(WriteStatus.DUPLICATE);
     fixture.test.waitUntilReady("totals", 2);
     fixture.assertTotals(2, 70);
   }
@@ -68,9 +80,14 @@ class ObjectStoreTest {
     startCluster(false);
     Map<String, Object> oldEvent = fixture.writeEvents(30).getFirst();
     fixture.runSeconds(200);
-    fixture.test.cluster.getMachines().forEach(machine -> machine.getProcess().setWorkersStalled(WorkClass.STORE_REQUEST, true));
+    fixture
+        .test
+        .cluster
+        .getMachines()
+        .forEach(machine -> machine.getProcess().setWorkersStalled(WorkClass.STORE_REQUEST, true));
 
-    List<WriteResult> results = fixture.test.startWrite(fixture.test.connectClient(), "payments", List.of(oldEvent));
+    List<WriteResult> results =
+        fixture.test.startWrite(fixture.test.connectClient(), "payments", List.of(oldEvent));
     fixture.writeEvents(10);
 
     assertThat(results).isEmpty();
@@ -80,26 +97,38 @@ class ObjectStoreTest {
   void restartNeedsNoStore() {
     startCluster(true);
     fixture.writeEvents(30);
-// The recent ids have expired, but no base has the events yet.
-fixture.runSeconds(140);
-assertRestartsWithoutStore(30);
-}
+    // The recent ids have expired, but no base has the events yet.
+    fixture.runSeconds(140);
+    assertRestartsWithoutStore(30);
+  }
 
-@Test
-void recentIdsLoadWithoutTheStore() {
-startCluster(true);
-// So many updates are merged into bases at once.
-fixture.writeEvents(600);
-assertRestartsWithoutStore(600);
-}
+  @Test
+  void recentIdsLoadWithoutTheStore() {
+    startCluster(true);
+    // So many updates are merged into bases at once.
+    fixture.writeEvents(600);
+    assertRestartsWithoutStore(600);
+  }
 
-private void assertRestartsWithoutStore(long expectedCount) {
-      fixture.store.setErrorProbability(1);
-      fixture.test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
-      fixture.test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
-      fixture.waitUntilHealthy();
-      fixture.assertTotals(1, expectedCount);
-assertThat(fixture.findLeader().getNode().collectMetrics().partitions().getFirst().objects().storedBytes()).isEqualTo(fixture.test.cluster.getObserver().getManifest(0).objects().stream().mapToLong(StoredObject::sizeBytes).sum());
+  private void assertRestartsWithoutStore(long expectedCount) {
+    fixture.store.setErrorProbability(1);
+    fixture.test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    fixture.test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    fixture.waitUntilHealthy();
+    fixture.assertTotals(1, expectedCount);
+    assertThat(
+            fixture
+                .findLeader()
+                .getNode()
+                .collectMetrics()
+                .partitions()
+                .getFirst()
+                .objects()
+                .storedBytes())
+        .isEqualTo(
+            fixture.test.cluster.getObserver().getManifest(0).objects().stream()
+                .mapToLong(StoredObject::sizeBytes)
+                .sum());
   }
 
   @Test
@@ -131,7 +160,8 @@ assertThat(fixture.findLeader().getNode().collectMetrics().partitions().getFirst
     fixture.store.objects.files.deletePath("");
     fixture.runSeconds(10);
 
-    RestorePoint point = new SlowStore(fixture.store, () -> {}).openRepository().readRestorePoint("latest");
+    RestorePoint point =
+        new SlowStore(fixture.store, () -> {}).openRepository().readRestorePoint("latest");
     assertThat(point.logs()).extracting(StoredLog::getLastOffset).containsOnly(60L);
     assertThat(fixture.store.hasOnlyCommittedSegments()).isTrue();
   }
@@ -145,13 +175,15 @@ assertThat(fixture.findLeader().getNode().collectMetrics().partitions().getFirst
     List<String> keys = fixture.store.listSegmentKeys();
 
     fixture.test.runCommand(1, new AdminCommand.DropView("totals"));
-    assertThat(fixture.test.runCommand(1, new AdminCommand.DropStream("payments")).status()).isEqualTo(AdminResult.Status.OK);
+    assertThat(fixture.test.runCommand(1, new AdminCommand.DropStream("payments")).status())
+        .isEqualTo(AdminResult.Status.OK);
     fixture.runSeconds(200);
 
     assertThat(fixture.store.listSegmentKeys()).doesNotContainAnyElementsOf(keys);
     assertThat(fixture.store.hasOnlyCommittedSegments()).isTrue();
     for (SimulatedMachine machine : fixture.test.cluster.getMachines()) {
-      assertThat(machine.getProcess().getNode().collectMetrics().partitions()).allMatch(partition -> partition.historyRecordCount() == 0);
+      assertThat(machine.getProcess().getNode().collectMetrics().partitions())
+          .allMatch(partition -> partition.historyRecordCount() == 0);
     }
   }
 
@@ -160,7 +192,12 @@ assertThat(fixture.findLeader().getNode().collectMetrics().partitions().getFirst
     startCluster(false);
     SimulatedProcess first = fixture.findLeader();
     fixture.writeEvents(1);
-    assertThat(fixture.test.timeline.runUntil(() -> !fixture.store.objects.listObjects("segments/0").isEmpty(), 60 * SECOND, 50_000)).isTrue();
+    assertThat(
+            fixture.test.timeline.runUntil(
+                () -> !fixture.store.objects.listObjects("segments/0").isEmpty(),
+                60 * SECOND,
+                50_000))
+        .isTrue();
     String key = fixture.store.objects.listObjects("segments/0").getFirst().name();
     fixture.test.timeline.runUntil(() -> fixture.store.hasBeenRead(key), SECOND, 10_000);
     first.setWorkersStalled(WorkClass.STORE_TRANSFER, true);
@@ -168,12 +205,15 @@ assertThat(fixture.findLeader().getNode().collectMetrics().partitions().getFirst
     fixture.test.waitUntil(() -> !fixture.store.listSegmentKeys().contains(key));
     fixture.test.restoreLinks();
     fixture.runSeconds(1);
-    assertThat(fixture.test.timeline.runUntil(() -> first.equals(fixture.findLeader()), 120 * SECOND)).isTrue();
+    assertThat(
+            fixture.test.timeline.runUntil(() -> first.equals(fixture.findLeader()), 120 * SECOND))
+        .isTrue();
 
     first.setWorkersStalled(WorkClass.STORE_TRANSFER, false);
     fixture.test.timeline.runFor(50 * MILLISECOND);
 
-    assertThat(fixture.test.cluster.getObserver().getManifest(0).objects()).noneMatch(object -> object.formatKey(0).equals(key));
+    assertThat(fixture.test.cluster.getObserver().getManifest(0).objects())
+        .noneMatch(object -> object.formatKey(0).equals(key));
   }
 
   private void startCluster(boolean keepsRestartInput) {
@@ -192,6 +232,10 @@ assertThat(fixture.findLeader().getNode().collectMetrics().partitions().getFirst
   }
 
   private static String findOtherCard() {
-    return IntStream.range(0, 100).mapToObj(index -> "other-" + index).filter(key -> Partitioner.computePartition(1, key.getBytes(UTF_8), 2) == 0).findFirst().orElseThrow();
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "other-" + index)
+        .filter(key -> Partitioner.computePartition(1, key.getBytes(UTF_8), 2) == 0)
+        .findFirst()
+        .orElseThrow();
   }
 }

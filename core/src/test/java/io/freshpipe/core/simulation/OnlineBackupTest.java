@@ -1,25 +1,27 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.client.WriteStatus;
-import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.backup.BackupRepository;
-import org.junit.jupiter.api.Test;
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.topic.TopicPosition;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import java.io.IOException;
-import io.freshpipe.core.runtime.WorkClass;
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.topic.TopicKey;
-import io.freshpipe.core.backup.UploadHistory;
-import io.freshpipe.core.control.TopicStoreService;
-import io.freshpipe.core.topic.TopicState;
-import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.backup.BackupRepository;
+import io.freshpipe.core.backup.UploadHistory;
+import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.topic.TopicPosition;
+import io.freshpipe.core.topic.TopicState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
 /** Backups of a running cluster, restored onto other nodes that share the original's store. */
 class OnlineBackupTest {
   private final ObjectStorage storage = StoreFixture.createStorage(false);
@@ -29,7 +31,9 @@ class OnlineBackupTest {
   private final List<StoreFixture> clusters = new ArrayList<>(List.of(original));
 
   @AfterEach
-  void closeClusters() { clusters.forEach(StoreFixture::close); }
+  void closeClusters() {
+    clusters.forEach(StoreFixture::close);
+  }
 
   @Test
   void backupOutlivesTheObjectsThatTheOriginalReplaces() throws IOException {
@@ -41,11 +45,20 @@ class OnlineBackupTest {
     StoreFixture copy = restoreCluster(id, 5);
 
     copy.assertTotals(1, 150);
-    assertThat(copy.test.writeEvents(copy.client, "payments", events)).extracting(WriteResult::status).containsOnly(WriteStatus.DUPLICATE);
-    assertThat(copy.test.cluster.getNewestMetadata().history().isValid(original.test.getHistoryId())).isFalse();
+    assertThat(copy.test.writeEvents(copy.client, "payments", events))
+        .extracting(WriteResult::status)
+        .containsOnly(WriteStatus.DUPLICATE);
+    assertThat(
+            copy.test.cluster.getNewestMetadata().history().isValid(original.test.getHistoryId()))
+        .isFalse();
     List<TopicStoreService.Result> results = new ArrayList<>();
     SimulatedProcess process = copy.getMachine(1).getProcess();
-    process.runOnLoop(() -> process.getNode().getTopicStore().submitCommand(new TopicCommand.Load(topic.key()), results::add));
+    process.runOnLoop(
+        () ->
+            process
+                .getNode()
+                .getTopicStore()
+                .submitCommand(new TopicCommand.Load(topic.key()), results::add));
     copy.runSeconds(1);
     assertThat(results).extracting(TopicStoreService.Result::state).containsExactly(topic);
   }
@@ -63,7 +76,8 @@ class OnlineBackupTest {
     replaceObjects(original);
     secondCopy.assertReplayedTotals(2, 150);
 
-    assertThatThrownBy(() -> deleteBackup(formatLatestId(original))).hasMessageContaining("own history");
+    assertThatThrownBy(() -> deleteBackup(formatLatestId(original)))
+        .hasMessageContaining("own history");
     deleteBackup(formatLatestId(firstCopy));
     deleteBackup(formatLatestId(secondCopy));
     original.test.waitUntil(original.store::hasOnlyCommittedSegments);
@@ -74,14 +88,18 @@ class OnlineBackupTest {
     original.writeEvents(150);
     original.runSeconds(3);
     boolean[] isReplaced = {false};
-    SlowStore slowStore = new SlowStore(storage.store(), () -> {
-      if (!isReplaced[0] && !original.store.objects.listObjects("tail_pins").isEmpty()) {
-        isReplaced[0] = true;
-        replaceObjects(original);
-      }
-    });
+    SlowStore slowStore =
+        new SlowStore(
+            storage.store(),
+            () -> {
+              if (!isReplaced[0] && !original.store.objects.listObjects("tail_pins").isEmpty()) {
+                isReplaced[0] = true;
+                replaceObjects(original);
+              }
+            });
 
-    restoreCluster(slowStore.tryBackup(original.test.cluster, List.of(), 1), 3).assertTotals(1, 180);
+    restoreCluster(slowStore.tryBackup(original.test.cluster, List.of(), 1), 3)
+        .assertTotals(1, 180);
   }
 
   @Test
@@ -92,7 +110,10 @@ class OnlineBackupTest {
     original.waitUntilHealthy();
     original.assertReplayedTotals(2, 50);
     original.writeEvents(50);
-    assertThat(original.test.timeline.getWallMillis() - repository.readRestorePoint("latest").completeTime()).isBetween(0L, 2000L);
+    assertThat(
+            original.test.timeline.getWallMillis()
+                - repository.readRestorePoint("latest").completeTime())
+        .isBetween(0L, 2000L);
 
     StoreFixture copy = restoreCluster("latest", 4);
     long restoredCount = copy.readTotal(2, StoreFixture.CARDS.getFirst());
@@ -101,17 +122,20 @@ class OnlineBackupTest {
     copy.runSeconds(2);
     storePositions(original, 1, 1000);
     storePositions(copy, 1, 2000);
-    assertThat(repository.readRestorePoint("latest").logs().getFirst().getLastOffset()).isEqualTo(restoredCount + 5);
+    assertThat(repository.readRestorePoint("latest").logs().getFirst().getLastOffset())
+        .isEqualTo(restoredCount + 5);
 
     // The copy was only a rehearsal.
     storePositions(original, 1, 3000);
-    assertThatThrownBy(() -> repository.readRestorePoint("latest")).hasMessageContainingAll(formatLatestId(original), formatLatestId(copy));
+    assertThatThrownBy(() -> repository.readRestorePoint("latest"))
+        .hasMessageContainingAll(formatLatestId(original), formatLatestId(copy));
   }
 
   @Test
   void latestHasNoTopicPositionBeyondItsLogs() throws IOException {
     storePositions(original, 10, original.test.timeline.getWallMillis());
-    assertThat(repository.readRestorePoint("latest").topics().getFirst().getPosition(0).offset()).isEqualTo(3);
+    assertThat(repository.readRestorePoint("latest").topics().getFirst().getPosition(0).offset())
+        .isEqualTo(3);
     original.runSeconds(10);
     original.findLeader().setWorkersStalled(WorkClass.STORE_REQUEST, true);
     original.writeEvents(1);
@@ -138,7 +162,8 @@ class OnlineBackupTest {
   }
 
   private StoreFixture restoreCluster(String id, int nodeCount) throws IOException {
-    clusters.add(new StoreFixture(clusters.size() + 1, nodeCount, storage, repository.readRestorePoint(id)));
+    clusters.add(
+        new StoreFixture(clusters.size() + 1, nodeCount, storage, repository.readRestorePoint(id)));
     clusters.getLast().runSeconds(5);
     return clusters.getLast();
   }
@@ -147,12 +172,22 @@ class OnlineBackupTest {
     repository.deleteBackup(id, original.test.cluster.getNewestMetadata().history());
   }
 
-  private void storePositions(StoreFixture cluster, long offset, long timeMillis) throws IOException {
-    UploadHistory.writePositions(store, cluster.test.cluster.getNewestMetadata().history(), List.of(createTopic(offset)), timeMillis);
+  private void storePositions(StoreFixture cluster, long offset, long timeMillis)
+      throws IOException {
+    UploadHistory.writePositions(
+        store,
+        cluster.test.cluster.getNewestMetadata().history(),
+        List.of(createTopic(offset)),
+        timeMillis);
   }
 
   private static TopicState createTopic(long offset) {
-    return new TopicState(new TopicKey(1, 1), "topic", Map.of(0, new TopicState.LoadRange(3, 3)), Map.of(0, new TopicPosition(offset, 1, 0, 0)), null);
+    return new TopicState(
+        new TopicKey(1, 1),
+        "topic",
+        Map.of(0, new TopicState.LoadRange(3, 3)),
+        Map.of(0, new TopicPosition(offset, 1, 0, 0)),
+        null);
   }
 
   private static String formatLatestId(StoreFixture cluster) {

@@ -1,11 +1,11 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.runtime.MemoryObjectStore;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.MemoryObjectStore;
+import io.freshpipe.core.runtime.ObjectStorage;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,7 +54,7 @@ enum Scenario {
   MISSED_COMMANDS(0, 0, CatalogScenarios::changeCatalogDuringCut),
   HALF_OF_CLOCKS_WRONG(0, 0, ClockScenarios::shiftHalfOfClocks),
   OBJECT_STORE(0, 0, ObjectStoreScenarios::evictUnderFaults),
-// The remaining scenarios simulate several minutes.
+  // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),
   LIVE_RETENTION(3, 1, RetentionScenarios::expireLiveEvents);
@@ -82,7 +82,8 @@ enum Scenario {
     if (seed % SLOW_SCENARIO_PERIOD == 0) {
       return slow.get(Math.floorMod(seed / SLOW_SCENARIO_PERIOD - 1, slow.size()));
     }
-    if (seed % 2 != 0) { return seed % 8 == 3 ? OBJECT_STORE : RANDOM_FAULTS;
+    if (seed % 2 != 0) {
+      return seed % 8 == 3 ? OBJECT_STORE : RANDOM_FAULTS;
     }
     List<Scenario> directed = List.of(values()).subList(1, values().length);
     Scenario scenario = directed.get(Math.floorMod(seed / 2, directed.size()));
@@ -105,11 +106,14 @@ enum Scenario {
   }
 
   /** Returns null if the nodes have no object store. */
-ObjectStorage createObjectStorage(RandomGenerator random) {
-return this == OBJECT_STORE ? new ObjectStorage(new MemoryObjectStore(), random.nextLong(1, 4000), /* keepsRestartInput= */ false) : null;
-}
+  ObjectStorage createObjectStorage(RandomGenerator random) {
+    return this == OBJECT_STORE
+        ? new ObjectStorage(
+            new MemoryObjectStore(), random.nextLong(1, 4000), /* keepsRestartInput= */ false)
+        : null;
+  }
 
-void runFaults(ScenarioContext context) {
+  void runFaults(ScenarioContext context) {
     if (this != RANDOM_FAULTS) {
       context.runBetween(500, 1000);
     }

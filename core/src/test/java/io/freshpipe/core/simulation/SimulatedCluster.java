@@ -1,9 +1,7 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.backup.RestorePoint;
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -14,6 +12,8 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.FoundingStorage;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.MemoryObjectStore;
+import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
@@ -31,7 +31,7 @@ final class SimulatedCluster implements AutoCloseable {
 
   private final RandomGenerator random;
   private final Shape shape;
-private final ObjectStorage objectStorage;
+  private final ObjectStorage objectStorage;
   private final IntUnaryOperator machineNumbers;
   private final IntUnaryOperator shardCounts;
   private final Timeline timeline = new Timeline();
@@ -63,20 +63,32 @@ private final ObjectStorage objectStorage;
     this(random, shape, machineNumbers, _ -> Integer.getInteger("shards", 1), null, null);
   }
 
-  /** {@code shardCounts} maps a node id to its shard count, at each start. {@code storage} is null, or has a {@link MemoryObjectStore}. {@code restorePoint} is null for a new cluster. */
+  /**
+   * {@code shardCounts} maps a node id to its shard count, at each start. {@code storage} is null,
+   * or has a {@link MemoryObjectStore}. {@code restorePoint} is null for a new cluster.
+   */
   SimulatedCluster(
       RandomGenerator random,
       Shape shape,
       IntUnaryOperator machineNumbers,
-      IntUnaryOperator shardCounts, ObjectStorage storage, RestorePoint restorePoint) {
-objectStorage = storage == null ? null : storage.withStore(new SimulatedStore(this, (MemoryObjectStore) storage.store()));
+      IntUnaryOperator shardCounts,
+      ObjectStorage storage,
+      RestorePoint restorePoint) {
+    objectStorage =
+        storage == null
+            ? null
+            : storage.withStore(new SimulatedStore(this, (MemoryObjectStore) storage.store()));
     this.shardCounts = shardCounts;
     this.machineNumbers = machineNumbers;
     this.random = random;
     this.shape = shape;
     network = new SimulatedNetwork(timeline, random, shape.networkDelayNanos());
-    if (restorePoint != null) { timeline.runFor((restorePoint.completeTime() - timeline.getWallMillis()) * Timeline.MILLISECOND + 600 * Timeline.SECOND); }
-ClusterMetadata metadata =
+    if (restorePoint != null) {
+      timeline.runFor(
+          (restorePoint.completeTime() - timeline.getWallMillis()) * Timeline.MILLISECOND
+              + 600 * Timeline.SECOND);
+    }
+    ClusterMetadata metadata =
         ClusterMetadata.createInitial(
             CLUSTER_ID,
             IntStream.rangeClosed(1, shape.nodeCount() + shape.indexNodeCount())
@@ -130,11 +142,15 @@ ClusterMetadata metadata =
   }
 
   /** Returns null if the cluster has no object store. */
-ObjectStorage getObjectStorage() { return objectStorage; }
+  ObjectStorage getObjectStorage() {
+    return objectStorage;
+  }
 
-SimulatedStore getStore() { return (SimulatedStore) objectStorage.store(); }
+  SimulatedStore getStore() {
+    return (SimulatedStore) objectStorage.store();
+  }
 
-LogObserver getObserver() {
+  LogObserver getObserver() {
     return observer;
   }
 
@@ -199,11 +215,13 @@ LogObserver getObserver() {
     machines.forEach(SimulatedMachine::killProcess);
   }
 
-  private void formatMachine(SimulatedMachine machine, ClusterMetadata metadata, RestorePoint point) {
+  private void formatMachine(
+      SimulatedMachine machine, ClusterMetadata metadata, RestorePoint point) {
     try {
       FoundingStorage.formatStorage(
           machine.getId(),
-          point == null ? metadata : point.createMetadata(metadata), point == null ? FoundingStorage.startLogsAfter(Watermark.INITIAL) : point::restoreGroup,
+          point == null ? metadata : point.createMetadata(metadata),
+          point == null ? FoundingStorage.startLogsAfter(Watermark.INITIAL) : point::restoreGroup,
           machine.getDisk().openWal(_ -> {}),
           machine.getDisk().getFiles(),
           new SimulatedClock(timeline, random, () -> 0),

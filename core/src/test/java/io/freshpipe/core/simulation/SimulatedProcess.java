@@ -1,10 +1,10 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.ParallelRunner;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ForwardingReader;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ParallelRunner;
 import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.core.runtime.RemoteFiles;
 import io.freshpipe.core.runtime.ShardId;
@@ -58,7 +58,9 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     timeline = cluster.getTimeline();
     clock = new SimulatedClock(timeline, cluster.getRandom(), machine::getWallErrorMillis);
     files = machine.openFiles();
-if (cluster.getObjectStorage() == null) { stalledClasses.addAll(List.of(WorkClass.STORE_REQUEST, WorkClass.STORE_TRANSFER)); }
+    if (cluster.getObjectStorage() == null) {
+      stalledClasses.addAll(List.of(WorkClass.STORE_REQUEST, WorkClass.STORE_TRANSFER));
+    }
     WalDevice wal = machine.getDisk().openWal(this::scheduleSync);
     try {
       node =
@@ -83,7 +85,9 @@ if (cluster.getObjectStorage() == null) { stalledClasses.addAll(List.of(WorkClas
         wal,
         files,
         this,
-        _ -> scheduleWorker(0), ParallelRunner.SEQUENTIAL, cluster.getObjectStorage());
+        _ -> scheduleWorker(0),
+        ParallelRunner.SEQUENTIAL,
+        cluster.getObjectStorage());
   }
 
   List<SimulatedLoop> getLoops() {

@@ -1,18 +1,21 @@
 package io.freshpipe.core.simulation;
 
-import java.io.IOException;
-import java.util.Set;
-import java.io.UncheckedIOException;
-import java.util.List;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+
 import io.freshpipe.core.objects.StoredObject;
-import java.util.HashSet;
-import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryObjectStore;
-import static io.freshpipe.core.simulation.Timeline.SECOND;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.ByteWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /**
- * The object store as nodes see it. A request may fail before or after its effect, a failed write or deletion may take effect seconds later, and an upload may be corrupted.
+ * The object store as nodes see it. A request may fail before or after its effect, a failed write
+ * or deletion may take effect seconds later, and an upload may be corrupted.
  */
 final class SimulatedStore implements ObjectStore {
   private static final long MAX_DELAY_NANOS = 5 * SECOND;
@@ -21,7 +24,7 @@ final class SimulatedStore implements ObjectStore {
   private final SimulatedCluster cluster;
   private final Set<String> deletedKeys = new HashSet<>();
   private final Set<String> readKeys = new HashSet<>();
-private double errorProbability;
+  private double errorProbability;
   private double corruptionProbability;
 
   SimulatedStore(SimulatedCluster cluster, MemoryObjectStore objects) {
@@ -30,16 +33,21 @@ private double errorProbability;
   }
 
   /** With 1, the store is absent, and no request has an effect. */
-  void setErrorProbability(double probability) { errorProbability = probability; }
+  void setErrorProbability(double probability) {
+    errorProbability = probability;
+  }
 
-  void setCorruptionProbability(double probability) { corruptionProbability = probability; }
+  void setCorruptionProbability(double probability) {
+    corruptionProbability = probability;
+  }
 
   /** Checks that no node has deleted an object of a committed manifest. */
   void checkCommittedObjects() {
     for (int partition = 0; partition < cluster.getShape().partitionCount(); partition++) {
       for (StoredObject object : cluster.getObserver().getManifest(partition).objects()) {
         if (deletedKeys.contains(object.formatKey(partition))) {
-          throw new InvariantViolation("committed objects exist", object.formatKey(partition) + " is deleted");
+          throw new InvariantViolation(
+              "committed objects exist", object.formatKey(partition) + " is deleted");
         }
       }
     }
@@ -56,9 +64,11 @@ private double errorProbability;
     return expectedKeys.equals(Set.copyOf(listSegmentKeys()));
   }
 
-  boolean hasBeenRead(String key) { return readKeys.contains(key); }
+  boolean hasBeenRead(String key) {
+    return readKeys.contains(key);
+  }
 
-List<String> listSegmentKeys() {
+  List<String> listSegmentKeys() {
     return objects.listObjects("segments").stream().map(FileStore.FileInfo::name).toList();
   }
 
@@ -72,7 +82,7 @@ List<String> listSegmentKeys() {
   public byte[] readRange(String key, long position, int maxLength) throws IOException {
     injectError();
     readKeys.add(key);
-return objects.readRange(key, position, maxLength);
+    return objects.readRange(key, position, maxLength);
   }
 
   @Override
@@ -90,13 +100,14 @@ return objects.readRange(key, position, maxLength);
         if (key.startsWith("segments/") && drawFault(corruptionProbability)) {
           bytes[cluster.getRandom().nextInt(bytes.length)] ^= 1;
         }
-        applyChange(() -> {
-          try {
-            objects.writeObject(key, bytes);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+        applyChange(
+            () -> {
+              try {
+                objects.writeObject(key, bytes);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
       }
 
       @Override
@@ -106,11 +117,12 @@ return objects.readRange(key, position, maxLength);
 
   @Override
   public void deleteObject(String key) throws IOException {
-    applyChange(() -> {
-      deletedKeys.add(key);
-      objects.deleteObject(key);
-      checkCommittedObjects();
-    });
+    applyChange(
+        () -> {
+          deletedKeys.add(key);
+          objects.deleteObject(key);
+          checkCommittedObjects();
+        });
   }
 
   private void applyChange(Runnable change) throws IOException {

@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import java.util.function.IntUnaryOperator;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
@@ -63,7 +62,9 @@ final class Simulation {
             random,
             shape,
             IntUnaryOperator.identity(),
-            _ -> maxShardCount == 1 ? 1 : 1 + random.nextInt(maxShardCount), scenario.createObjectStorage(random), null)) {
+            _ -> maxShardCount == 1 ? 1 : 1 + random.nextInt(maxShardCount),
+            scenario.createObjectStorage(random),
+            null)) {
       return new Simulation(cluster, output).run(scenario);
     }
   }

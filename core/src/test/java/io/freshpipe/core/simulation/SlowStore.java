@@ -1,26 +1,39 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.FileStore;
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+
+import io.freshpipe.core.backup.BackupRepository;
+import io.freshpipe.core.backup.BackupWriter;
 import io.freshpipe.core.backup.RequestRunner;
 import io.freshpipe.core.objects.ObjectKey;
-import java.util.stream.IntStream;
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
-import java.util.ArrayList;
-import io.freshpipe.core.backup.BackupWriter;
-import java.util.List;
-import java.io.IOException;
-import io.freshpipe.protocol.message.HistoryId;
-import java.util.Collection;
 import io.freshpipe.core.topic.TopicState;
-import io.freshpipe.core.backup.BackupRepository;
-import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import io.freshpipe.protocol.message.HistoryId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** The store as a blocking command sees it: {@code pause} runs before each listing and write. */
 record SlowStore(ObjectStore store, Runnable pause) implements ObjectStore, RequestRunner {
-  BackupRepository openRepository() { return new BackupRepository(this, this); }
+  BackupRepository openRepository() {
+    return new BackupRepository(this, this);
+  }
 
-  /** Backs up all that {@code cluster} has committed, and returns the id, or null if the attempts fail. */
+  /**
+   * Backs up all that {@code cluster} has committed, and returns the id, or null if the attempts
+   * fail.
+   */
   String tryBackup(SimulatedCluster cluster, List<TopicState> topics, int attemptCount) {
-    BackupWriter.Start start = new BackupWriter.Start(new HistoryId(1, cluster.getRandom().nextLong()), cluster.getTimeline().getWallMillis(), cluster.getNewestMetadata(), topics, listCommittedOffsets(cluster));
+    BackupWriter.Start start =
+        new BackupWriter.Start(
+            new HistoryId(1, cluster.getRandom().nextLong()),
+            cluster.getTimeline().getWallMillis(),
+            cluster.getNewestMetadata(),
+            topics,
+            listCommittedOffsets(cluster));
     BackupWriter writer = new BackupWriter(this, this, start);
     for (int attempt = 0; attempt < attemptCount; attempt++) {
       try {
@@ -34,21 +47,40 @@ record SlowStore(ObjectStore store, Runnable pause) implements ObjectStore, Requ
   }
 
   static List<Long> listCommittedOffsets(SimulatedCluster cluster) {
-    return IntStream.range(0, cluster.getShape().partitionCount()).mapToObj(partition -> (long) cluster.getObserver().getRecords(partition).size()).toList();
+    return IntStream.range(0, cluster.getShape().partitionCount())
+        .mapToObj(partition -> (long) cluster.getObserver().getRecords(partition).size())
+        .toList();
   }
 
   @Override
-  public <T, R> List<R> runRequests(Collection<T> inputs, StoreRequest<T, R> request) throws IOException {
+  public <T, R> List<R> runRequests(Collection<T> inputs, StoreRequest<T, R> request)
+      throws IOException {
     List<R> results = new ArrayList<>();
-    for (T input : inputs) { results.add(request.apply(input)); }
+    for (T input : inputs) {
+      results.add(request.apply(input));
+    }
     return results;
   }
 
-  @Override public List<FileStore.FileInfo> listObjects(String directory) throws IOException { pause.run(); return store.listObjects(directory); }
+  @Override
+  public List<FileStore.FileInfo> listObjects(String directory) throws IOException {
+    pause.run();
+    return store.listObjects(directory);
+  }
 
-  @Override public byte[] readRange(String key, long position, int maxLength) throws IOException { return store.readRange(key, position, maxLength); }
+  @Override
+  public byte[] readRange(String key, long position, int maxLength) throws IOException {
+    return store.readRange(key, position, maxLength);
+  }
 
-  @Override public FileStore.Writer createObject(String key) throws IOException { pause.run(); return store.createObject(key); }
+  @Override
+  public FileStore.Writer createObject(String key) throws IOException {
+    pause.run();
+    return store.createObject(key);
+  }
 
-  @Override public void deleteObject(String key) throws IOException { store.deleteObject(key); }
+  @Override
+  public void deleteObject(String key) throws IOException {
+    store.deleteObject(key);
+  }
 }

@@ -1,34 +1,31 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.backup.RestorePoint;
-import java.util.function.IntUnaryOperator;
-import io.freshpipe.client.WriteResult;
-import io.freshpipe.client.ReadResult;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.client.ReadStatus;
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.client.KeyRead;
-import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.runtime.MemoryObjectStore;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
-/** A simulated cluster with an object store, two partitions, and a view that counts each card's events. */
-final class StoreFixture implements AutoCloseable {
-  static final List<String> CARDS = List.of(DirectedCluster.findKey(0, 2), DirectedCluster.findKey(1, 2));
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
-  private static final String PIPELINE = """
-      streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}
-      views:
-        totals:
-          version: %d
-          entity: card
-          features: {total: {stream: payments, function: count, window: %<dd}}
-      """;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.MemoryObjectStore;
+import io.freshpipe.core.runtime.ObjectStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * A simulated cluster with an object store, two partitions, and a view that counts each card's
+ * events.
+ */
+final class StoreFixture implements AutoCloseable {
+  static final List<String> CARDS =
+      List.of(DirectedCluster.findKey(0, 2), DirectedCluster.findKey(1, 2));
 
   final DirectedCluster test;
   final SimulatedStore store;
@@ -37,8 +34,25 @@ final class StoreFixture implements AutoCloseable {
 
   /** Creates a new cluster, or with {@code point} a restored one. */
   StoreFixture(long seed, int nodeCount, ObjectStorage storage, RestorePoint point) {
-    SimulatedCluster.Shape shape = new SimulatedCluster.Shape(nodeCount, 0, CARDS.size(), MILLISECOND, 1L << 30, 1L << 30, 3_600_000, new LogTuning(1000, 30 * SECOND, 5));
-    test = new DirectedCluster(new SimulatedCluster(new SplittableRandom(seed), shape, IntUnaryOperator.identity(), _ -> Integer.getInteger("shards", 1), storage, point));
+    SimulatedCluster.Shape shape =
+        new SimulatedCluster.Shape(
+            nodeCount,
+            0,
+            CARDS.size(),
+            MILLISECOND,
+            1L << 30,
+            1L << 30,
+            3_600_000,
+            new LogTuning(1000, 30 * SECOND, 5));
+    test =
+        new DirectedCluster(
+            new SimulatedCluster(
+                new SplittableRandom(seed),
+                shape,
+                IntUnaryOperator.identity(),
+                _ -> Integer.getInteger("shards", 1),
+                storage,
+                point));
     store = test.cluster.getStore();
     if (point == null) {
       applyVersion(1);
@@ -52,22 +66,53 @@ final class StoreFixture implements AutoCloseable {
     return new ObjectStorage(new MemoryObjectStore(), 1000, keepsRestartInput);
   }
 
-  void applyVersion(int version) { test.applyPipeline(1, PIPELINE.formatted(version)); }
-
-  SimulatedMachine getMachine(int nodeId) { return test.cluster.getMachines().get(nodeId - 1); }
-
-  SimulatedProcess findLeader() {
-    return test.cluster.getMachines().stream().map(SimulatedMachine::getProcess).filter(process -> NodeInspector.findGroup(process.getNode(), 0).isLeader()).findFirst().orElse(null);
+  void applyVersion(int version) {
+    test.applyPipeline(
+        1,
+        """
+      streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}
+      views:
+        totals:
+          version: %d
+          entity: card
+          features: {total: {stream: payments, function: count, window: %<dd}}
+      """
+            .formatted(version));
   }
 
-  void runSeconds(long secondCount) { test.timeline.runFor(secondCount * SECOND); }
+  SimulatedMachine getMachine(int nodeId) {
+    return test.cluster.getMachines().get(nodeId - 1);
+  }
+
+  SimulatedProcess findLeader() {
+    return test.cluster.getMachines().stream()
+        .map(SimulatedMachine::getProcess)
+        .filter(process -> NodeInspector.findGroup(process.getNode(), 0).isLeader())
+        .findFirst()
+        .orElse(null);
+  }
+
+  void runSeconds(long secondCount) {
+    test.timeline.runFor(secondCount * SECOND);
+  }
 
   void waitUntilHealthy() {
-    test.waitUntil(() -> test.cluster.getMachines().stream().map(machine -> machine.getProcess().getNode()).allMatch(node -> node.findUnreadyReason() == null && NodeInspector.holdsAllData(node)));
+    test.waitUntil(
+        () ->
+            test.cluster.getMachines().stream()
+                .map(machine -> machine.getProcess().getNode())
+                .allMatch(
+                    node -> node.findUnreadyReason() == null && NodeInspector.holdsAllData(node)));
   }
 
   Map<String, Object> createEvent(String card) {
-    return Map.of("event_id", "e" + eventCount++ + "-" + test.getHistoryId().nonce(), "event_time", test.timeline.getWallMillis(), "card", card);
+    return Map.of(
+        "event_id",
+        "e" + eventCount++ + "-" + test.getHistoryId().nonce(),
+        "event_time",
+        test.timeline.getWallMillis(),
+        "card",
+        card);
   }
 
   /** Writes {@code count} events of each card, 10 a second, and returns them. */
@@ -75,7 +120,8 @@ final class StoreFixture implements AutoCloseable {
     List<Map<String, Object>> written = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       List<Map<String, Object>> events = CARDS.stream().map(this::createEvent).toList();
-      assertThat(test.writeEvents(client, "payments", events)).allMatch(WriteResult::isAcknowledged);
+      assertThat(test.writeEvents(client, "payments", events))
+          .allMatch(WriteResult::isAcknowledged);
       written.addAll(events);
       test.timeline.runFor(100 * MILLISECOND);
     }
@@ -102,5 +148,7 @@ final class StoreFixture implements AutoCloseable {
   }
 
   @Override
-  public void close() { test.close(); }
+  public void close() {
+    test.close();
+  }
 }

@@ -93,20 +93,33 @@ public final class CatalogCodec {
     output.writeString(stream.eventTimeField());
     output.writeList(stream.sources(), output::writeString);
     output.writeBoolean(stream.rejectsUnknownFields());
+    RetentionGrowth growth = stream.retentionGrowth();
+    output.writeBoolean(growth != null);
+    if (growth != null) {
+      output.writeSignedVarLong(growth.startTime());
+      output.writeList(growth.formerMillis(), output::writeVarLong);
+    }
   }
 
   private static StreamSchema readStream(ByteReader input, boolean isCurrent) {
-    return new StreamSchema(
-            input.readVarInt(),
-            input.readString(),
-            input.readVarLong(),
-            readFields(input),
-            input.readList(
-                () -> new KeyBinding(input.readVarInt(), input.readString(), input.readVarInt())),
-            input.readString(),
-            input.readString(),
-            input.readList(input::readString))
-        .withRejectsUnknownFields(isCurrent && input.readBoolean());
+    StreamSchema stream =
+        new StreamSchema(
+                input.readVarInt(),
+                input.readString(),
+                input.readVarLong(),
+                readFields(input),
+                input.readList(
+                    () ->
+                        new KeyBinding(input.readVarInt(), input.readString(), input.readVarInt())),
+                input.readString(),
+                input.readString(),
+                input.readList(input::readString))
+            .withRejectsUnknownFields(isCurrent && input.readBoolean());
+    return isCurrent && input.readBoolean()
+        ? stream.withRetention(
+            stream.retentionMillis(),
+            new RetentionGrowth(input.readSignedVarLong(), input.readList(input::readVarLong)))
+        : stream;
   }
 
   private static void writeFields(List<Field> fields, ByteWriter output) {

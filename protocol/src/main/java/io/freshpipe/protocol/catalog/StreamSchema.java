@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param topic null if the stream never had one, and in a client's catalog
  * @param legacyOrder null in metadata from before 0.3.0, until its migration is committed
  * @param rejectsUnknownFields whether a property that is no field makes an event invalid
+ * @param retentionGrowth null if the retention was never extended
  */
 public record StreamSchema(
     int id,
@@ -32,7 +33,8 @@ public record StreamSchema(
     long firstHorizon,
     @Nullable StreamTopic topic,
     @Nullable LegacyOrder legacyOrder,
-    boolean rejectsUnknownFields) {
+    boolean rejectsUnknownFields,
+    @Nullable RetentionGrowth retentionGrowth) {
   /** Creates a stream with the default options. */
   public StreamSchema(
       int id,
@@ -57,7 +59,8 @@ public record StreamSchema(
         0,
         null,
         LegacyOrder.NONE,
-        false);
+        false,
+        null);
   }
 
   public StreamTopic getTopic() {
@@ -79,7 +82,8 @@ public record StreamSchema(
         firstHorizon == 0 ? newHorizon : firstHorizon,
         topic,
         legacyOrder,
-        rejectsUnknownFields);
+        rejectsUnknownFields,
+        retentionGrowth);
   }
 
   public StreamSchema withLegacyOrder(LegacyOrder newOrder) {
@@ -97,7 +101,8 @@ public record StreamSchema(
         firstHorizon,
         topic,
         newOrder,
-        rejectsUnknownFields);
+        rejectsUnknownFields,
+        retentionGrowth);
   }
 
   public StreamSchema withRejectsUnknownFields(boolean rejects) {
@@ -115,7 +120,41 @@ public record StreamSchema(
         firstHorizon,
         topic,
         legacyOrder,
-        rejects);
+        rejects,
+        retentionGrowth);
+  }
+
+  public StreamSchema withRetention(long newRetentionMillis, @Nullable RetentionGrowth growth) {
+    return new StreamSchema(
+        id,
+        name,
+        newRetentionMillis,
+        fields,
+        keys,
+        eventIdField,
+        eventTimeField,
+        sources,
+        rejectsInvalidBatch,
+        retentionHorizon,
+        firstHorizon,
+        topic,
+        legacyOrder,
+        rejectsUnknownFields,
+        growth);
+  }
+
+  /** Returns the oldest event time that is retained, and accepted, at {@code timeMillis}. */
+  public long computeExpiryTime(long timeMillis) {
+    return timeMillis
+        - (retentionGrowth == null
+            ? retentionMillis
+            : retentionGrowth.limitRetention(retentionMillis, timeMillis));
+  }
+
+  /** Returns whether the stream has this retention, or had it before an extension. */
+  public boolean hasHadRetention(long millis) {
+    return millis == retentionMillis
+        || (retentionGrowth != null && retentionGrowth.formerMillis().contains(millis));
   }
 
   /** Returns the least time by which the horizon trails the oldest event that can be accepted. */

@@ -34,7 +34,8 @@ public record NodeConfig(
     Duration replacementDelay,
     @Nullable Integer partitionCount,
     @Nullable SecurityFiles security,
-    Map<String, KafkaClusterConfig> kafkaClusters, @Nullable ObjectStoreConfig objectStore) {
+    Map<String, KafkaClusterConfig> kafkaClusters,
+    @Nullable ObjectStoreConfig objectStore) {
 
   public boolean isTls() {
     return security != null;

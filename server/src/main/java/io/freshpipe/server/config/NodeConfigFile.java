@@ -1,6 +1,5 @@
 package io.freshpipe.server.config;
 
-import java.util.Optional;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -63,7 +63,9 @@ public final class NodeConfigFile {
           "replacement_delay_seconds",
           "partitions",
           "security",
-          "kafka_clusters", "object_store", "local_history");
+          "kafka_clusters",
+          "object_store",
+          "local_history");
   private static final List<String> SECURITY_KEYS =
       List.of("ca_file", "certificate_file", "key_file", "tokens_file");
   private static final List<String> ENDPOINT_KEYS =
@@ -126,11 +128,17 @@ public final class NodeConfigFile {
   }
 
   /** Reads only the keys of the object store, from a file that may lack the others. */
-public static @Nullable ObjectStoreConfig readObjectStore(Path file) throws IOException {
-return parseFile(file, bytes -> Optional.ofNullable(ObjectStoreConfig.parseConfig(new ConfigSection(YAML.readTree(bytes), "", KEYS), file.toAbsolutePath()))).orElse(null);
-}
+  public static @Nullable ObjectStoreConfig readObjectStore(Path file) throws IOException {
+    return parseFile(
+            file,
+            bytes ->
+                Optional.ofNullable(
+                    ObjectStoreConfig.parseConfig(
+                        new ConfigSection(YAML.readTree(bytes), "", KEYS), file.toAbsolutePath())))
+        .orElse(null);
+  }
 
-private static <T> T parseFile(Path file, Function<byte[], T> parser) throws IOException {
+  private static <T> T parseFile(Path file, Function<byte[], T> parser) throws IOException {
     if (Files.size(file) > MAX_FILE_BYTES || Files.isDirectory(file)) {
       throw new ConfigException(
           file + " must be a file of at most " + DataSizes.formatSize(MAX_FILE_BYTES));
@@ -191,7 +199,8 @@ private static <T> T parseFile(Path file, Function<byte[], T> parser) throws IOE
             ? section.getInteger("partitions", 1, ClusterMetadata.MAX_PARTITION_COUNT)
             : null,
         parseSecurity(section, listenHost, file),
-        KafkaClusterConfig.parseClusters(section), ObjectStoreConfig.parseConfig(section, file));
+        KafkaClusterConfig.parseClusters(section),
+        ObjectStoreConfig.parseConfig(section, file));
   }
 
   private static @Nullable SecurityFiles parseSecurity(

@@ -1,25 +1,25 @@
 package io.freshpipe.server.disk;
 
-import java.util.List;
-import java.nio.file.NoSuchFileException;
-import java.util.UUID;
-import java.nio.file.Files;
-import java.util.function.BiConsumer;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.time.Instant;
-import java.util.Objects;
 import io.freshpipe.core.runtime.FileStore;
-import java.nio.file.StandardOpenOption;
 import io.freshpipe.core.runtime.ObjectStore;
-import java.nio.channels.FileChannel;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.FileVisitResult;
+import java.io.IOException;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.BiConsumer;
 
 /** An {@link ObjectStore} in a directory that all nodes have mounted. */
 public final class DirectoryStore implements ObjectStore {
@@ -38,7 +38,11 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public List<FileStore.FileInfo> listObjects(String directory) throws IOException {
     List<FileStore.FileInfo> objects = new ArrayList<>();
-    visitFiles(directory, (file, attributes) -> objects.add(new FileStore.FileInfo(root.relativize(file).toString(), attributes.size())));
+    visitFiles(
+        directory,
+        (file, attributes) ->
+            objects.add(
+                new FileStore.FileInfo(root.relativize(file).toString(), attributes.size())));
     return objects;
   }
 
@@ -54,8 +58,10 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public FileStore.Writer createObject(String key) throws IOException {
     deleteAbandonedFiles();
-    Path temporaryFile = createDirectory(root.resolve(TEMPORARY_DIRECTORY)).resolve(UUID.randomUUID().toString());
-    FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    Path temporaryFile =
+        createDirectory(root.resolve(TEMPORARY_DIRECTORY)).resolve(UUID.randomUUID().toString());
+    FileChannel channel =
+        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     return new FileStore.Writer() {
       @Override
       public void write(byte[] source, int start, int length) throws IOException {
@@ -91,33 +97,39 @@ public final class DirectoryStore implements ObjectStore {
     }
     nextCleanupTime = now.plus(MAX_TEMPORARY_AGE);
     List<Path> abandoned = new ArrayList<>();
-    visitFiles(TEMPORARY_DIRECTORY, (file, attributes) -> {
-      if (attributes.lastModifiedTime().toInstant().plus(MAX_TEMPORARY_AGE).isBefore(now)) {
-        abandoned.add(file);
-      }
-    });
+    visitFiles(
+        TEMPORARY_DIRECTORY,
+        (file, attributes) -> {
+          if (attributes.lastModifiedTime().toInstant().plus(MAX_TEMPORARY_AGE).isBefore(now)) {
+            abandoned.add(file);
+          }
+        });
     for (Path file : abandoned) {
       Files.deleteIfExists(file);
     }
   }
 
   /** Skips what is absent, or deleted meanwhile. */
-  private void visitFiles(String directory, BiConsumer<Path, BasicFileAttributes> visitor) throws IOException {
-    Files.walkFileTree(root.resolve(directory), new SimpleFileVisitor<>() {
-      @Override
-      public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-        visitor.accept(file, attributes);
-        return FileVisitResult.CONTINUE;
-      }
+  private void visitFiles(String directory, BiConsumer<Path, BasicFileAttributes> visitor)
+      throws IOException {
+    Files.walkFileTree(
+        root.resolve(directory),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            visitor.accept(file, attributes);
+            return FileVisitResult.CONTINUE;
+          }
 
-      @Override
-      public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
-        if (failure instanceof NoSuchFileException) {
-          return FileVisitResult.CONTINUE;
-        }
-        throw failure;
-      }
-    });
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure)
+              throws IOException {
+            if (failure instanceof NoSuchFileException) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw failure;
+          }
+        });
   }
 
   private static Path createDirectory(Path directory) throws IOException {

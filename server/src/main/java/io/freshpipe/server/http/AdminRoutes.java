@@ -34,7 +34,13 @@ final class AdminRoutes {
     topics.addRoutes(router);
     router.addRoute(HttpMethod.GET, "/v1/pipeline", this::showPipeline, "view", "version");
     router.addRoute(
-        HttpMethod.POST, "/v1/pipeline", this::applyPipeline, "max_rate", "rebuild", "dry_run");
+        HttpMethod.POST,
+        "/v1/pipeline",
+        this::applyPipeline,
+        "max_rate",
+        "rebuild",
+        "dry_run",
+        "force");
     router.addRoute(
         HttpMethod.POST, VERSION_PATH + "/pause", createViewHandler(AdminCommand.Pause::new));
     router.addRoute(
@@ -112,7 +118,11 @@ final class AdminRoutes {
       return topics
           .applyPipeline(
               new AdminCommand.Apply(
-                  yaml, maxRate, getFlag(request, "rebuild"), getFlag(request, "dry_run")))
+                  yaml,
+                  maxRate,
+                  getFlag(request, "rebuild"),
+                  getFlag(request, "dry_run"),
+                  getFlag(request, "force")))
           .thenApply(AdminRoutes::createResponse);
     } catch (CharacterCodingException e) {
       throw ApiException.badRequest(

@@ -90,11 +90,12 @@ public final class EventLoopGateway implements NodeGateway {
     }
   }
 
-  @Override public CompletableFuture<Long> getTrustedTimeMillis() {
-return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.getClusterClock().isTrusted() ? node.getClusterClock().getTimeMillis() : 0));
-}
+  @Override
+  public CompletableFuture<Long> getTrustedTimeMillis() {
+    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.getTrustedTimeMillis()));
+  }
 
-@Override
+  @Override
   public CompletableFuture<Boolean> injectFault(Fault fault) {
     return callNode(LOCAL_TIMEOUT_SECONDS, reply -> node.injectFault(fault, reply));
   }

@@ -1,9 +1,8 @@
 package io.freshpipe.server.http;
 
-import org.jspecify.annotations.Nullable;
-import io.freshpipe.server.objects.BackupService;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.server.objects.BackupService;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's HTTP API.
@@ -40,7 +40,10 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       NodeSecurity security,
       boolean isFaultInjectionEnabled,
-      NodeGateway node, FreshpipeClient client, @Nullable BackupService backups) throws IOException {
+      NodeGateway node,
+      FreshpipeClient client,
+      @Nullable BackupService backups)
+      throws IOException {
     HeapBudget heapBudget = node.getHeapBudget();
     memory = new RequestMemory(heapBudget, MAX_MEMORY_WAIT);
     int workerCount =
@@ -50,8 +53,9 @@ public final class HttpServer implements AutoCloseable {
             workerCount, new DefaultThreadFactory("freshpipe-http-worker", true));
 
     SecurityMetrics.registerGauges(security, metrics.getRegistry());
-    Router router = createRouter(isFaultInjectionEnabled, node, client, metrics, workers, memory, backups);
-this.listener =
+    Router router =
+        createRouter(isFaultInjectionEnabled, node, client, metrics, workers, memory, backups);
+    this.listener =
         new HttpListener(
             client.getEventLoop(),
             address,
@@ -68,7 +72,8 @@ this.listener =
       FreshpipeClient client,
       RequestMetrics metrics,
       Executor workers,
-      RequestMemory memory, @Nullable BackupService backups) {
+      RequestMemory memory,
+      @Nullable BackupService backups) {
     Router router = new Router();
     new ContextRoutes(node, client, metrics, workers, memory).addRoutes(router);
     new EventRoutes(node, client, metrics, memory).addRoutes(router);
@@ -79,7 +84,7 @@ this.listener =
     new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
     new DashboardRoutes().addRoutes(router);
     new AdminRoutes(node).addRoutes(router);
-new BackupRoutes(backups).addRoutes(router);
+    new BackupRoutes(backups).addRoutes(router);
     if (isFaultInjectionEnabled) {
       new FaultRoutes(node).addRoutes(router);
     }

@@ -68,6 +68,6 @@ public interface NodeGateway {
   /** Returns whether the node is certain to have every command that has succeeded. */
   CompletableFuture<Boolean> hasCurrentCatalog();
 
-/** Returns cluster time, or 0 while one wrong clock could set it. */
-CompletableFuture<Long> getTrustedTimeMillis();
+  /** Returns cluster time, or 0 while one wrong clock could set it. */
+  CompletableFuture<Long> getTrustedTimeMillis();
 }

@@ -1,6 +1,5 @@
 package io.freshpipe.server.http;
 
-import java.util.concurrent.TimeUnit;
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.NodeReport;
@@ -28,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
@@ -383,11 +383,27 @@ final class NodeMetricsEncoder {
         "history_records",
         "Records in this node's history segments.",
         sumPartitions(NodeMetrics.Partition::historyRecordCount));
-    addGauge("object_store_bytes", "The size of the stored segments of the partitions that this node leads.", sumPartitions(partition -> partition.objects().storedBytes()));
-addGauge("object_store_pending_offsets", "Sealed offsets of those partitions that are still to be uploaded.", sumPartitions(partition -> partition.objects().unstoredOffsetCount()));
-addGauge("object_store_damaged_objects", "Stored segments of those partitions that are missing or corrupt.", sumPartitions(partition -> partition.objects().damagedObjectCount()));
-addGauge("object_store_failure_seconds", "For how long this node's uploads of new log entries have failed.", sample.partitions().stream().mapToLong(partition -> TimeUnit.NANOSECONDS.toSeconds(partition.objects().failureNanos())).max().orElse(0));
-long missingOffsetCount = sumPartitions(NodeMetrics.Partition::missingOffsetCount);
+    addGauge(
+        "object_store_bytes",
+        "The size of the stored segments of the partitions that this node leads.",
+        sumPartitions(partition -> partition.objects().storedBytes()));
+    addGauge(
+        "object_store_pending_offsets",
+        "Sealed offsets of those partitions that are still to be uploaded.",
+        sumPartitions(partition -> partition.objects().unstoredOffsetCount()));
+    addGauge(
+        "object_store_damaged_objects",
+        "Stored segments of those partitions that are missing or corrupt.",
+        sumPartitions(partition -> partition.objects().damagedObjectCount()));
+    addGauge(
+        "object_store_failure_seconds",
+        "For how long this node's uploads of new log entries have failed.",
+        sample.partitions().stream()
+            .mapToLong(
+                partition -> TimeUnit.NANOSECONDS.toSeconds(partition.objects().failureNanos()))
+            .max()
+            .orElse(0));
+    long missingOffsetCount = sumPartitions(NodeMetrics.Partition::missingOffsetCount);
     addGauge(
         "history_missing_offsets",
         "Log offsets whose history is still to be copied from peers; NaN while a starting node knows of none.",

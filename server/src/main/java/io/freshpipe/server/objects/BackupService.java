@@ -1,41 +1,43 @@
 package io.freshpipe.server.objects;
 
-import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.client.FreshpipeClient;
-import org.slf4j.Logger;
-import java.util.stream.Stream;
-import io.freshpipe.core.backup.BackupWriter;
-import java.util.concurrent.CompletableFuture;
-import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.backup.BackupRepository;
-import java.util.List;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.io.IOException;
-import java.util.concurrent.Executors;
-import java.security.SecureRandom;
+import io.freshpipe.core.backup.BackupWriter;
+import io.freshpipe.core.backup.RequestRunner;
+import io.freshpipe.core.backup.UploadHistory;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.server.http.NodeGateway;
-import io.freshpipe.core.backup.UploadHistory;
-import java.util.ArrayList;
-import io.freshpipe.core.runtime.ObjectStore;
-import io.freshpipe.core.backup.RequestRunner;
 import io.freshpipe.server.process.FatalErrors;
-import org.jspecify.annotations.Nullable;
-import io.freshpipe.core.topic.TopicKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.freshpipe.core.topic.TopicState;
-import org.slf4j.LoggerFactory;
-import java.util.stream.IntStream;
-import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.objects.ObjectKey;
-import io.freshpipe.core.control.TopicStoreService;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Runs the backup commands on a thread of its own. One node also stores the positions of Kafka topics, which {@code latest} needs.
+ * Runs the backup commands on a thread of its own. One node also stores the positions of Kafka
+ * topics, which {@code latest} needs.
  */
 public final class BackupService {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
@@ -51,10 +53,16 @@ public final class BackupService {
   private final FreshpipeClient client;
   private final RequestRunner runner = new ConcurrentRequests();
   private final BackupRepository repository;
-  private final Executor commands = Executors.newSingleThreadExecutor(new DefaultThreadFactory("backup", true));
+  private final Executor commands =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("backup", true));
   private long positionCount;
 
-  public BackupService(int nodeId, ObjectStore store, NodeGateway gateway, Supplier<@Nullable ClusterMetadata> metadataSource, FreshpipeClient client) {
+  public BackupService(
+      int nodeId,
+      ObjectStore store,
+      NodeGateway gateway,
+      Supplier<@Nullable ClusterMetadata> metadataSource,
+      FreshpipeClient client) {
     this.nodeId = nodeId;
     this.store = store;
     this.gateway = gateway;
@@ -64,28 +72,37 @@ public final class BackupService {
   }
 
   public void startPositionUploads() {
-    FatalErrors.startThread("backup-positions", FatalErrors::haltProcess, () -> {
-      while (true) {
-        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(POSITION_INTERVAL_SECONDS));
-        try {
-          uploadPositions();
-        } catch (IOException | CompletionException e) {
-          LOGGER.debug("Cannot store the positions of topics: {}", e.toString());
-        }
-      }
-    });
+    FatalErrors.startThread(
+        "backup-positions",
+        FatalErrors::haltProcess,
+        () -> {
+          while (true) {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(POSITION_INTERVAL_SECONDS));
+            try {
+              uploadPositions();
+            } catch (IOException | CompletionException e) {
+              LOGGER.debug("Cannot store the positions of topics: {}", e.toString());
+            }
+          }
+        });
   }
 
   public CompletableFuture<BackupRepository.Summary> createBackup() {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
-    return submitCommand(() -> {
-      BackupWriter.Start start = readStart(deadlineNanos);
-      BackupWriter writer = new BackupWriter(store, runner, start);
-      return retryUntil(deadlineNanos, () -> {
-        writer.writeBackup();
-        return new BackupRepository.Summary(ObjectKey.formatId(start.id()), BackupRepository.State.COMPLETE, start.timeMillis());
-      });
-    });
+    return submitCommand(
+        () -> {
+          BackupWriter.Start start = readStart(deadlineNanos);
+          BackupWriter writer = new BackupWriter(store, runner, start);
+          return retryUntil(
+              deadlineNanos,
+              () -> {
+                writer.writeBackup();
+                return new BackupRepository.Summary(
+                    ObjectKey.formatId(start.id()),
+                    BackupRepository.State.COMPLETE,
+                    start.timeMillis());
+              });
+        });
   }
 
   public CompletableFuture<List<BackupRepository.Summary>> listBackups() {
@@ -93,10 +110,11 @@ public final class BackupService {
   }
 
   public CompletableFuture<String> deleteBackup(String id) {
-    return submitCommand(() -> {
-      repository.deleteBackup(id, confirmMetadata().history());
-      return id;
-    });
+    return submitCommand(
+        () -> {
+          repository.deleteBackup(id, confirmMetadata().history());
+          return id;
+        });
   }
 
   private interface Operation<T> {
@@ -104,31 +122,46 @@ public final class BackupService {
   }
 
   private <T> CompletableFuture<T> submitCommand(Operation<T> command) {
-    return CompletableFuture.supplyAsync(() -> {
-      try {
-        return command.run();
-      } catch (IOException e) {
-        throw new CompletionException(e);
-      }
-    }, commands);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return command.run();
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        commands);
   }
 
   private static <T> T retryUntil(long deadlineNanos, Operation<T> operation) throws IOException {
-while (true) {
-try { return operation.run(); } catch (IOException e) {
-if (System.nanoTime() - deadlineNanos > 0) { throw new IOException("no backup was made within " + TIMEOUT_SECONDS + " s: " + e.getMessage(), e); }
-LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MILLIS));
-}
-}
-}
+    while (true) {
+      try {
+        return operation.run();
+      } catch (IOException e) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(
+              "no backup was made within " + TIMEOUT_SECONDS + " s: " + e.getMessage(), e);
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MILLIS));
+      }
+    }
+  }
 
-private BackupWriter.Start readStart(long deadlineNanos) throws IOException {
+  private BackupWriter.Start readStart(long deadlineNanos) throws IOException {
     long timeMillis = retryUntil(deadlineNanos, this::readTime);
     ClusterMetadata metadata = retryUntil(deadlineNanos, this::confirmMetadata);
     List<TopicState> topics = retryUntil(deadlineNanos, () -> readTopics(metadata));
     long startNanos = System.nanoTime();
-    List<Long> offsets = runner.runRequests(IntStream.range(0, metadata.getPartitionCount()).boxed().toList(), partition -> retryUntil(deadlineNanos, () -> readOffset(partition, startNanos)));
-    return new BackupWriter.Start(new HistoryId(TimeUnit.MILLISECONDS.toSeconds(timeMillis), new SecureRandom().nextLong()), timeMillis, metadata, topics, offsets);
+    List<Long> offsets =
+        runner.runRequests(
+            IntStream.range(0, metadata.getPartitionCount()).boxed().toList(),
+            partition -> retryUntil(deadlineNanos, () -> readOffset(partition, startNanos)));
+    return new BackupWriter.Start(
+        new HistoryId(TimeUnit.MILLISECONDS.toSeconds(timeMillis), new SecureRandom().nextLong()),
+        timeMillis,
+        metadata,
+        topics,
+        offsets);
   }
 
   /** Returns the offset of a log watermark whose proof is from after {@code startNanos}. */
@@ -138,8 +171,11 @@ private BackupWriter.Start readStart(long deadlineNanos) throws IOException {
         .flatMap(replica -> Stream.ofNullable(replica.status()))
         .flatMap(status -> status.watermarks().stream())
         .filter(watermark -> watermark.ageMillis() >= 0 && watermark.ageMillis() < elapsedMillis)
-        .mapToLong(Response.StageWatermark::offset).max()
-        .orElseThrow(() -> new IOException("no replica of partition " + partition + " has a fresh watermark"));
+        .mapToLong(Response.StageWatermark::offset)
+        .max()
+        .orElseThrow(
+            () ->
+                new IOException("no replica of partition " + partition + " has a fresh watermark"));
   }
 
   private ClusterMetadata confirmMetadata() throws IOException {
@@ -162,7 +198,8 @@ private BackupWriter.Start readStart(long deadlineNanos) throws IOException {
     List<TopicState> topics = new ArrayList<>();
     for (StreamSchema stream : metadata.catalog().streams()) {
       if (stream.getTopic().hasReader()) {
-        TopicStoreService.Result result = gateway.submitTopicCommand(new TopicCommand.Load(TopicKey.of(stream))).join();
+        TopicStoreService.Result result =
+            gateway.submitTopicCommand(new TopicCommand.Load(TopicKey.of(stream))).join();
         if (!result.isCommitted()) {
           throw new IOException("no leader of the metadata group answered in time");
         }
@@ -175,8 +212,12 @@ private BackupWriter.Start readStart(long deadlineNanos) throws IOException {
   private void uploadPositions() throws IOException {
     ClusterMetadata metadata = metadataSource.get();
     // Other clusters may have the same first history id.
-if (metadata == null || metadata.history().ids().size() == 1 || !metadata.getPlacement(0).hosts().contains(nodeId)
-        || client.inspectPartition(0).join().stream().noneMatch(replica -> replica.status() != null && replica.status().leaderId() == nodeId)) {
+    if (metadata == null
+        || metadata.history().ids().size() == 1
+        || !metadata.getPlacement(0).hosts().contains(nodeId)
+        || client.inspectPartition(0).join().stream()
+            .noneMatch(
+                replica -> replica.status() != null && replica.status().leaderId() == nodeId)) {
       return;
     }
     List<TopicState> topics = readTopics(metadata);

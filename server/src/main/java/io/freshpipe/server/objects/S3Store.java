@@ -1,19 +1,19 @@
 package io.freshpipe.server.objects;
 
-import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import io.freshpipe.server.config.ObjectStoreConfig;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.server.config.ObjectStoreConfig;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -53,39 +53,62 @@ final class S3Store implements ObjectStore {
     bucket = config.url().getAuthority();
     prefix = (config.url().getPath().replaceAll("/$", "") + "/").substring(1);
     Path credentialsFile = config.credentialsFile();
-    client = S3Client.builder()
-        .defaultsMode(DefaultsMode.STANDARD)
-        .region(Region.of(config.region()))
-        .credentialsProvider(credentialsFile == null ? DefaultCredentialsProvider.builder().build() : StaticCredentialsProvider.create(ObjectStoreConfig.readCredentials(credentialsFile)))
-        .endpointOverride(config.endpoint())
-        .forcePathStyle(config.endpoint() != null)
-        // Every object has its own checksums, and not every server supports S3's.
-        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-        .httpClientBuilder(Apache5HttpClient.builder().connectionTimeout(CONNECT_TIMEOUT).socketTimeout(READ_TIMEOUT))
-        .overrideConfiguration(overrides -> overrides.apiCallTimeout(CALL_TIMEOUT))
-        .build();
+    client =
+        S3Client.builder()
+            .defaultsMode(DefaultsMode.STANDARD)
+            .region(Region.of(config.region()))
+            .credentialsProvider(
+                credentialsFile == null
+                    ? DefaultCredentialsProvider.builder().build()
+                    : StaticCredentialsProvider.create(
+                        ObjectStoreConfig.readCredentials(credentialsFile)))
+            .endpointOverride(config.endpoint())
+            .forcePathStyle(config.endpoint() != null)
+            // Every object has its own checksums, and not every server supports S3's.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .socketTimeout(READ_TIMEOUT))
+            .overrideConfiguration(overrides -> overrides.apiCallTimeout(CALL_TIMEOUT))
+            .build();
   }
 
   @Override
   public List<FileStore.FileInfo> listObjects(String directory) throws IOException {
-    return sendRequest(directory, () -> client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix + directory + "/")).contents().stream()
-        .map(object -> new FileStore.FileInfo(object.key().substring(prefix.length()), object.size())).toList());
+    return sendRequest(
+        directory,
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(prefix + directory + "/"))
+                .contents()
+                .stream()
+                .map(
+                    object ->
+                        new FileStore.FileInfo(
+                            object.key().substring(prefix.length()), object.size()))
+                .toList());
   }
 
   @Override
   public byte[] readRange(String key, long position, int maxLength) throws IOException {
     String range = "bytes=" + position + "-" + (position + maxLength - 1);
-    return sendRequest(key, () -> {
-      try {
-        return client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + key).range(range)).asByteArrayUnsafe();
-      } catch (S3Exception e) {
-        if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
-          return new byte[0];
-        }
-        throw e;
-      }
-    });
+    return sendRequest(
+        key,
+        () -> {
+          try {
+            return client
+                .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + key).range(range))
+                .asByteArrayUnsafe();
+          } catch (S3Exception e) {
+            if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+              return new byte[0];
+            }
+            throw e;
+          }
+        });
   }
 
   @Override
@@ -95,7 +118,8 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void deleteObject(String key) throws IOException {
-    sendRequest(key, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+    sendRequest(
+        key, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
   }
 
   private <T> T sendRequest(String key, Supplier<T> call) throws IOException {
@@ -116,7 +140,8 @@ final class S3Store implements ObjectStore {
   }
 
   private IOException createFailure(String key, RuntimeException cause) {
-    return new IOException("s3://" + bucket + "/" + prefix + key + ": " + cause.getMessage(), cause);
+    return new IOException(
+        "s3://" + bucket + "/" + prefix + key + ": " + cause.getMessage(), cause);
   }
 
   /** One request for a small object, and otherwise a multipart upload. */
@@ -141,33 +166,71 @@ final class S3Store implements ObjectStore {
     @Override
     public void publish() throws IOException {
       if (uploadId == null) {
-        sendRequest(key, () -> client.putObject(request -> request.bucket(bucket).key(prefix + key), createBody()));
+        sendRequest(
+            key,
+            () ->
+                client.putObject(
+                    request -> request.bucket(bucket).key(prefix + key), createBody()));
         return;
       }
       uploadPart();
-      sendRequest(key, () -> client.completeMultipartUpload(request -> request.bucket(bucket).key(prefix + key).uploadId(uploadId).multipartUpload(upload -> upload.parts(parts))));
+      sendRequest(
+          key,
+          () ->
+              client.completeMultipartUpload(
+                  request ->
+                      request
+                          .bucket(bucket)
+                          .key(prefix + key)
+                          .uploadId(uploadId)
+                          .multipartUpload(upload -> upload.parts(parts))));
       uploadId = null;
     }
 
     @Override
     public void close() throws IOException {
       if (uploadId != null) {
-        sendRequest(key, () -> client.abortMultipartUpload(request -> request.bucket(bucket).key(prefix + key).uploadId(uploadId)));
+        sendRequest(
+            key,
+            () ->
+                client.abortMultipartUpload(
+                    request -> request.bucket(bucket).key(prefix + key).uploadId(uploadId)));
       }
     }
 
     private void uploadPart() throws IOException {
       if (uploadId == null) {
-        uploadId = sendRequest(key, () -> client.createMultipartUpload(request -> request.bucket(bucket).key(prefix + key))).uploadId();
+        uploadId =
+            sendRequest(
+                    key,
+                    () ->
+                        client.createMultipartUpload(
+                            request -> request.bucket(bucket).key(prefix + key)))
+                .uploadId();
       }
       int partNumber = parts.size() + 1;
-      String entityTag = sendRequest(key, () -> client.uploadPart(request -> request.bucket(bucket).key(prefix + key).uploadId(uploadId).partNumber(partNumber), createBody())).eTag();
+      String entityTag =
+          sendRequest(
+                  key,
+                  () ->
+                      client.uploadPart(
+                          request ->
+                              request
+                                  .bucket(bucket)
+                                  .key(prefix + key)
+                                  .uploadId(uploadId)
+                                  .partNumber(partNumber),
+                          createBody()))
+              .eTag();
       parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
       buffer.truncate(0);
     }
 
     private RequestBody createBody() {
-      return RequestBody.fromContentProvider(() -> new ByteArrayInputStream(buffer.getArray(), 0, buffer.getSize()), buffer.getSize(), "application/octet-stream");
+      return RequestBody.fromContentProvider(
+          () -> new ByteArrayInputStream(buffer.getArray(), 0, buffer.getSize()),
+          buffer.getSize(),
+          "application/octet-stream");
     }
   }
 }

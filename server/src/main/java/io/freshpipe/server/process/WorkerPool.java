@@ -27,7 +27,7 @@ public final class WorkerPool {
   private static final long YIELD_POLL_NANOS = 1_000_000;
   private static final int RANDOM_READ_THREAD_COUNT = 4;
   private static final int REPAIR_THREAD_COUNT = 8;
-private static final int STORE_THREAD_COUNT = 8;
+  private static final int STORE_THREAD_COUNT = 8;
   private static final int REPLAY_COPY_THREAD_COUNT = 3;
 
   /** Recovery has this many extra threads, for its slices that wait for a peer. */
@@ -71,7 +71,7 @@ private static final int STORE_THREAD_COUNT = 8;
             case LIVE, ROW_LOAD -> RANDOM_READ_THREAD_COUNT;
             case RECOVERY -> workerCount + PEER_READ_THREAD_COUNT;
             case REPAIR -> REPAIR_THREAD_COUNT;
-case STORE_REQUEST, STORE_TRANSFER -> hasObjectStore ? STORE_THREAD_COUNT : 0;
+            case STORE_REQUEST, STORE_TRANSFER -> hasObjectStore ? STORE_THREAD_COUNT : 0;
             case REPLAY_COPY -> REPLAY_COPY_THREAD_COUNT;
             case SEALING, MAINTENANCE, REPLAY -> workerCount;
           };

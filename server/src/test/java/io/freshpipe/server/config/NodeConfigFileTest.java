@@ -41,7 +41,8 @@ class NodeConfigFileTest {
                 Duration.ofMinutes(10),
                 null,
                 null,
-                Map.of(), null));
+                Map.of(),
+                null));
   }
 
   @Test
@@ -105,7 +106,8 @@ class NodeConfigFileTest {
                     directory.resolve("n.pem"),
                     Path.of("/n.key"),
                     directory.resolve("t.yaml")),
-                Map.of(), null));
+                Map.of(),
+                null));
     assertThat(endpoint.toAddress(true))
         .isEqualTo(
             new NodeAddress(4, "[::1]:9003", "[::1]:9002", "https://[::1]:9000", "[::1]:9001"));

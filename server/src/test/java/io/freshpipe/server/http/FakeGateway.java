@@ -1,6 +1,5 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.BlockedProducer;
@@ -12,6 +11,7 @@ import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
+import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rowstore.RowStoreManager;
@@ -52,9 +52,12 @@ final class FakeGateway implements NodeGateway {
     return CompletableFuture.completedFuture(Optional.of("partition 7 is starting"));
   }
 
-  @Override public CompletableFuture<Long> getTrustedTimeMillis() { return CompletableFuture.completedFuture(0L); }
+  @Override
+  public CompletableFuture<Long> getTrustedTimeMillis() {
+    return CompletableFuture.completedFuture(0L);
+  }
 
-@Override
+  @Override
   public CompletableFuture<Boolean> injectFault(Fault fault) {
     received.add(fault);
     return CompletableFuture.completedFuture(true);
@@ -93,7 +96,8 @@ final class FakeGateway implements NodeGateway {
                             new Response.StageWatermark(0, 0, 2L * id)),
                         10,
                         1,
-                        0, StoreStatus.NONE))
+                        0,
+                        StoreStatus.NONE))
             .toList();
     NodeReport report = new NodeReport(List.of(), List.of(), 1, 2, 3, NodeHealth.HEALTHY);
     return CompletableFuture.completedFuture(

@@ -50,7 +50,8 @@ final class HttpSecurityTest {
             new NodeSecurity(TransportSecurity.PLAINTEXT, authenticator),
             true,
             node,
-            cluster.client(), null);
+            cluster.client(),
+            null);
   }
 
   @AfterEach
@@ -68,7 +69,8 @@ final class HttpSecurityTest {
                 cluster.client(),
                 new RequestMetrics(),
                 Runnable::run,
-                server.getRequestMemory(), null)
+                server.getRequestMemory(),
+                null)
             .getRoutes()
             .stream()
             .filter(route -> route.template().matches("/metrics|/v1/(?!openapi).*"))

@@ -77,7 +77,8 @@ final class HttpServerTest {
             cluster.client(),
             new RequestMetrics(),
             Runnable::run,
-            server.getRequestMemory(), null)
+            server.getRequestMemory(),
+            null)
         .getRoutes()
         .forEach(
             route -> served.put(route.method() + " " + route.template(), route.queryParameters()));

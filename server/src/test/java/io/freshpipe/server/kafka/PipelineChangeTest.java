@@ -172,7 +172,8 @@ class PipelineChangeTest {
             0,
             null,
             LegacyOrder.NONE,
-            false);
+            false,
+            null);
     return new Catalog(List.of(stream), List.of(), 1);
   }
 }
