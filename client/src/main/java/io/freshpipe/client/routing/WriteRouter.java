@@ -43,7 +43,7 @@ final class WriteRouter {
 
   // A loaded node appends only once in each flush, so more frames than this only cost it wake-ups.
   private static final int FRAMES_PER_ROUND_TRIP = 3;
-  private static final long MAX_ROUND_TRIP_SAMPLE_NANOS = 12 * MILLISECOND;
+  private static final long MAX_ROUND_TRIP_SAMPLE_NANOS = Long.getLong("rtt", 27) * MILLISECOND;
   // A partition with a batch in flight misses a frame, and then waits for the next. So where frames
   // are rare, one also waits for the first answer to its predecessor, up to this many lingers.
   private static final long MIN_SELF_CLOCKED_LINGER_NANOS = 10 * MILLISECOND;

@@ -23,7 +23,6 @@ final class CommitPoller {
 
   private final ShardContext context;
   private final ReplicaSet replicas;
-  private final CyclePacer pacer;
   private final Map<Integer, Replica> requestedReplicas = new LinkedHashMap<>();
   // By poll number, and then by partition.
   private final Map<Long, Map<Integer, PartitionPoll>> pendingPolls = new HashMap<>();
@@ -42,10 +41,9 @@ final class CommitPoller {
       ReadReleaser readReleaser,
       Map<Integer, CommitReport> reportsByNode) {}
 
-  CommitPoller(ShardContext context, ReplicaSet replicas, CyclePacer pacer) {
+  CommitPoller(ShardContext context, ReplicaSet replicas) {
     this.context = context;
     this.replicas = replicas;
-    this.pacer = pacer;
   }
 
   void requestPoll(Replica replica) {
@@ -88,7 +86,7 @@ final class CommitPoller {
                   writer.writeVarLong(pollCount);
                   writer.writeList(partitions, partition -> writer.writeVarLong(partition));
                 }));
-    pollAllowedNanos = nowNanos + pacer.computeFrameIntervalNanos(partitionsByPeer.size());
+    pollAllowedNanos = nowNanos + context.getReplication().getPacer().computeFrameIntervalNanos(partitionsByPeer.size());
   }
 
   /** Reads a peer's poll, and returns the action that answers it. */

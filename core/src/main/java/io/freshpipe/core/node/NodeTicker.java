@@ -61,10 +61,6 @@ final class NodeTicker {
 
   private void startTick(long nowNanos) {
     List<Replica> replicas = node.replicaSet().getReplicas();
-    ClusterMetadata metadata = context.getMetadata();
-    if (metadata != null) {
-      pacer.setNodeCount(metadata.nodes().size());
-    }
     CyclePacer.Tick tick = pacer.startTick(replicas.size(), nowNanos);
     context.getReplication().getHeartbeats().startTick(nowNanos, tick.latenessNanos());
     context

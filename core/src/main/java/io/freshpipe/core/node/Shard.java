@@ -124,7 +124,7 @@ public final class Shard {
                 routing,
                 scans,
                 sources));
-    commitPoller = new CommitPoller(context, replicaSet, pacer);
+    commitPoller = new CommitPoller(context, replicaSet);
   }
 
   /** Any thread may call this. */
@@ -226,21 +226,14 @@ public final class Shard {
     commitPoller.startDuePoll(nowNanos);
     routing.completeConfirmations(nowNanos);
     boolean hasTickSteps = ticker.runSlice(nowNanos);
-    if (pacer.canStartFlush(nowNanos) && context.getReplication().hasUnflushedWork()) {
-      pacer.startFlush(nowNanos);
-      context.getReplication().writeWalBatch();
-    }
-    if (pacer.isSendDue(
-        context.getReplication().getWal().getLatency().getPendingBatchCount(), nowNanos)) {
-      pacer.finishFlush(context.sendFrames(), context.getLimits().getLiveRecordRate(nowNanos));
-    }
+    context.runFlush(nowNanos);
     boolean hasBackfill = context.getBackfillScheduler().runNextAppend();
     if (liveScheduler.runCycle() || hasTickSteps || hasBackfill) {
       return nowNanos;
     }
     return Math.min(
         commitPoller.getDeadlineNanos(),
-        pacer.getNextDeadlineNanos(context.getReplication().hasUnflushedWork()));
+        Math.min(pacer.getTickDeadlineNanos(), context.getReplication().getFlushDeadlineNanos()));
   }
 
   /** Applies the cached metadata, once the WAL's groups are open. It blocks. */
@@ -499,6 +492,7 @@ public final class Shard {
                   stamp -> feeds.onMessage(message, stamp, admission.getThrottleReason());
               case FeedMessage.Downstream message -> stamp -> indexes.onMessage(message, stamp);
             };
+        case URGENT_FLUSH -> _ -> context.getReplication().getPacer().requestUrgentFlush();
         case HEARTBEAT -> {
           Heartbeat heartbeat = Heartbeat.readFrom(reader);
           yield stamp -> context.getReplication().getHeartbeats().onHeartbeat(heartbeat, stamp);

@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import java.util.List;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClockVoters;
@@ -160,6 +161,11 @@ final class ShardContext implements PartitionHost, ServingHost {
   }
 
   @Override
+  public void scheduleUrgentAppend(Runnable append, List<Integer> followerIds) {
+    replication.scheduleUrgentAppend(append, followerIds);
+  }
+
+  @Override
   public BackfillScheduler getBackfillScheduler() {
     return backfillScheduler;
   }
@@ -258,6 +264,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   void setMetadata(ClusterMetadata metadata) {
 
     this.metadata = metadata;
+    replication.getPacer().setNodeCount(metadata.nodes().size());
     network.getClusterClock().setVoters(ClockVoters.selectVoters(metadata, getNodeId()));
     if (shardId.hasPartitions()) {
       composers.applyCatalog(metadata.catalog(), getScheduler());
@@ -333,9 +340,13 @@ final class ShardContext implements PartitionHost, ServingHost {
         : metadata.createStamp(services.getSettings().self().role(), localHistory.isOpen());
   }
 
-  /** Sends one frame to each peer that has messages, and returns the number of frames. */
-  int sendFrames() {
-    replication.writeMessages();
-    return network.sendFrames(createStamp());
+  /** Starts a flush if one is due, and sends its frames once those are. */
+  void runFlush(long nowNanos) {
+    replication.startDueFlush(nowNanos);
+    FlushPacer pacer = replication.getPacer();
+    if (pacer.isSendDue(replication.getWal().getLatency().getPendingBatchCount(), nowNanos)) {
+      replication.writeMessages();
+      pacer.finishFlush(network.sendFrames(createStamp()), limits.getNodeRecordRate(nowNanos));
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.freshpipe.core.node;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.freshpipe.core.raft.CatchUpBudget;
 import io.freshpipe.core.raft.Heartbeats;
 import io.freshpipe.core.raft.RaftGroup;
@@ -22,8 +24,7 @@ import java.util.Queue;
 import java.util.random.RandomGenerator;
 
 /**
- * The WAL batches and peer frames of one shard's Raft groups. A flush is {@link #writeWalBatch} and
- * then {@link ShardContext#sendFrames}.
+ * The WAL batches and peer frames of one shard's Raft groups. See {@link FlushPacer}.
  */
 final class ShardReplication implements RaftHost {
   private final NodeServices services;
@@ -36,6 +37,9 @@ final class ShardReplication implements RaftHost {
   private final Map<TransferReason, Long> transferCounts = new EnumMap<>(TransferReason.class);
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
   private final Queue<Runnable> stagedAppends = new ArrayDeque<>();
+  private final Queue<Runnable> urgentAppends = new ArrayDeque<>();
+  private final Set<Integer> urgentPeerIds = new HashSet<>();
+  private final FlushPacer pacer = new FlushPacer();
 
   ShardReplication(NodeServices services, NodeRuntime runtime, PeerNetwork network) {
     this.services = services;
@@ -127,8 +131,22 @@ final class ShardReplication implements RaftHost {
     stagedAppends.add(append);
   }
 
-  boolean hasUnflushedWork() {
-    return !stagedAppends.isEmpty()
+  void scheduleUrgentAppend(Runnable append, List<Integer> followerIds) {
+    urgentAppends.add(append);
+    urgentPeerIds.addAll(followerIds);
+    pacer.requestUrgentFlush();
+  }
+
+  FlushPacer getPacer() {
+    return pacer;
+  }
+
+  long getFlushDeadlineNanos() {
+    return pacer.getDeadlineNanos(hasUnflushedWork());
+  }
+
+  private boolean hasUnflushedWork() {
+    return !stagedAppends.isEmpty() || !urgentAppends.isEmpty()
         || !unflushedGroups.isEmpty()
         || wal.hasUnflushedWork()
         || heartbeats.hasDueHeartbeats()
@@ -136,12 +154,24 @@ final class ShardReplication implements RaftHost {
   }
 
   /** Appends the staged writes, and hands all new entries to the WAL as one batch. */
-  void writeWalBatch() {
-    for (Runnable append = stagedAppends.poll(); append != null; append = stagedAppends.poll()) {
-      append.run();
+  void startDueFlush(long nowNanos) {
+    if (!pacer.canStartFlush(nowNanos) || !hasUnflushedWork()) {
+      return;
     }
+    if (pacer.startFlush(nowNanos)) {
+      runAppends(stagedAppends);
+    }
+    runAppends(urgentAppends);
+    urgentPeerIds.forEach(peerId -> network.beginMessage(peerId, PeerChannel.URGENT_FLUSH));
+    urgentPeerIds.clear();
     unflushedGroups.forEach(RaftGroup::requestSync);
     wal.flush();
+  }
+
+  private static void runAppends(Queue<Runnable> appends) {
+    for (Runnable append = appends.poll(); append != null; append = appends.poll()) {
+      append.run();
+    }
   }
 
   /** Adds the groups' appends and replies, and then the heartbeats, to the next frames. */

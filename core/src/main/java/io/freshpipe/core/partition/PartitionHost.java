@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import java.util.List;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.raft.RaftHost;
 import io.freshpipe.core.raft.TransferReason;
@@ -11,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 public interface PartitionHost extends StageHost {
   RaftHost getReplication();
 
-  /** Runs {@code append} at the start of the next flush, whose WAL batch takes its entries. */
+  /** Runs {@code append} at the start of the next full flush, whose WAL batch takes its entries. */
   void scheduleAppend(Runnable append);
+
+  /** Runs {@code append} in an urgent flush, which asks {@code followerIds} for one too. */
+  void scheduleUrgentAppend(Runnable append, List<Integer> followerIds);
 
   BackfillScheduler getBackfillScheduler();
 

@@ -37,7 +37,7 @@ final class WriteQueue {
   private final CommitQueue commits;
   // Every waiting write is in one of these, or has a lookup.
   private final List<WriteDeque> allWrites;
-  private final Runnable appendTask;
+  private final Runnable appendTask = this::appendStagedWrites;
 
   WriteQueue(PartitionLog log, PartitionHost host) {
     this.log = log;
@@ -56,10 +56,6 @@ final class WriteQueue {
             backfill.getWaitingWrites(),
             stagedWrites,
             commits.getWaitingWrites());
-    appendTask =
-        () ->
-            appender.appendLiveWrites(
-                stagedWrites, write -> !lookups.tryStartLookup(write, this::appendLateWrite));
   }
 
   void submitWrite(Write request, Consumer<Response> reply) {
@@ -140,10 +136,18 @@ final class WriteQueue {
   }
 
   private void stageWrite(PendingWrite write) {
-    if (stagedWrites.isEmpty()) {
+    if (write.request.isDecision()) {
+      host.scheduleUrgentAppend(appendTask, log.getGroup().getHostPeerIds());
+    } else if (stagedWrites.isEmpty()) {
       host.scheduleAppend(appendTask);
     }
     stagedWrites.addLast(write);
+  }
+
+  private void appendStagedWrites() {
+    if (!stagedWrites.isEmpty()) {
+      appender.appendLiveWrites(stagedWrites, write -> !lookups.tryStartLookup(write, this::appendLateWrite));
+    }
   }
 
   private void appendLateWrite(DuplicateLookups.Lookup lookup) {

@@ -21,7 +21,10 @@ public enum PeerChannel implements CodedEnum {
   /** A poll's number, and a {@code CommitReport} for each partition that can give one. */
   COMMIT_REPORTS(7),
   /** The sender's trusted cluster time, as offsets from its monotonic clock. */
-  CLUSTER_TIME(8);
+  CLUSTER_TIME(8),
+
+  /** No body. A decision waits for the commit of an entry in this frame. */
+  URGENT_FLUSH(15);
 
   private final int code;
 

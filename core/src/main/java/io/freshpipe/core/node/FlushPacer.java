@@ -1,0 +1,110 @@
+package io.freshpipe.core.node;
+
+
+/**
+ * Decides when a shard flushes (journal/cost-of-a-flush.md).
+ *
+ * <p>A flush writes one WAL batch, waits briefly for its sync, and then sends one frame to each
+ * peer. A frame thus reports as durable the entries that it carries or answers, and a commit takes
+ * one flush on the leader and one on a follower (journal/hundred-machines.md).
+ *
+ * <p>A <i>full</i> flush appends all staged writes. Between those, an <i>urgent</i> one appends only
+ * the partitions for which a decision waits.
+ */
+final class FlushPacer {
+  private static final long MILLISECOND = 1_000_000;
+
+  // A message costs far more than an event, so the interval after a flush grows with its frames.
+  private static final long MAX_FRAME_INTERVAL_NANOS = 1_250_000;
+
+  // A node of a small cluster has few peers and clients, so it can afford more flushes.
+  private static final long FRAME_INTERVAL_NANOS_PER_OTHER_NODE = 200_000;
+  private static final long MAX_FLUSH_INTERVAL_NANOS = 10 * MILLISECOND;
+
+  // A flush costs about 0.5 ms of CPU time. A lightly loaded node spends that on latency. Between
+  // these live records a second, its intervals rise to the loaded ones.
+  private static final long LIGHT_RECORD_RATE = 10_000;
+  private static final long LOADED_RECORD_RATE = 20_000;
+  private static final long LOADED_FULL_INTERVAL_NANOS = Long.getLong("full", 12000) * 1000;
+  private static final long LOADED_URGENT_INTERVAL_NANOS = Long.getLong("urgent", 3000) * 1000;
+
+  private static final long MAX_SYNC_WAIT_NANOS = 4 * MILLISECOND;
+
+  private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
+  private long fullAllowedNanos;
+  private long urgentAllowedNanos;
+  private long flushStartNanos;
+  private boolean hasUrgentWork;
+
+  // The kinds of the running flush.
+  private boolean isFull;
+  private boolean isUrgent;
+
+  void setNodeCount(int nodeCount) {
+    frameIntervalNanos =
+        Math.min(MAX_FRAME_INTERVAL_NANOS, (nodeCount - 1) * FRAME_INTERVAL_NANOS_PER_OTHER_NODE);
+  }
+
+  void requestUrgentFlush() {
+    hasUrgentWork = true;
+  }
+
+  boolean canStartFlush(long nowNanos) {
+    return !isFlushing() && nowNanos >= getStartDeadlineNanos();
+  }
+
+  /** Returns whether the flush is a full one. */
+  boolean startFlush(long nowNanos) {
+    flushStartNanos = nowNanos;
+    isFull = nowNanos >= fullAllowedNanos;
+    isUrgent = hasUrgentWork;
+    hasUrgentWork = false;
+    return isFull;
+  }
+
+  /**
+   * Returns whether a started flush must send its frames now.
+   *
+   * @param pendingBatchCount the WAL batches that are not durable. More than one show a slow disk,
+   *     for which the frames do not wait
+   */
+  boolean isSendDue(int pendingBatchCount, long nowNanos) {
+    return isFlushing()
+        && (pendingBatchCount != 1 || nowNanos - flushStartNanos >= MAX_SYNC_WAIT_NANOS);
+  }
+
+  void finishFlush(int frameCount, long nodeRecordsPerSecond) {
+    double load = Math.min(1, (double) (nodeRecordsPerSecond - LIGHT_RECORD_RATE) / (LOADED_RECORD_RATE - LIGHT_RECORD_RATE));
+    long minNanos = computeFrameIntervalNanos(frameCount);
+    if (isFull) {
+      fullAllowedNanos = flushStartNanos + Math.max(minNanos, (long) (load * LOADED_FULL_INTERVAL_NANOS));
+    }
+    if (isUrgent) {
+      urgentAllowedNanos = flushStartNanos + Math.max(minNanos, (long) (load * LOADED_URGENT_INTERVAL_NANOS));
+    }
+    isFull = false;
+    isUrgent = false;
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if no flush is needed. */
+  long getDeadlineNanos(boolean hasUnflushedWork) {
+    if (isFlushing()) {
+      return flushStartNanos + MAX_SYNC_WAIT_NANOS;
+    }
+    return hasUnflushedWork ? getStartDeadlineNanos() : Long.MAX_VALUE;
+  }
+
+  /** Returns the least time from one round of {@code frameCount} frames to the next. */
+  long computeFrameIntervalNanos(int frameCount) {
+    return Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * frameIntervalNanos);
+  }
+
+  private boolean isFlushing() {
+    return isFull || isUrgent;
+  }
+
+  /** A full flush that is due joins the next urgent one. */
+  private long getStartDeadlineNanos() {
+    return hasUrgentWork ? urgentAllowedNanos : fullAllowedNanos;
+  }
+}

@@ -1,0 +1,79 @@
+package io.freshpipe.core.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
+class FlushPacerTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long LOADED_RATE = 30_000;
+
+  private final FlushPacer pacer = new FlushPacer();
+
+  @Test
+  void framesWaitForTheSyncOfTheirOwnBatch() {
+    pacer.startFlush(0);
+
+    assertThat(pacer.isSendDue(1, MILLISECOND)).isFalse();
+    assertThat(pacer.canStartFlush(MILLISECOND)).isFalse();
+    assertThat(pacer.isSendDue(0, MILLISECOND)).isTrue();
+    pacer.finishFlush(2, 0);
+    assertThat(pacer.isSendDue(0, MILLISECOND)).isFalse();
+  }
+
+  @Test
+  void framesDoNotWaitForASlowDisk() {
+    pacer.startFlush(0);
+    long deadlineNanos = pacer.getDeadlineNanos(false);
+
+    assertThat(deadlineNanos).isBetween(MILLISECOND, 5 * MILLISECOND);
+    assertThat(pacer.isSendDue(1, deadlineNanos)).isTrue();
+    assertThat(pacer.isSendDue(2, 0)).isTrue();
+  }
+
+  @Test
+  void flushIntervalGrowsWithTheFrameCountUpToATick() {
+    assertThat(measureFlushInterval(0, 0)).isZero();
+    assertThat(measureFlushInterval(2, 0)).isPositive().isLessThan(measureFlushInterval(6, 0));
+    assertThat(measureFlushInterval(100, 0)).isLessThanOrEqualTo(10 * MILLISECOND);
+  }
+
+  @Test
+  void onlyAHighRecordRateLengthensTheFlushInterval() {
+    pacer.setNodeCount(3);
+
+    assertThat(measureFlushInterval(2, 9_000)).isEqualTo(measureFlushInterval(2, 0));
+    assertThat(measureFlushInterval(2, LOADED_RATE)).isBetween(10 * MILLISECOND, 20 * MILLISECOND).isEqualTo(measureFlushInterval(2, 5_000_000));
+  }
+
+  @Test
+  void onlyASmallClusterShortensTheFlushInterval() {
+    long defaultNanos = measureFlushInterval(2, 0);
+    pacer.setNodeCount(8);
+    assertThat(measureFlushInterval(2, 0)).isEqualTo(defaultNanos);
+    pacer.setNodeCount(3);
+    assertThat(measureFlushInterval(2, 0)).isPositive().isLessThan(MILLISECOND);
+  }
+
+  @Test
+  void loadedNodeFlushesOneDecisionAtOnceAndBatchesTheNext() {
+    pacer.setNodeCount(3);
+    long fullDeadlineNanos = measureFlushInterval(2, LOADED_RATE);
+
+    pacer.requestUrgentFlush();
+    assertThat(pacer.canStartFlush(1)).isTrue();
+    assertThat(pacer.startFlush(1)).as("is full").isFalse();
+    pacer.finishFlush(2, LOADED_RATE);
+    assertThat(pacer.getDeadlineNanos(true)).isEqualTo(fullDeadlineNanos);
+
+    pacer.requestUrgentFlush();
+    assertThat(pacer.getDeadlineNanos(true)).isBetween(MILLISECOND, 4 * MILLISECOND);
+    assertThat(pacer.startFlush(fullDeadlineNanos)).as("is full").isTrue();
+  }
+
+  private long measureFlushInterval(int frameCount, long recordsPerSecond) {
+    long startNanos = pacer.getDeadlineNanos(true);
+    pacer.startFlush(startNanos);
+    pacer.finishFlush(frameCount, recordsPerSecond);
+    return pacer.getDeadlineNanos(true) - startNanos;
+  }
+}
