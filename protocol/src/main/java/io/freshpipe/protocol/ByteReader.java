@@ -189,8 +189,13 @@ public final class ByteReader {
 
   private void requireRemaining(int length) {
     if (length > limit - position) {
-      throw new MalformedDataException(
-          "expected " + length + " bytes at position " + position + ", but the limit is " + limit);
+      throw createUnderflowError(length);
     }
+  }
+
+  /** Keeps {@link #requireRemaining} small enough to be inlined everywhere. */
+  private MalformedDataException createUnderflowError(int length) {
+    return new MalformedDataException(
+          "expected " + length + " bytes at position " + position + ", but the limit is " + limit);
   }
 }

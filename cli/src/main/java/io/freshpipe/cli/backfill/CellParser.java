@@ -199,7 +199,7 @@ final class CellParser {
     return text.indexOf('+') > 0 && SCIENTIFIC.matcher(text).matches();
   }
 
-  private static boolean isPlainInteger(String text) {
+  static boolean isPlainInteger(String text) {
     for (int index = 0; index < text.length(); index++) {
       if (text.charAt(index) < '0' || text.charAt(index) > '9') {
         return false;
@@ -222,6 +222,9 @@ final class CellParser {
   }
 
   private static boolean isSpace(char character) {
+    if (character > ' ' && character < 0x7F) {
+      return false;
+    }
     return Character.isWhitespace(character)
         || Character.isSpaceChar(character)
         || character == ByteOrderMarkFilter.BYTE_ORDER_MARK;

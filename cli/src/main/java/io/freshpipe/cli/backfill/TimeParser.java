@@ -29,6 +29,8 @@ public final class TimeParser {
       Pattern.compile(
           "\\W*+((\\d{4}|\\d\\d?)[-/.](\\d\\d?|\\p{L}{3})[-/.]\\d|\\d{10}|\\d[.,]\\d++[eE]\\+?\\d)");
 
+  private static final int EPOCH_MILLIS_DIGITS = 13;
+
   private final @Nullable ZoneId defaultZone;
   private final @Nullable DateTimeFormatter customFormat;
   private final boolean readsZoneIds;
@@ -50,6 +52,9 @@ public final class TimeParser {
     try {
       if (customFormat != null) {
         return parseCustomTime(field, text, customFormat);
+      }
+      if (text.length() == EPOCH_MILLIS_DIGITS && CellParser.isPlainInteger(text) && text.charAt(0) != '0') {
+        return Long.parseLong(text);
       }
       TemporalAccessor time = InputTimes.parseIsoTime(field, text);
       if (time instanceof LocalDateTime localTime) {

@@ -16,6 +16,12 @@ public final class RecordCostMeter {
   /** The clock is read after this many bytes. A client's smallest batch is one such chunk. */
   private static final int CHUNK_BYTES = 1 << 10;
 
+  // Cheap chunks are sampled, since measuring each would double the leader's fold. The first
+  // chunk includes the setup, so it is no sample.
+  private static final int SAMPLE_INTERVAL = 16;
+  private static final long MAX_CHEAP_CHUNK_NANOS = 100_000;
+  private static final long MAX_CHEAP_EVALUATED_BYTES = 128 << 10;
+
   private static final byte[] EMPTY_ROW = new byte[0];
 
   private final List<ViewProgram> programs;
@@ -55,37 +61,51 @@ public final class RecordCostMeter {
   private boolean hasCostlyRecord(byte[] records) {
     cursor.reset(records, 0, records.length);
     while (cursor.next()) {
-      long evaluatedBytes = 0;
-      for (ViewProgram program : programs) {
-        evaluatedBytes += program.estimateEvaluatedBytes(cursor);
-      }
-      if (evaluatedBytes > LiveGroups.MAX_EVALUATED_BYTES) {
+      if (estimateEvaluatedBytes() > LiveGroups.MAX_EVALUATED_BYTES) {
         return true;
       }
     }
     return false;
   }
 
+  private long estimateEvaluatedBytes() {
+    long evaluatedBytes = 0;
+    for (ViewProgram program : programs) {
+      evaluatedBytes += program.estimateEvaluatedBytes(cursor);
+    }
+    return evaluatedBytes;
+  }
+
   /** Measures validated {@code records}, and stops once their cost exceeds {@code maxNanos}. */
   public Cost measureCost(byte[] records, long maxNanos) {
-    long startNanos = cpuClock.getAsLong();
     long costNanos = 0;
+    long sampleNanos = Long.MAX_VALUE;
     int start = 0;
-    while (start < records.length && costNanos <= maxNanos) {
+    for (int chunkIndex = 0; start < records.length && costNanos <= maxNanos; chunkIndex++) {
       int length = 0;
+      long evaluatedBytes = 0;
       cursor.reset(records, start, records.length - start);
       while (length < CHUNK_BYTES && cursor.next()) {
         length += cursor.getRecordLength();
+        evaluatedBytes += estimateEvaluatedBytes();
       }
-      for (int i = 0; i < projectors.length; i++) {
-        cursor.reset(records, start, length);
-        projectChunk(i);
-        foldUpdates(programs.get(i));
+      if (chunkIndex % SAMPLE_INTERVAL == 1 || sampleNanos > MAX_CHEAP_CHUNK_NANOS || evaluatedBytes > MAX_CHEAP_EVALUATED_BYTES) {
+        sampleNanos = measureChunk(records, start, length);
       }
       start += length;
-      costNanos = cpuClock.getAsLong() - startNanos;
+      costNanos += sampleNanos;
     }
     return new Cost(costNanos, start == records.length);
+  }
+
+  private long measureChunk(byte[] records, int start, int length) {
+    long startNanos = cpuClock.getAsLong();
+    for (int i = 0; i < projectors.length; i++) {
+      cursor.reset(records, start, length);
+      projectChunk(i);
+      foldUpdates(programs.get(i));
+    }
+    return cpuClock.getAsLong() - startNanos;
   }
 
   private void projectChunk(int programIndex) {

@@ -90,6 +90,10 @@ final class RecentIds {
   private final long[] bufferedSourceTimes = new long[PREFETCH_COUNT];
   private final int[] bufferedBatchIds = new int[PREFETCH_COUNT];
   private int bufferedCount;
+
+  // Slot hashes whose lowest bits are replaced by the shard's index.
+  private final long[] prefetchHashes = new long[3 * PREFETCH_COUNT];
+  private int prefetchCount;
   private long hashHigh;
   private long hashLow;
   // The hash of the selected identity's live slots, or of its backfill slots of one event time.
@@ -128,6 +132,7 @@ final class RecentIds {
   static final class Identities {
     private final long[] values;
     private final int[] fieldsHashes;
+    private boolean isBackfill;
 
     private Identities(int recordCount) {
       values = new long[3 * recordCount];
@@ -157,8 +162,9 @@ final class RecentIds {
   }
 
   /** Hashes the next {@code recordCount} records of {@code cursor}. */
-  Identities hashRecords(RecordCursor cursor, int recordCount) {
+  Identities hashRecords(RecordCursor cursor, int recordCount, boolean isBackfill) {
     Identities identities = new Identities(recordCount);
+    identities.isBackfill = isBackfill;
     for (int i = 0; i < recordCount && cursor.next(); i++) {
       hashRecord(cursor, identities, i);
     }
@@ -168,10 +174,17 @@ final class RecentIds {
   /** Selects a hashed record. Selecting them in order overlaps their cache misses. */
   void selectIdentity(Identities identities, int recordIndex) {
     if (recordIndex % PREFETCH_COUNT == 0) {
-      prefetchSlots(
-          identities.values,
-          recordIndex,
-          Math.min(identities.fieldsHashes.length, recordIndex + PREFETCH_COUNT));
+      int endIndex = Math.min(identities.fieldsHashes.length, recordIndex + PREFETCH_COUNT);
+      for (int i = recordIndex; i < endIndex; i++) {
+        long eventTime = identities.getEventTime(i);
+        loadIdentity(identities, i);
+        queuePrefetch(eventTime, /* isLive= */ true);
+        if (identities.isBackfill) {
+          queuePrefetch(eventTime, /* isLive= */ false);
+          queuePrefetch(RecordTimes.computeMinCopyTime(eventTime), /* isLive= */ false);
+        }
+      }
+      prefetchSlots();
     }
     loadIdentity(identities, recordIndex);
   }
@@ -455,7 +468,11 @@ final class RecentIds {
    * identity.
    */
   void flushBuffer() {
-    prefetchSlots(buffer.values, 0, bufferedCount);
+    for (int i = 0; i < bufferedCount; i++) {
+      loadIdentity(buffer, i);
+      queuePrefetch(buffer.getEventTime(i), bufferedLiveFlags[i]);
+    }
+    prefetchSlots();
     for (int i = 0; i < bufferedCount; i++) {
       loadIdentity(buffer, i);
       addSlot(
@@ -538,19 +555,26 @@ final class RecentIds {
     return memoryBytes.get();
   }
 
-  private void prefetchSlots(long[] identities, int startIndex, int endIndex) {
+  private void queuePrefetch(long eventTime, boolean isLive) {
+    selectSlotHash(eventTime, isLive);
+    prefetchHashes[prefetchCount++] = (slotHashHigh & -SHARD_COUNT) | getShardIndex(slotHashLow);
+  }
+
+  /** Loads the queued slots in a short loop, whose cache misses overlap. */
+  private void prefetchSlots() {
     long checksum = 0;
-    for (int i = 3 * startIndex; i < 3 * endIndex; i += 3) {
-      int shardIndex = getShardIndex(identities[i + 1]);
+    for (int i = 0; i < prefetchCount; i++) {
+      int shardIndex = getShardIndex(prefetchHashes[i]);
       long[] slots = shards[shardIndex];
       if (slots.length > 0) {
-        int slot = getHomeSlot(identities[i], slots);
+        int slot = getHomeSlot(prefetchHashes[i], slots);
         // A probe sequence often reaches the next cache line.
         checksum += slots[slot] + slots[Math.min(slot + 4 * SLOT_LONGS, slots.length - 1)];
         checksum += fieldsHashes[shardIndex][slot / SLOT_LONGS];
       }
     }
     prefetchChecksum = checksum;
+    prefetchCount = 0;
   }
 
   /** Evicts from a shard. A steady stream's shards keep their arrays, and make no garbage. */

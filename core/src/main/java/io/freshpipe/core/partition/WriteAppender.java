@@ -57,7 +57,7 @@ final class WriteAppender {
     long sourceTime = entry.sourceTime;
     long nowMillis = host.getClusterClock().getTimeMillis();
     write.resetCursor(cursor);
-    RecentIds.Identities identities = recentIds.hashRecords(cursor, write.recordCount);
+    RecentIds.Identities identities = recentIds.hashRecords(cursor, write.recordCount, !isLive);
     write.resetCursor(cursor);
     for (int i = 0; cursor.next(); i++) {
       recentIds.selectIdentity(identities, i);
