@@ -196,6 +196,6 @@ public final class ByteReader {
   /** Keeps {@link #requireRemaining} small enough to be inlined everywhere. */
   private MalformedDataException createUnderflowError(int length) {
     return new MalformedDataException(
-          "expected " + length + " bytes at position " + position + ", but the limit is " + limit);
+        "expected " + length + " bytes at position " + position + ", but the limit is " + limit);
   }
 }

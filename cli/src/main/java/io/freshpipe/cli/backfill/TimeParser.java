@@ -53,7 +53,9 @@ public final class TimeParser {
       if (customFormat != null) {
         return parseCustomTime(field, text, customFormat);
       }
-      if (text.length() == EPOCH_MILLIS_DIGITS && CellParser.isPlainInteger(text) && text.charAt(0) != '0') {
+      if (text.length() == EPOCH_MILLIS_DIGITS
+          && CellParser.isPlainInteger(text)
+          && text.charAt(0) != '0') {
         return Long.parseLong(text);
       }
       TemporalAccessor time = InputTimes.parseIsoTime(field, text);

@@ -30,7 +30,8 @@ final class WriteRouter {
   static final Profile DECISION =
       new Profile(false, true, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
   static final Profile BACKFILL =
-      new Profile(true, false, Integer.getInteger("bmin", 32) << 10, 512 << 10, Integer.getInteger("bwin", 1) << 20, 250 * MILLISECOND);
+      new Profile(
+          true, false, 32 << 10, 512 << 10, Integer.getInteger("bwin", 1) << 20, 250 * MILLISECOND);
 
   // Concurrent decisions have no order, so none waits for another's batch, up to this many.
   private static final int MAX_DECISION_WRITERS_PER_PARTITION = 32;
@@ -43,7 +44,7 @@ final class WriteRouter {
 
   // A loaded node appends only once in each flush, so more frames than this only cost it wake-ups.
   private static final int FRAMES_PER_ROUND_TRIP = 3;
-  private static final long MAX_ROUND_TRIP_SAMPLE_NANOS = Long.getLong("rtt", 27) * MILLISECOND;
+  private static final long MAX_ROUND_TRIP_SAMPLE_NANOS = 21 * MILLISECOND;
   // A partition with a batch in flight misses a frame, and then waits for the next. So where frames
   // are rare, one also waits for the first answer to its predecessor, up to this many lingers.
   private static final long MIN_SELF_CLOCKED_LINGER_NANOS = 10 * MILLISECOND;

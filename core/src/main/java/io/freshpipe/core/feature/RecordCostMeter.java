@@ -89,7 +89,9 @@ public final class RecordCostMeter {
         length += cursor.getRecordLength();
         evaluatedBytes += estimateEvaluatedBytes();
       }
-      if (chunkIndex % SAMPLE_INTERVAL == 1 || sampleNanos > MAX_CHEAP_CHUNK_NANOS || evaluatedBytes > MAX_CHEAP_EVALUATED_BYTES) {
+      if (chunkIndex % SAMPLE_INTERVAL == 1
+          || sampleNanos > MAX_CHEAP_CHUNK_NANOS
+          || evaluatedBytes > MAX_CHEAP_EVALUATED_BYTES) {
         sampleNanos = measureChunk(records, start, length);
       }
       start += length;

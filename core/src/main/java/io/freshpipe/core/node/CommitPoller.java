@@ -86,7 +86,12 @@ final class CommitPoller {
                   writer.writeVarLong(pollCount);
                   writer.writeList(partitions, partition -> writer.writeVarLong(partition));
                 }));
-    pollAllowedNanos = nowNanos + context.getReplication().getPacer().computeFrameIntervalNanos(partitionsByPeer.size());
+    pollAllowedNanos =
+        nowNanos
+            + context
+                .getReplication()
+                .getPacer()
+                .computeFrameIntervalNanos(partitionsByPeer.size());
   }
 
   /** Reads a peer's poll, and returns the action that answers it. */

@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-
 /**
  * Decides when a shard flushes (journal/cost-of-a-flush.md).
  *
@@ -8,8 +7,8 @@ package io.freshpipe.core.node;
  * peer. A frame thus reports as durable the entries that it carries or answers, and a commit takes
  * one flush on the leader and one on a follower (journal/hundred-machines.md).
  *
- * <p>A <i>full</i> flush appends all staged writes. Between those, an <i>urgent</i> one appends only
- * the partitions for which a decision waits.
+ * <p>A <i>full</i> flush appends all staged writes. Between those, an <i>urgent</i> one appends
+ * only the partitions for which a decision waits.
  */
 final class FlushPacer {
   private static final long MILLISECOND = 1_000_000;
@@ -25,8 +24,8 @@ final class FlushPacer {
   // these live records a second, its intervals rise to the loaded ones.
   private static final long LIGHT_RECORD_RATE = 10_000;
   private static final long LOADED_RECORD_RATE = 20_000;
-  private static final long LOADED_FULL_INTERVAL_NANOS = Long.getLong("full", 12000) * 1000;
-  private static final long LOADED_URGENT_INTERVAL_NANOS = Long.getLong("urgent", 3000) * 1000;
+  private static final long LOADED_FULL_INTERVAL_NANOS = 10 * MILLISECOND;
+  private static final long LOADED_URGENT_INTERVAL_NANOS = 3 * MILLISECOND;
 
   private static final long MAX_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
@@ -74,13 +73,19 @@ final class FlushPacer {
   }
 
   void finishFlush(int frameCount, long nodeRecordsPerSecond) {
-    double load = Math.min(1, (double) (nodeRecordsPerSecond - LIGHT_RECORD_RATE) / (LOADED_RECORD_RATE - LIGHT_RECORD_RATE));
+    double load =
+        Math.min(
+            1,
+            (double) (nodeRecordsPerSecond - LIGHT_RECORD_RATE)
+                / (LOADED_RECORD_RATE - LIGHT_RECORD_RATE));
     long minNanos = computeFrameIntervalNanos(frameCount);
     if (isFull) {
-      fullAllowedNanos = flushStartNanos + Math.max(minNanos, (long) (load * LOADED_FULL_INTERVAL_NANOS));
+      fullAllowedNanos =
+          flushStartNanos + Math.max(minNanos, (long) (load * LOADED_FULL_INTERVAL_NANOS));
     }
     if (isUrgent) {
-      urgentAllowedNanos = flushStartNanos + Math.max(minNanos, (long) (load * LOADED_URGENT_INTERVAL_NANOS));
+      urgentAllowedNanos =
+          flushStartNanos + Math.max(minNanos, (long) (load * LOADED_URGENT_INTERVAL_NANOS));
     }
     isFull = false;
     isUrgent = false;

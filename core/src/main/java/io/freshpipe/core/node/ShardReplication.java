@@ -1,7 +1,5 @@
 package io.freshpipe.core.node;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.freshpipe.core.raft.CatchUpBudget;
 import io.freshpipe.core.raft.Heartbeats;
 import io.freshpipe.core.raft.RaftGroup;
@@ -18,14 +16,14 @@ import io.freshpipe.protocol.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
-/**
- * The WAL batches and peer frames of one shard's Raft groups. See {@link FlushPacer}.
- */
+/** The WAL batches and peer frames of one shard's Raft groups. See {@link FlushPacer}. */
 final class ShardReplication implements RaftHost {
   private final NodeServices services;
   private final NodeRuntime runtime;
@@ -146,7 +144,8 @@ final class ShardReplication implements RaftHost {
   }
 
   private boolean hasUnflushedWork() {
-    return !stagedAppends.isEmpty() || !urgentAppends.isEmpty()
+    return !stagedAppends.isEmpty()
+        || !urgentAppends.isEmpty()
         || !unflushedGroups.isEmpty()
         || wal.hasUnflushedWork()
         || heartbeats.hasDueHeartbeats()

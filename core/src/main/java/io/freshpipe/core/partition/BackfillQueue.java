@@ -17,7 +17,7 @@ final class BackfillQueue {
    * One replica's CPU time to store and seal a record (journal/http-and-backfill-input.md). The
    * cost of its features is measured.
    */
-  private static final long BACKFILL_RECORD_COST_NANOS = Long.getLong("price", 1000);
+  private static final long BACKFILL_RECORD_COST_NANOS = 1000;
 
   /** A replica's event loop cannot interrupt an entry, so this limits the delay that one adds. */
   private static final long MAX_BACKFILL_WRITE_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);

@@ -1,11 +1,11 @@
 package io.freshpipe.core.partition;
 
-import java.util.List;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.raft.RaftHost;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.transport.ClusterClock;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard provides to the logs of its partitions. */

@@ -146,7 +146,8 @@ final class WriteQueue {
 
   private void appendStagedWrites() {
     if (!stagedWrites.isEmpty()) {
-      appender.appendLiveWrites(stagedWrites, write -> !lookups.tryStartLookup(write, this::appendLateWrite));
+      appender.appendLiveWrites(
+          stagedWrites, write -> !lookups.tryStartLookup(write, this::appendLateWrite));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.freshpipe.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 class FlushPacerTest {
@@ -42,7 +43,9 @@ class FlushPacerTest {
     pacer.setNodeCount(3);
 
     assertThat(measureFlushInterval(2, 9_000)).isEqualTo(measureFlushInterval(2, 0));
-    assertThat(measureFlushInterval(2, LOADED_RATE)).isBetween(10 * MILLISECOND, 20 * MILLISECOND).isEqualTo(measureFlushInterval(2, 5_000_000));
+    assertThat(measureFlushInterval(2, LOADED_RATE))
+        .isBetween(10 * MILLISECOND, 20 * MILLISECOND)
+        .isEqualTo(measureFlushInterval(2, 5_000_000));
   }
 
   @Test
