@@ -1,6 +1,7 @@
 package io.freshpipe.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -11,7 +12,8 @@ class ShardCountIntegrationTest {
   private static final int CARD_COUNT = 30;
 
   @Test
-  void nodesWithDifferentCountsKeepEveryWriteThroughAChangeOfCounts(@TempDir Path directory) throws Exception {
+  void nodesWithDifferentCountsKeepEveryWriteThroughAChangeOfCounts(@TempDir Path directory)
+      throws Exception {
     try (ClusterFixture fixture = new ClusterFixture(directory, "shards: 1\n")) {
       setShardCounts(fixture, 1, 2, 3);
       fixture.startCluster();
@@ -42,6 +44,14 @@ class ShardCountIntegrationTest {
   }
 
   private static void writeToAllCards(ClusterFixture fixture, String idPrefix) throws Exception {
-    assertThat(fixture.writePayments(IntStream.range(0, CARD_COUNT).mapToObj(card -> ClusterFixture.createPayment(idPrefix + card, System.currentTimeMillis(), "c-" + card)).toArray())).containsOnly("ACCEPTED");
+    assertThat(
+            fixture.writePayments(
+                IntStream.range(0, CARD_COUNT)
+                    .mapToObj(
+                        card ->
+                            ClusterFixture.createPayment(
+                                idPrefix + card, System.currentTimeMillis(), "c-" + card))
+                    .toArray()))
+        .containsOnly("ACCEPTED");
   }
 }

@@ -15,11 +15,10 @@ public record ShardId(int index, int shardCount) {
   public static final int MAX_SHARD_COUNT = 64;
   public static final ShardId SINGLE = new ShardId(0, 1);
 
-  /**
-   * 2^32 divided by the golden ratio. It spreads a node's partitions, which have equal distances,
-   * evenly.
-   */
-  private static final int HASH_MULTIPLIER = 0x9E3779B9;
+  // The fractional parts of the golden ratio and of the square root of 2, times 2^32.
+  private static final int GOLDEN_RATIO = 0x9E3779B9;
+  private static final int ROOT_OF_TWO = 0x6A09E667;
+  private static final int BLOCK_PARTITION_COUNT = 64;
 
   public static List<ShardId> listShards(int shardCount) {
     return IntStream.range(0, countLoops(shardCount))
@@ -45,9 +44,7 @@ public record ShardId(int index, int shardCount) {
   public static int selectOwnerIndex(int groupId, int shardCount) {
     return shardCount == 1 || groupId < 0
         ? 0
-        : 1
-            + (int)
-                ((Integer.toUnsignedLong(groupId * HASH_MULTIPLIER) * shardCount) >>> Integer.SIZE);
+        : 1 + (int) ((hashPartition(groupId) * shardCount) >>> Integer.SIZE);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -82,6 +79,15 @@ public record ShardId(int index, int shardCount) {
   /** Returns the number of shards of the node, that of the control plane included. */
   public int getLoopCount() {
     return countLoops(shardCount);
+  }
+
+  /**
+   * Spreads a node's partitions, which have equal distances, more evenly than a random hash. The
+   * term of each block prevents clusters when that distance is a Fibonacci number.
+   */
+  private static long hashPartition(int partition) {
+    int block = partition / BLOCK_PARTITION_COUNT;
+    return Integer.toUnsignedLong(partition * GOLDEN_RATIO + block * block * ROOT_OF_TWO);
   }
 
   private static int countLoops(int shardCount) {

@@ -35,7 +35,8 @@ public final class NodeConfigFile {
   public static final long MIN_MEMORY_LIMIT_BYTES = 64L << 20;
 
   private static final String DEFAULT_ZONE = "default";
-  private static final int MAX_DEFAULT_SHARD_COUNT = 16; private static final long DEFAULT_DISK_RESERVE_BYTES = 512L << 20;
+  private static final int MAX_DEFAULT_SHARD_COUNT = 16;
+  private static final long DEFAULT_DISK_RESERVE_BYTES = 512L << 20;
   private static final int MAX_NODE_ID = 1_000_000;
   private static final long MAX_FILE_BYTES = 1 << 20;
   private static final Pattern CLUSTER_ID = Pattern.compile("[\\w.-]{1,64}");
@@ -188,7 +189,9 @@ public final class NodeConfigFile {
         foundingNodes,
         section.getSize("memory_limit", MIN_MEMORY_LIMIT_BYTES, getMachineMemoryBytes() / 2),
         section.getSize("disk_reserve", 0, DEFAULT_DISK_RESERVE_BYTES),
-        section.hasKey("shards") ? section.getInteger("shards", 1, ShardId.MAX_SHARD_COUNT) : computeDefaultShardCount(Runtime.getRuntime().availableProcessors()),
+        section.hasKey("shards")
+            ? section.getInteger("shards", 1, ShardId.MAX_SHARD_COUNT)
+            : computeDefaultShardCount(Runtime.getRuntime().availableProcessors()),
         section.getFlag("fault_injection"),
         parseAdmissionPolicy(section.getString("admission_policy", "slack")),
         section.hasKey("replacement_delay_seconds")
@@ -309,6 +312,8 @@ public final class NodeConfigFile {
     return host;
   }
 
-/** Leaves half of the CPUs to connections, the WAL, the collector and background work. */
-static int computeDefaultShardCount(int cpuCount) { return cpuCount < 4 ? 1 : Math.min(Math.ceilDiv(cpuCount, 2), MAX_DEFAULT_SHARD_COUNT); }
+  /** Leaves half of the CPUs to connections, the WAL, the collector and background work. */
+  static int computeDefaultShardCount(int cpuCount) {
+    return cpuCount < 4 ? 1 : Math.min(Math.ceilDiv(cpuCount, 2), MAX_DEFAULT_SHARD_COUNT);
+  }
 }
