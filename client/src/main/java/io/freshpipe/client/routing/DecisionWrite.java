@@ -67,9 +67,9 @@ final class DecisionWrite implements RecordListener {
      */
     boolean mayLackFields(ViewDefinition view, long nodeVersion, long attemptAt) {
       updateRecords();
-      return event.isProvisional()
-          && !(view.request().isEmpty() && view.groupBy().isEmpty())
-          && (nodeVersion > encodedVersion || attemptAt < recordsChangedAt);
+      return !(view.request().isEmpty() && view.groupBy().isEmpty())
+          && ((event.isProvisional() && nodeVersion > encodedVersion)
+              || attemptAt < recordsChangedAt);
     }
   }
 

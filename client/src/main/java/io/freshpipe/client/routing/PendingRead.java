@@ -202,6 +202,14 @@ final class PendingRead {
       bestAnswer = null;
       restartRound(now);
     }
+    if (bestAnswer != null
+        && eventRecord != null
+        && eventRecord.mayLackFields(
+            bestAnswer.view(), bestAnswer.context().metadataVersion(), bestAnswer.sentAt())) {
+      errorsByNode.put(bestAnswer.nodeId(), "it answered before the event had its new fields");
+      bestAnswer = null;
+      restartRound(now);
+    }
     if (bestAnswer == null) {
       return switch (failureCause) {
         case FORBIDDEN, INVALID_REQUEST, CLUSTER_RESTORED -> true;
