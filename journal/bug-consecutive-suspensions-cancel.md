@@ -1,6 +1,6 @@
 # Consecutive suspensions cancelled each other
 
-[The sum of two clocks](sum-of-two-clocks.md) has since replaced the fix below, and closed the open case.
+[The sum of two clocks](sum-of-clocks.md) has since replaced the fix below, and closed the open case.
 
 **Found by** an independent tester (a model). One follower was suspended for 2.6 s, and then the other for 2.5 s. The second answered `FRESH` with a bound of 64 ms,
 without a write that was 2,381 ms old.

@@ -1,6 +1,6 @@
 # Consecutive suspensions hid a source's age
 
-[The sum of two clocks](sum-of-two-clocks.md) starts at the partition's proof, and a barrier is older. For the time in between, a node inferred what its clock had lost.
+[The sum of two clocks](sum-of-clocks.md) starts at the partition's proof, and a barrier is older. For the time in between, a node inferred what its clock had lost.
 
 | found by | schedule | result |
 | --- | --- | --- |

@@ -25,7 +25,7 @@ The acknowledgment gives the offset. Only a retry or a hedge searches the log, i
 
 Index nodes have no log, and asking them would add a round trip. The replicas keep rows there too, so they answer.
 
-A first attempt's bound is the client's own elapsed time. A retry's rests on the replica's clock, so it is a [sum of two clocks](sum-of-two-clocks.md),
+A first attempt's bound is the client's own elapsed time. A retry's rests on the replica's clock, so it is a [sum of two clocks](sum-of-clocks.md),
 and stays fresh for about 1 s. Their maximum would give 2 s, but is too low if two machines are suspended in turn.
 
 ## Measurements

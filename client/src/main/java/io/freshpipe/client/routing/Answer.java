@@ -45,7 +45,7 @@ record Answer(
       return "source "
           + context.limitingSource()
           + " has not reported a watermark, so its age counts from 1970";
-    } else if (peerElapsedNanos >= ClockReadings.UNKNOWN_NANOS) {
+    } else if (peerElapsedNanos >= Response.Context.UNPROVEN_BOUND_NANOS) {
       return "the age is unknown, since no peer has confirmed that the node was not suspended; "
           + describeSlowestStage();
     } else if (context.limitingSource() != null) {

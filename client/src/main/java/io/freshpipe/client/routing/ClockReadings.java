@@ -1,92 +1,160 @@
 package io.freshpipe.client.routing;
 
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static io.freshpipe.protocol.message.ClockReading.UNKNOWN_MACHINE;
+
+import io.freshpipe.protocol.ClockHistory;
 import io.freshpipe.protocol.message.ClockBaselines;
-import io.freshpipe.protocol.message.Request;
-import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /**
- * Reads the clocks of the other replicas, in parallel with the attempts that a decision sends at
- * one instant. No later attempt may use these readings, since a suspension can come in between.
+ * Selects the clocks for the attempts that a decision sends at one instant. Their answers are
+ * readings for each other, so another node is asked only if those would give a loose bound. The
+ * selection affects only the size of a bound, and never its truth.
  */
 final class ClockReadings {
-  static final long UNKNOWN_NANOS = Response.Context.UNPROVEN_BOUND_NANOS;
+  /** The most that old readings may add to a bound, before another frame is worth its cost. */
+  static final long MAX_GAP_NANOS = 60 * MILLISECOND;
+
+  /** Leaves a margin for the error in the expected age of a proof. */
+  private static final long MAX_EXPECTED_GAP_NANOS = 45 * MILLISECOND;
+
+  /** A reading that takes longer is also requested from the other replicas. */
+  static final long HEDGE_DELAY_NANOS = 3 * MILLISECOND;
+
+  /** A client with less frequent reads asks all replicas, since its frames cost little. */
+  private static final long MAX_BUSY_INTERVAL_NANOS = 10 * MILLISECOND;
+
+  /** Limits the work for each answer of a decision with many keys. */
+  private static final int MAX_SHARED_CLOCKS = 4;
 
   private final CoreContext context;
+  private final RemoteClocks clocks;
   private final long sentAt;
-  private final Set<Integer> pendingNodeIds = new HashSet<>();
-  private final Map<Integer, Response.Clock> readingsByNode = new HashMap<>();
-  private List<Runnable> listeners = new ArrayList<>();
+  private final List<RemoteClock> sharedClocks = new ArrayList<>(MAX_SHARED_CLOCKS);
 
-  ClockReadings(CoreContext context, long sentAt) {
+  ClockReadings(CoreContext context, long now) {
     this.context = context;
-    this.sentAt = sentAt;
+    clocks = context.remoteClocks();
+    sentAt = clocks.createInstant(now);
   }
 
-  /** Asks the responsive replicas other than {@code nodeId}. */
-  void requestPeerClocks(int partition, int nodeId) {
-    for (int peerId : context.routing().getTable().replicas().get(partition)) {
-      Endpoint endpoint = context.pool().getEndpoint(peerId);
-      if (peerId != nodeId && endpoint.assessPenalty(sentAt) == 0 && pendingNodeIds.add(peerId)) {
-        endpoint.send(Request.ReadClock::new, response -> onResponse(peerId, response));
-      }
+  long getSentAt() {
+    return sentAt;
+  }
+
+  /** Records a request whose response has a reading of {@code clock}. */
+  void addClock(RemoteClock clock) {
+    clock.recordRequest(sentAt);
+    if (sharedClocks.size() < MAX_SHARED_CLOCKS && !sharedClocks.contains(clock)) {
+      sharedClocks.add(clock);
     }
   }
 
-  boolean hasAskedPeerOf(int partition, int nodeId) {
-    for (int peerId : context.routing().getTable().replicas().get(partition)) {
-      if (peerId != nodeId
-          && (pendingNodeIds.contains(peerId) || readingsByNode.containsKey(peerId))) {
+  boolean hasResponsivePeer(int partition, int nodeId) {
+    for (int peerId : context.routing().getReplicas(partition)) {
+      if (peerId != nodeId && isResponsive(peerId)) {
         return true;
       }
     }
     return false;
   }
 
-  /** Returns the time to add to an answer's bound, or {@link #UNKNOWN_NANOS}. */
-  long computeElapsedNanos(ClockBaselines baselines) {
-    if (baselines.requiredCount() == 0) {
-      return 0;
-    }
-    long[] elapsedNanos = new long[baselines.peers().size()];
-    int readingCount = 0;
-    for (ClockBaselines.Peer peer : baselines.peers()) {
-      Response.Clock reading = readingsByNode.get(peer.nodeId());
-      if (reading != null && reading.incarnation() == peer.incarnation()) {
-        // If the baseline is the later reading, the proof instant is after the start of the read.
-        elapsedNanos[readingCount++] = Math.max(0, reading.clockNanos() - peer.clockNanos());
+  /** Returns whether the client has had contact with a node just before its expected proof. */
+  boolean hasRecentContact(int nodeId) {
+    RemoteClock node = clocks.getClock(nodeId);
+    return hasReadingJustBefore(node, estimateProofAt(node));
+  }
+
+  /** Requests the readings that an answer of {@code node} is expected to need. */
+  void requestExpectedReadings(int partition, RemoteClock node) {
+    long proofAt = estimateProofAt(node);
+    boolean hasContact = hasReadingJustBefore(node, proofAt);
+    boolean needsOneClock = node.getMachineId() != UNKNOWN_MACHINE;
+    List<Integer> replicaIds = context.routing().getReplicas(partition);
+    for (RemoteClock other : sharedClocks) {
+      if (needsOneClock
+          && other.isOnOtherMachineThan(node.getMachineId())
+          && (replicaIds.contains(other.nodeId)
+              || (hasContact && hasReadingJustBefore(other, proofAt)))) {
+        return;
       }
     }
-    if (readingCount < baselines.requiredCount()) {
-      return UNKNOWN_NANOS;
+
+    List<RemoteClock> peers = new ArrayList<>(replicaIds.size());
+    for (int peerId : replicaIds) {
+      RemoteClock peer = clocks.getClock(peerId);
+      boolean isColocated = needsOneClock && peer.getMachineId() == node.getMachineId();
+      if (peerId != node.nodeId && !isColocated && isResponsive(peerId)) {
+        // The preferred leader has the most recent baseline. A busy client needs none and
+        // alternates,
+        // so that a slow read also gets the reading of the next decision.
+        boolean isFirst =
+            hasContact && !peers.isEmpty() && peer.getRequestedAt() < peers.get(0).getRequestedAt();
+        peers.add(isFirst ? 0 : peers.size(), peer);
+      }
     }
-    Arrays.sort(elapsedNanos, 0, readingCount);
-    long nanos = elapsedNanos[baselines.requiredCount() - 1];
-    return nanos + nanos / Answer.DRIFT_DIVISOR;
-  }
-
-  /** Runs {@code listener} once, after the next response. */
-  void awaitResponse(Runnable listener) {
-    listeners.add(listener);
-  }
-
-  boolean hasPendingReading(ClockBaselines baselines) {
-    return baselines.peers().stream().anyMatch(peer -> pendingNodeIds.contains(peer.nodeId()));
-  }
-
-  private void onResponse(int nodeId, Response response) {
-    pendingNodeIds.remove(nodeId);
-    if (response instanceof Response.Clock clock) {
-      readingsByNode.put(nodeId, clock);
+    boolean isBusy = sentAt - clocks.getLastAttemptAt() < MAX_BUSY_INTERVAL_NANOS;
+    for (RemoteClock peer : peers) {
+      boolean isFast = peer.estimateRoundTripNanos(sentAt) < HEDGE_DELAY_NANOS;
+      if (peer.getRequestedAt() < sentAt) {
+        clocks.requestReading(peer, sentAt);
+      }
+      addClock(peer);
+      if (needsOneClock && isBusy && isFast && peer.isOnOtherMachineThan(node.getMachineId())) {
+        return;
+      }
     }
-    List<Runnable> dueListeners = listeners;
-    listeners = new ArrayList<>();
-    dueListeners.forEach(Runnable::run);
+  }
+
+  /** Requests a reading from the first, or all, of the peers that have given none. */
+  void requestMissingReadings(ClockBaselines baselines, boolean needsAll) {
+    for (ClockBaselines.Peer peer : baselines.peers()) {
+      RemoteClock clock = clocks.getClock(peer.nodeId());
+      if (!clock.hasReadingSince(sentAt) && isResponsive(clock.nodeId)) {
+        clocks.requestReading(clock, sentAt);
+        if (!needsAll) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Returns the clocks that may limit the age of an answer with {@code baselines}. */
+  List<RemoteClock> listClocks(ClockBaselines baselines) {
+    List<RemoteClock> candidates = new ArrayList<>(sharedClocks.size() + baselines.peers().size());
+    candidates.addAll(sharedClocks);
+    for (ClockBaselines.Peer peer : baselines.peers()) {
+      RemoteClock clock = clocks.getClock(peer.nodeId());
+      if (!candidates.contains(clock)) {
+        candidates.add(clock);
+      }
+    }
+    return candidates;
+  }
+
+  boolean hasPendingReading(List<RemoteClock> candidates) {
+    for (RemoteClock clock : candidates) {
+      if (clock.getRequestedAt() >= sentAt
+          && !clock.hasReadingSince(sentAt)
+          && isResponsive(clock.nodeId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long estimateProofAt(RemoteClock node) {
+    return sentAt - Math.min(node.getProofAgeNanos(), ReplicaSelector.LAG_THRESHOLD_NANOS);
+  }
+
+  private boolean isResponsive(int nodeId) {
+    return context.pool().getEndpoint(nodeId).assessPenalty(sentAt) == 0;
+  }
+
+  private static boolean hasReadingJustBefore(RemoteClock clock, long instant) {
+    ClockHistory.Reading reading = clock.history.findReadingBefore(instant);
+    return reading != null && instant - reading.receivedNanos() < MAX_EXPECTED_GAP_NANOS;
   }
 }

@@ -6,4 +6,5 @@ record CoreContext(
     ConnectionPool pool,
     RoutingCache routing,
     Counters counters,
-    DeliveredAnswers deliveredAnswers) {}
+    DeliveredAnswers deliveredAnswers,
+    RemoteClocks remoteClocks) {}

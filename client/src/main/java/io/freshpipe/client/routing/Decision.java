@@ -356,8 +356,8 @@ final class Decision {
         candidates.forEach(nodeId -> keyCountByNode.merge(nodeId, 1, Integer::sum));
       }
     }
-    Comparator<Integer> order = selector.createOrder(keyCountByNode, now);
     ClockReadings readings = new ClockReadings(context, now);
+    Comparator<Integer> order = selector.createOrder(keyCountByNode, readings, now);
     candidatesByRead.forEach(
         (read, candidates) ->
             read.sendAttempt(Collections.min(candidates, order), readings, now, deadline));

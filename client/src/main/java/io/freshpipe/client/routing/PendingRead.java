@@ -289,8 +289,9 @@ final class PendingRead {
     BoundArguments sentArguments = arguments;
     ReadAttempt attempt =
         new ReadAttempt(
-            context.scheduler(),
-            context.pool().getEndpoint(nodeId),
+            context,
+            nodeId,
+            partition,
             readings,
             now,
             deadline,
@@ -306,10 +307,10 @@ final class PendingRead {
             response -> onResponse(nodeId, sentArguments, response));
     pendingAttempts.put(nodeId, attempt);
     if (!isLatest) {
-      readings.requestPeerClocks(partition, nodeId);
+      attempt.prepareReadings();
     }
     attempt.sendRequest();
-    if (!isLatest && !readings.hasAskedPeerOf(partition, nodeId)) {
+    if (!isLatest && !readings.hasResponsivePeer(partition, nodeId)) {
       attempt.sendFallback();
     }
   }
@@ -324,13 +325,12 @@ final class PendingRead {
     long now = context.scheduler().getNow();
     BoundArguments sentArguments = arguments;
     ClockReadings readings = new ClockReadings(context, now);
-    if (position == Position.BEFORE_STORED_COPY) {
-      readings.requestPeerClocks(partition, nodeId);
-    }
+
     ReadAttempt attempt =
         new ReadAttempt(
-            context.scheduler(),
-            context.pool().getEndpoint(nodeId),
+            context,
+            nodeId,
+            partition,
             readings,
             now,
             deadline,
@@ -338,6 +338,9 @@ final class PendingRead {
             (id, isFallback) ->
                 createRequest(id, sentArguments.values(), position, minOffset, deadline, false),
             response -> handler.accept(sentArguments, response));
+    if (position == Position.BEFORE_STORED_COPY) {
+      attempt.prepareReadings();
+    }
     attempt.sendRequest();
     return attempt;
   }

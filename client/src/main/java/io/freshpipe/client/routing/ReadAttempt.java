@@ -1,5 +1,7 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.protocol.ClockSum;
+import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.Objects;
@@ -7,9 +9,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request of a {@link PendingRead} to one node. It withholds an answer until the {@link
- * ClockReadings} give the second clock of its bound. If they fail or are late, it repeats the
- * request as a {@code latest} read, which needs no clock. See journal/sum-of-two-clocks.md.
+ * One request of a {@link PendingRead} to one node. It withholds an answer until other machines'
+ * clock readings limit its {@link ProofAge}. If they fail or are late, it repeats the request as a
+ * {@code latest} read, which needs no clock. See journal/sum-of-clocks.md.
  */
 final class ReadAttempt {
   /** Creates the request for the read's remaining time. */
@@ -19,6 +21,9 @@ final class ReadAttempt {
 
   private final Scheduler scheduler;
   private final Endpoint endpoint;
+  private final RemoteClocks clocks;
+  private final RemoteClock node;
+  private final int partition;
   private final ClockReadings readings;
   private final RequestFactory requestFactory;
   private final Consumer<Response> responseHandler;
@@ -28,22 +33,31 @@ final class ReadAttempt {
   private final long maxBoundNanos;
   private Response.@Nullable Context unverifiedAnswer;
   private long roundTripNanos;
-  private long peerElapsedNanos = ClockReadings.UNKNOWN_NANOS;
+  private long peerElapsedNanos = ClockSum.UNKNOWN_NANOS;
+  private long fallbackAt;
+  private boolean isWaiting;
+  private boolean hasAskedPeer;
+  private boolean hasAskedAllPeers;
+  private boolean areReadingsLate;
   private boolean isResent;
   private boolean isFallbackPending;
   private boolean isAbandoned;
 
   ReadAttempt(
-      Scheduler scheduler,
-      Endpoint endpoint,
+      CoreContext context,
+      int nodeId,
+      int partition,
       ClockReadings readings,
       long sentAt,
       long deadline,
       long maxBoundNanos,
       RequestFactory requestFactory,
       Consumer<Response> responseHandler) {
-    this.scheduler = scheduler;
-    this.endpoint = endpoint;
+    scheduler = context.scheduler();
+    endpoint = context.pool().getEndpoint(nodeId);
+    clocks = context.remoteClocks();
+    node = clocks.getClock(nodeId);
+    this.partition = partition;
     this.readings = readings;
     this.sentAt = sentAt;
     this.deadline = deadline;
@@ -51,6 +65,22 @@ final class ReadAttempt {
     this.requestFactory = requestFactory;
     this.responseHandler = responseHandler;
     timer = scheduler.createTimer(this::onTimeout);
+  }
+
+  /** Lets the readings for the answer travel in parallel with the request. */
+  void prepareReadings() {
+    readings.addClock(node);
+    clocks.addAttempt(this);
+  }
+
+  void requestReadings() {
+    readings.requestExpectedReadings(partition, node);
+  }
+
+  /** Returns whether the answer still waits for a reading. */
+  boolean recheckAnswer() {
+    isWaiting = checkAnswer();
+    return isWaiting;
   }
 
   void sendRequest() {
@@ -104,39 +134,88 @@ final class ReadAttempt {
   private void onResponse(Response response) {
     long now = scheduler.getNow();
     roundTripNanos = now - sentAt;
+    if (response instanceof Response.Context answer && answer.clockBaselines().hasReading()) {
+      clocks.addReading(node, answer.clockBaselines().arrival(), readings.getSentAt(), now);
+      node.setProofAgeNanos(answer.clockBaselines().getUncoveredNanos());
+    }
     if (!isAbandoned && response instanceof Response.Context answer) {
       unverifiedAnswer = answer;
-      checkAnswer();
+      checkOrAwaitReadings();
     } else {
       responseHandler.accept(response);
     }
     if (unverifiedAnswer != null && !isResent) {
-      // The delay grows with the round trip, so that resends do not double an overload.
-      long delayNanos = PendingRead.OVERDUE_DELAY_NANOS + roundTripNanos;
-      timer.scheduleAt(now + Math.min(delayNanos, (deadline - now) / 4));
+      // The delays grow with the round trip, so that more requests do not double an overload.
+      long hedgeDelayNanos = ClockReadings.HEDGE_DELAY_NANOS + roundTripNanos;
+      long delayNanos = Math.max(PendingRead.OVERDUE_DELAY_NANOS, hedgeDelayNanos);
+      fallbackAt = now + Math.min(delayNanos, (deadline - now) / 4);
+      timer.scheduleAt(Math.min(fallbackAt, now + hedgeDelayNanos));
     }
   }
 
-  private void checkAnswer() {
-    if (unverifiedAnswer == null) {
-      return;
+  private void checkOrAwaitReadings() {
+    if (checkAnswer() && !isWaiting) {
+      isWaiting = true;
+      clocks.awaitReadings(this);
     }
-    peerElapsedNanos = readings.computeElapsedNanos(unverifiedAnswer.clockBaselines());
-    boolean needsEvidence = needsEvidence(unverifiedAnswer.boundNanos());
-    if (needsEvidence && readings.hasPendingReading(unverifiedAnswer.clockBaselines())) {
-      readings.awaitResponse(this::checkAnswer);
-    } else if (needsEvidence && !isResent && canFallBack(unverifiedAnswer)) {
+  }
+
+  /** Returns whether the answer waits for a reading. */
+  private boolean checkAnswer() {
+    Response.Context answer = unverifiedAnswer;
+    if (answer == null) {
+      return false;
+    }
+    ClockBaselines baselines = answer.clockBaselines();
+    if (baselines.getUncoveredNanos() == 0) {
+      peerElapsedNanos = 0;
+      completeCheck();
+      return false;
+    }
+
+    ProofAge age =
+        new ProofAge(node, baselines, readings.listClocks(baselines), readings.getSentAt());
+    long limitNanos = age.computeLimitNanos();
+    peerElapsedNanos =
+        limitNanos == ClockSum.UNKNOWN_NANOS
+            ? limitNanos
+            : limitNanos - Math.min(baselines.getUncoveredNanos(), answer.boundNanos());
+    long waitedNanos = scheduler.getNow() - sentAt;
+    boolean needsEvidence = needsEvidence(answer.boundNanos(), waitedNanos);
+    if (needsEvidence || (!areReadingsLate && isBoundLoose(answer, waitedNanos))) {
+      if (!hasAskedAllPeers && (areReadingsLate || !readings.hasPendingReading(age.clocks()))) {
+        hasAskedAllPeers = needsEvidence || hasAskedPeer;
+        hasAskedPeer = true;
+        readings.requestMissingReadings(baselines, hasAskedAllPeers);
+      }
+      if (readings.hasPendingReading(age.clocks())) {
+        return true;
+      }
+    }
+    if (needsEvidence && !isResent && canFallBack(answer)) {
       startFallback();
     } else if (!needsEvidence || !isResent || !isFallbackPending) {
       completeCheck();
     }
+    return false;
+  }
+
+  /** Returns whether another reading may lower the bound by much, or make the answer fresh. */
+  private boolean isBoundLoose(Response.Context answer, long waitedNanos) {
+    long gapNanos = peerElapsedNanos - answer.clockBaselines().getUncoveredNanos() - waitedNanos;
+    return gapNanos > ClockReadings.MAX_GAP_NANOS || isStaleBySum(answer.boundNanos(), waitedNanos);
+  }
+
+  private boolean isStaleBySum(long nodeBoundNanos, long waitedNanos) {
+    return nodeBoundNanos <= maxBoundNanos
+        && nodeBoundNanos + peerElapsedNanos + waitedNanos > maxBoundNanos;
   }
 
   /** Returns whether the bound is unknown, or a replica with no lag is stale by the sum alone. */
-  private boolean needsEvidence(long nodeBoundNanos) {
-    return peerElapsedNanos == ClockReadings.UNKNOWN_NANOS
-        || (nodeBoundNanos <= Math.min(maxBoundNanos, ReplicaSelector.LAG_THRESHOLD_NANOS)
-            && nodeBoundNanos + peerElapsedNanos + scheduler.getNow() - sentAt > maxBoundNanos);
+  private boolean needsEvidence(long nodeBoundNanos, long waitedNanos) {
+    return peerElapsedNanos == ClockSum.UNKNOWN_NANOS
+        || (nodeBoundNanos <= ReplicaSelector.LAG_THRESHOLD_NANOS
+            && isStaleBySum(nodeBoundNanos, waitedNanos));
   }
 
   /** A replica that is stale by its own clock would not answer a {@code latest} read in time. */
@@ -147,8 +226,12 @@ final class ReadAttempt {
   private void onTimeout() {
     if (isResent) {
       completeCheck();
-    } else {
+    } else if (areReadingsLate) {
       startFallback();
+    } else {
+      areReadingsLate = true;
+      timer.scheduleAt(fallbackAt);
+      checkOrAwaitReadings();
     }
   }
 
@@ -166,7 +249,7 @@ final class ReadAttempt {
     if (unverifiedAnswer != null && response instanceof Response.Context answer) {
       unverifiedAnswer = answer;
     }
-    checkAnswer();
+    checkOrAwaitReadings();
   }
 
   private void completeCheck() {

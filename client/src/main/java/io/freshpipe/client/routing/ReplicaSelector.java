@@ -159,13 +159,15 @@ final class ReplicaSelector {
    * Orders nodes by preference: the preferred node, then the client's zone, then the least loaded,
    * then by how many keys each can serve.
    */
-  Comparator<Integer> createOrder(Map<Integer, Integer> keyCountByNode, long now) {
+  Comparator<Integer> createOrder(
+      Map<Integer, Integer> keyCountByNode, ClockReadings readings, long now) {
     return Comparator.comparing((Integer nodeId) -> nodeId != preferredNodeId)
         .thenComparing(nodeId -> zone != null && !zone.equals(context.routing().findZone(nodeId)))
         // Small differences are ignored, so that clients do not all move to one node.
         .thenComparingLong(
             nodeId -> getHealth(nodeId).roundTrip.getExcessNanos(now) / LOAD_STEP_NANOS)
         .thenComparingInt(nodeId -> -keyCountByNode.getOrDefault(nodeId, 0))
+        .thenComparing(nodeId -> !readings.hasRecentContact(nodeId))
         .thenComparingLong(nodeId -> getHealth(nodeId).rank);
   }
 

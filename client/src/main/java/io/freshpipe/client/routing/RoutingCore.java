@@ -103,7 +103,14 @@ public final class RoutingCore {
     preferredNodeId = config.preferredNodeId();
     pool = new ConnectionPool(scheduler, transport, config.blockedNodes(), counters);
     routing = new RoutingCache(scheduler, pool, random, config.bootstrapAddresses());
-    context = new CoreContext(scheduler, pool, routing, counters, new DeliveredAnswers());
+    context =
+        new CoreContext(
+            scheduler,
+            pool,
+            routing,
+            counters,
+            new DeliveredAnswers(),
+            new RemoteClocks(scheduler, pool));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
     liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
     backfillWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());

@@ -10,6 +10,7 @@ import io.freshpipe.client.OnStale;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.protocol.message.ClockReading;
 import io.freshpipe.protocol.message.Request;
 import java.time.Duration;
 import java.util.List;
@@ -53,13 +54,15 @@ class ClockReadingsTest {
   @Test
   void boundIncludesThePeersElapsedTime() {
     node.bound = 100 * MILLISECOND;
+    cluster.runFor(700);
     node.lostClockTime = 600 * MILLISECOND;
 
-    assertThat(readKey(2).stalenessBoundMillis().orElseThrow()).isBetween(700L, 703L);
+    assertThat(readKey(3).stalenessBoundMillis().orElseThrow()).isBetween(750L, 755L);
   }
 
   @Test
   void answerThatOnlyTheSumMakesStaleNeedsALatestRead() {
+    cluster.runFor(5010);
     node.lostClockTime = 5 * SECOND;
 
     assertFallbackToLatest();
@@ -67,10 +70,10 @@ class ClockReadingsTest {
 
   @Test
   void largerOfTwoRequiredClocksCounts() {
-    cluster.requiredClockCount = 2;
+    node.machineId = ClockReading.UNKNOWN_MACHINE;
     peers.get(0).lostClockTime = -SECOND;
 
-    assertThat(readKey(2).stalenessBoundMillis().orElseThrow()).isGreaterThan(1000);
+    assertThat(readKey(3).stalenessBoundMillis().orElseThrow()).isGreaterThan(1000);
   }
 
   @Test
@@ -82,7 +85,7 @@ class ClockReadingsTest {
 
   @Test
   void oneOfTwoRequiredClocksVerifiesNothing() {
-    cluster.requiredClockCount = 2;
+    node.machineId = ClockReading.UNKNOWN_MACHINE;
     peers.get(0).isPaused = true;
 
     assertFallbackToLatest();

@@ -6,6 +6,7 @@ import io.freshpipe.client.Fixtures;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ClockBaselines;
+import io.freshpipe.protocol.message.ClockReading;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -57,7 +58,7 @@ final class FakeCluster implements ClientTransport {
   Function<Request.Write, ErrorCode> writeValidator = write -> null;
   LongSupplier jitterNanos = () -> 0;
   int answerBytes = 2;
-  int requiredClockCount = 1;
+  boolean needsSecondClock = true;
   long now;
 
   private final Map<Long, Node> connections = new LinkedHashMap<>();
@@ -75,6 +76,7 @@ final class FakeCluster implements ClientTransport {
     long delay;
     long bound = 10 * MILLISECOND;
     long lostClockTime;
+    long machineId;
 
     // If set, the node names this term and no leader.
     Long candidateTerm;
@@ -88,6 +90,7 @@ final class FakeCluster implements ClientTransport {
 
     Node(int id) {
       this.id = id;
+      machineId = id;
     }
   }
 
@@ -250,11 +253,11 @@ final class FakeCluster implements ClientTransport {
                   table.catalog().views().get(0).definition(),
                   table.catalog(),
                   table.replicas().size()),
-              read.latest() ? ClockBaselines.NONE : createClockBaselines(node),
+              read.latest() || !needsSecondClock ? ClockBaselines.NONE : createClockBaselines(node),
               historyId,
               List.of());
     } else if (request instanceof Request.ReadClock) {
-      return new Response.Clock(id, node.id + node.restartCount, now - node.lostClockTime);
+      return new Response.Clock(id, readClock(node));
     } else if (request instanceof Request.Write write) {
       if (write.targetNodeId() != NodeAddress.NO_NODE) {
         if (!forwardsWrites) {
@@ -284,12 +287,19 @@ final class FakeCluster implements ClientTransport {
         List.of(new Response.StageWatermark(1, 2, -1)));
   }
 
+  private ClockReading readClock(Node node) {
+    return new ClockReading(node.machineId, node.id + node.restartCount, now - node.lostClockTime);
+  }
+
   private ClockBaselines createClockBaselines(Node node) {
+    // The answer needs a second clock, which adds nothing unless the node has lost time.
+    long proofNanos = now - node.lostClockTime - (node.lostClockTime > 0 ? node.bound : 1);
     return new ClockBaselines(
-        requiredClockCount,
+        readClock(node),
+        proofNanos,
         nodes.stream()
             .filter(peer -> peer.id != node.id)
-            .map(peer -> new ClockBaselines.Peer(peer.id, peer.id, now - node.lostClockTime))
+            .map(peer -> new ClockBaselines.Peer(peer.id, peer.id, proofNanos))
             .toList());
   }
 

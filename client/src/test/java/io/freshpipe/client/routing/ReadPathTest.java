@@ -45,7 +45,7 @@ class ReadPathTest {
   }
 
   @Test
-  void healthyDecisionTakesOneFrameForEachReplicaAndItsBoundIncludesTransit() {
+  void healthyDecisionTakesTwoFramesAndItsBoundIncludesTransit() {
     read(10, ReadOptions.DEFAULT);
     long frameCount = cluster.core.getMetrics(0).sentFrameCount();
     DecisionContext context = read(2, THREE_KEYS, ReadOptions.DEFAULT);
@@ -53,7 +53,7 @@ class ReadPathTest {
     // 10 ms at the node, 1 ms in transit, and the drift allowance, rounded up.
     assertThat(context.getStalenessBoundMillis()).hasValue(12);
     assertThat(context.results().get(2).features().getValue("count")).isEqualTo(3L);
-    assertThat(cluster.core.getMetrics(0).sentFrameCount()).isEqualTo(frameCount + 3);
+    assertThat(cluster.core.getMetrics(0).sentFrameCount()).isEqualTo(frameCount + 2);
     assertThat(cluster.getNode(1).reads).hasSize(4);
     assertThat(read(200, ReadOptions.DEFAULT.withMaxStaleness(Duration.ofMillis(11))).status())
         .isEqualTo(ReadStatus.REFUSED);

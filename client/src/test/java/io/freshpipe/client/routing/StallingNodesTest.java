@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads from nodes that stall independently, for 20 ms on average, in virtual time. */
 class StallingNodesTest {
@@ -24,7 +23,7 @@ class StallingNodesTest {
   private static final int KEY_COUNT = 3;
 
   private long meanJitterNanos;
-  private int requiredClockCount = 1;
+  private boolean needsSecondClock = true;
 
   private record Outcome(long lateCount, List<Integer> readCounts, ClientMetrics metrics) {}
 
@@ -48,7 +47,7 @@ class StallingNodesTest {
 
   @Test
   void concurrentReadsOfHotKeysDoNotDelayEachOther() {
-    requiredClockCount = 0;
+    needsSecondClock = false;
     meanJitterNanos = 6 * MILLISECOND;
     assertThat(runDecisions(0.3, 0.3, 0.3, 0.3).lateCount()).isLessThan(DECISION_COUNT / 1000);
   }
@@ -64,9 +63,6 @@ class StallingNodesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a clock check needs two nodes that do not stall",
-      withExceptions = AssertionError.class)
   void clockChecksAreTimelyWhileAllNodesStall() {
     meanJitterNanos = 6 * MILLISECOND;
     assertThat(runDecisions(0.3, 0.3, 0.3, 0.3).lateCount()).isLessThan(DECISION_COUNT / 1000);
@@ -102,7 +98,7 @@ class StallingNodesTest {
   /** Sends a decision each millisecond. Each node stalls for its share of the time. */
   private Outcome runDecisions(double hotKeyShare, double... stallShares) {
     FakeCluster cluster = new FakeCluster(NodeAddress.NO_NODE);
-    cluster.requiredClockCount = requiredClockCount;
+    cluster.needsSecondClock = needsSecondClock;
     SplittableRandom random = new SplittableRandom(1);
     SplittableRandom keyRandom = new SplittableRandom(2);
     SplittableRandom jitterRandom = new SplittableRandom(3);

@@ -1,5 +1,6 @@
 package io.freshpipe.core.freshness;
 
+import io.freshpipe.protocol.ClockSum;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 
@@ -40,7 +41,7 @@ public record SourceInstant(long localNanos, long coveredNanos, long clusterMill
     long elapsedNanos = equals(NONE) ? 0 : now.localNanos - localNanos;
     // Cluster time is rounded down to a millisecond.
     return Math.max(
-        Watermark.addDriftAllowance(elapsedNanos),
+        ClockSum.addDriftAllowance(elapsedNanos),
         TimeUnit.MILLISECONDS.toNanos(now.clusterMillis + 1 - clusterMillis));
   }
 
@@ -51,7 +52,7 @@ public record SourceInstant(long localNanos, long coveredNanos, long clusterMill
   public SourceInstant limitTo(long maxMillis, SourceInstant now) {
     long millis = Math.max(0, Math.min(clusterMillis, maxMillis));
     long ageNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, now.clusterMillis - millis));
-    long elapsedNanos = ageNanos - ageNanos / (Watermark.DRIFT_DIVISOR + 1);
+    long elapsedNanos = ageNanos - ageNanos / (ClockSum.DRIFT_DIVISOR + 1);
     return equals(NONE)
         ? NONE
         : new SourceInstant(

@@ -1,5 +1,7 @@
 package io.freshpipe.core.freshness;
 
+import io.freshpipe.protocol.ClockSum;
+
 /**
  * A stage's progress in one partition. Every event that the log accepted before {@code proofNanos},
  * and that ever commits, is at or below {@code offset}.
@@ -11,9 +13,6 @@ public record Watermark(long offset, long sourceTime, long proofNanos) {
   public static final long NO_PROOF = 0;
   public static final Watermark INITIAL = new Watermark(0, 0, NO_PROOF);
 
-  /** The monotonic clock may run slow by 1 part in this many: twice the limit of NTP's slew. */
-  public static final long DRIFT_DIVISOR = 1000;
-
   public boolean hasProof() {
     return proofNanos != NO_PROOF;
   }
@@ -23,12 +22,7 @@ public record Watermark(long offset, long sourceTime, long proofNanos) {
     if (!hasProof()) {
       return Long.MAX_VALUE;
     }
-    return addDriftAllowance(nowNanos - proofNanos);
-  }
-
-  /** Returns the most true time in which a running clock counts {@code elapsedNanos}. */
-  public static long addDriftAllowance(long elapsedNanos) {
-    return elapsedNanos + Math.ceilDiv(elapsedNanos, DRIFT_DIVISOR);
+    return ClockSum.addDriftAllowance(nowNanos - proofNanos);
   }
 
   /** Returns the bound in milliseconds, rounded up; or -1 without a proof. */

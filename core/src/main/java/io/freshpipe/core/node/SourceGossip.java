@@ -6,11 +6,11 @@ import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.freshness.SourceClaim;
 import io.freshpipe.core.freshness.SourceInstant;
 import io.freshpipe.core.freshness.SourceWatermarks;
-import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.raft.FrameStamp;
-import io.freshpipe.core.transport.ClockHistory;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ClockHistory;
+import io.freshpipe.protocol.ClockSum;
 import io.freshpipe.protocol.message.SourcePart;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -136,7 +136,7 @@ final class SourceGossip {
     }
     ClockHistory.Reading reading = history.findReadingBefore(suspensionBound.findConfirmedNanos());
     if (reading != null) {
-      long driftNanos = Math.max(0, nowNanos - reading.receivedNanos()) / Watermark.DRIFT_DIVISOR;
+      long driftNanos = Math.max(0, nowNanos - reading.receivedNanos()) / ClockSum.DRIFT_DIVISOR;
       long offsetNanos = reading.peerNanos() - reading.receivedNanos() - driftNanos;
       claim
           .mapInstants(

@@ -4,11 +4,14 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.SourceInstant;
-import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.transport.ClockHistory;
 import io.freshpipe.core.transport.PeerNetwork;
+import io.freshpipe.protocol.ClockHistory;
+import io.freshpipe.protocol.ClockSum;
+import io.freshpipe.protocol.message.ClockBaselines;
+import io.freshpipe.protocol.message.ClockReading;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +21,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the true time between two instants of the local clock, which may have stopped in between.
- * If at most one machine is suspended at a time, the clocks of n machines together count at least n
- * - 1 times the true time. See journal/bug-suspensions-hide-a-sources-age.md.
+ * It applies {@link ClockSum} to the readings in the peers' frames.
  */
 final class SuspensionBound {
-  private static final long UNKNOWN_NANOS = ClockHistory.UNKNOWN_NANOS;
+  private static final long UNKNOWN_NANOS = ClockSum.UNKNOWN_NANOS;
 
   private final PeerNetwork network;
   private List<List<ClockHistory>> historiesByMachine = List.of();
   private List<Integer> peerIds = List.of();
+  private final Set<Integer> countedPeerIds = new HashSet<>();
+  private final Map<Integer, List<Integer>> countedHostIdsByPartition = new HashMap<>();
+  private long machineId = ClockReading.UNKNOWN_MACHINE;
   private boolean countsOwnClock;
 
   SuspensionBound(PeerNetwork network) {
@@ -40,33 +45,52 @@ final class SuspensionBound {
             .filter(node -> node.info().role() == NodeRole.REPLICA)
             .map(node -> node.info().machine())
             .collect(Collectors.toSet());
-    String ownMachine = findMachine(metadata.findNode(ownId), replicaMachines);
-    Map<String, List<ClockHistory>> histories = new LinkedHashMap<>();
+    countedPeerIds.clear();
+    countedHostIdsByPartition.clear();
+    machineId = findMachineId(metadata.findNode(ownId), replicaMachines);
+    Map<Long, List<ClockHistory>> histories = new LinkedHashMap<>();
     for (int peerId : peerIds) {
-      String machine = findMachine(metadata.findNode(peerId), replicaMachines);
-      if (machine != null && !machine.equals(ownMachine)) {
+      long peerMachineId = findMachineId(metadata.findNode(peerId), replicaMachines);
+      if (peerMachineId != ClockReading.UNKNOWN_MACHINE && peerMachineId != machineId) {
+        countedPeerIds.add(peerId);
         histories
-            .computeIfAbsent(machine, _ -> new ArrayList<>())
+            .computeIfAbsent(peerMachineId, _ -> new ArrayList<>())
             .add(network.getClockHistory(peerId));
       }
     }
     this.peerIds = peerIds;
-    countsOwnClock = ownMachine != null;
+    countsOwnClock = machineId != ClockReading.UNKNOWN_MACHINE;
     historiesByMachine = List.copyOf(histories.values());
   }
 
   /**
-   * Returns null for an index node that may share a machine under another name. If all replica
-   * nodes have one name, they may be clones of a virtual machine, so each counts as a machine.
+   * An index node with a name of its own may share a replica's machine. If all replica nodes have
+   * one name, they may be clones of a virtual machine, so each counts as a machine.
    */
-  private static @Nullable String findMachine(
-      @Nullable NodeEntry node, Set<String> replicaMachines) {
+  private static long findMachineId(@Nullable NodeEntry node, Set<String> replicaMachines) {
     if (node == null || !replicaMachines.contains(node.info().machine())) {
-      return null;
+      return ClockReading.UNKNOWN_MACHINE;
     } else if (replicaMachines.size() > 1) {
-      return node.info().machine();
+      // A collision only leaves a clock unused.
+      return Integer.toUnsignedLong(node.info().machine().hashCode()) + 1;
     }
-    return node.info().role() == NodeRole.REPLICA ? String.valueOf(node.id()) : null;
+    return node.info().role() == NodeRole.REPLICA ? node.id() : ClockReading.UNKNOWN_MACHINE;
+  }
+
+  ClockReading createReading(long nowNanos) {
+    return new ClockReading(machineId, network.getIncarnation(), nowNanos);
+  }
+
+  /** Returns the last readings before {@code nanos} of a partition's replicas on other machines. */
+  List<ClockBaselines.Peer> listBaselines(ClusterMetadata metadata, int partition, long nanos) {
+    List<Integer> hostIds =
+        countedHostIdsByPartition.computeIfAbsent(
+            partition,
+            _ ->
+                metadata.getPlacement(partition).hosts().stream()
+                    .filter(countedPeerIds::contains)
+                    .toList());
+    return network.listReadingsBefore(hostIds, nanos);
   }
 
   /** Returns the latest local instant after which the clocks of two machines were read, or 0. */
@@ -121,7 +145,7 @@ final class SuspensionBound {
     long maxElapsedNanos = computeMaxElapsedNanos(startNanos, endNanos);
     return maxElapsedNanos >= UNKNOWN_NANOS
         ? UNKNOWN_NANOS
-        : Watermark.addDriftAllowance(maxElapsedNanos) - (endNanos - startNanos);
+        : ClockSum.addDriftAllowance(maxElapsedNanos) - (endNanos - startNanos);
   }
 
   private long computeMaxElapsedNanos(long startNanos, long endNanos) {
@@ -133,10 +157,10 @@ final class SuspensionBound {
         // After its last echo, this machine's clock has counted at most the true time.
         elapsedNanos[index] =
             findElapsedNanos(histories, startNanos, echoNanos)
-                + combineClocks(listElapsedNanos(echoNanos, endNanos));
+                + ClockSum.computeLimitNanos(listElapsedNanos(echoNanos, endNanos));
       }
     }
-    return combineClocks(elapsedNanos);
+    return ClockSum.computeLimitNanos(elapsedNanos);
   }
 
   /** Returns the elapsed time of each other machine, and then of this one. */
@@ -148,18 +172,6 @@ final class SuspensionBound {
     elapsedNanos[historiesByMachine.size()] =
         countsOwnClock ? endNanos - startNanos : UNKNOWN_NANOS;
     return elapsedNanos;
-  }
-
-  /** Returns the lowest limit that any subset of the clocks gives. */
-  private static long combineClocks(long[] elapsedNanos) {
-    Arrays.sort(elapsedNanos);
-    long limitNanos = UNKNOWN_NANOS;
-    long sumNanos = elapsedNanos[0];
-    for (int index = 1; index < elapsedNanos.length && elapsedNanos[index] < limitNanos; index++) {
-      sumNanos += elapsedNanos[index];
-      limitNanos = Math.ceilDiv(sumNanos, index);
-    }
-    return limitNanos;
   }
 
   private static long findElapsedNanos(

@@ -1,7 +1,7 @@
 package io.freshpipe.core.transport;
 
-import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.protocol.ClockSum;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ final class ClockSamples {
 
     /** Narrows these limits by earlier ones, unless they conflict because a clock was stepped. */
     Sample intersectWith(Sample earlier) {
-      double driftMillis = (receivedNanos - earlier.receivedNanos) / 1e6 / Watermark.DRIFT_DIVISOR;
+      double driftMillis = (receivedNanos - earlier.receivedNanos) / 1e6 / ClockSum.DRIFT_DIVISOR;
       double lower = Math.max(lowerMillis, earlier.lowerMillis - driftMillis);
       double upper = Math.min(upperMillis, earlier.upperMillis + driftMillis);
       return lower <= upper ? new Sample(lower, upper, receivedNanos) : this;

@@ -4,6 +4,7 @@ import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.ClockHistory;
 import io.freshpipe.protocol.MalformedDataException;
 import java.util.Arrays;
 import java.util.Set;

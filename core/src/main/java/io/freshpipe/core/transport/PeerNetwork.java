@@ -7,6 +7,7 @@ import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.ClockHistory;
 import io.freshpipe.protocol.message.ClockBaselines;
 import java.util.ArrayList;
 import java.util.List;
@@ -278,7 +279,7 @@ public final class PeerNetwork {
     FrameStamp stamp =
         new FrameStamp(peerId, header.shard(), link.getPeerNanos(), header.echoNanos(), nowNanos);
     clusterClock.addSample(stamp, header.wallMillis());
-    link.getClockHistory().addReading(stamp);
+    link.getClockHistory().addReading(header.senderNanos(), header.echoNanos(), nowNanos);
     if (link.getSuspensionDetector().recordFrame(stamp)) {
       clusterClock.recordTimeLoss(peerId);
       requestFrame(peerId);

@@ -1,8 +1,8 @@
 package io.freshpipe.core.transport;
 
 import io.freshpipe.core.freshness.FreshnessBudget;
-import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.protocol.ClockSum;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -32,7 +32,7 @@ final class SuspensionDetector {
   boolean recordFrame(FrameStamp stamp) {
     long nowNanos = stamp.receivedNanos();
     long limitNanos =
-        maxOffsetNanos + Math.ceilDiv(nowNanos - receivedNanos, Watermark.DRIFT_DIVISOR);
+        maxOffsetNanos + Math.ceilDiv(nowNanos - receivedNanos, ClockSum.DRIFT_DIVISOR);
     // The peer read its clock between the echoed reading and now, so transit never looks like loss.
     boolean hasLoss = hasOffset && stamp.senderNanos() - nowNanos - limitNanos > MIN_LOSS_NANOS;
     maxOffsetNanos = stamp.senderNanos() - stamp.echoNanos();

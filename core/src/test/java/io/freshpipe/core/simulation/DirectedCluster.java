@@ -18,6 +18,7 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.ClockReading;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -211,8 +212,8 @@ final class DirectedCluster implements AutoCloseable {
   }
 
   /**
-   * Reads key {@code c} of view {@code card} from one node. Returns the lowest bound that a client
-   * could compute from it and the peers' clocks.
+   * Reads key {@code c} of view {@code card} from one node. Returns its bound plus the elapsed time
+   * of a second machine.
    */
   long readSummedBoundNanos(int nodeId) {
     var answer =
@@ -221,14 +222,17 @@ final class DirectedCluster implements AutoCloseable {
     List<Long> elapsedNanos = new ArrayList<>(List.of(0L));
     for (var peer : answer.clockBaselines().peers()) {
       if (sendRequest(peer.nodeId(), new Request.ReadClock(1)) instanceof Response.Clock clock
-          && clock.incarnation() == peer.incarnation()) {
-        elapsedNanos.add(clock.clockNanos() - peer.clockNanos());
+          && clock.reading().incarnation() == peer.incarnation()) {
+        elapsedNanos.add(clock.reading().clockNanos() - peer.clockNanos());
       }
     }
     return answer.boundNanos()
         + elapsedNanos.stream()
             .sorted()
-            .skip(answer.clockBaselines().requiredCount())
+            .skip(
+                answer.clockBaselines().arrival().machineId() == ClockReading.UNKNOWN_MACHINE
+                    ? 2
+                    : 1)
             .findFirst()
             .orElse(Response.Context.UNPROVEN_BOUND_NANOS);
   }

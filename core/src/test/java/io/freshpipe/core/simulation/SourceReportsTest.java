@@ -195,7 +195,7 @@ class SourceReportsTest {
     nodes.timeline.runFor(10 * SECOND);
     sendReport(2, nodes.timeline.getWallMillis() - 8000);
 
-    assertThat(readBoundMillis()).isBetween(8000L, 8300L);
+    assertThat(readBoundMillis()).isBetween(8000L, 8000 + computeLowestBound(300));
   }
 
   /** Each event is sent 5 s after it occurred, and another machine's clock may have dated it. */
@@ -388,7 +388,7 @@ class SourceReportsTest {
       nodes.timeline.runFor(random.nextLong(SECOND, 6 * SECOND));
     }
 
-    assertThat(Collections.min(boundsMillis)).isBetween(3000L, 3300L);
+    assertThat(Collections.min(boundsMillis)).isBetween(3000L, computeLowestBound(3300));
   }
 
   /** Returns the most true time in which each of three machines counts {@code elapsedMillis}. */

@@ -5,13 +5,16 @@ import io.freshpipe.protocol.ByteWriter;
 import java.util.List;
 
 /**
- * Readings of other machines' clocks from before an answer's proof instant. The client reads {@code
- * requiredCount} of those clocks again after the start of the read, and adds the largest elapsed
- * time to the answer's bound.
+ * The part of an answer's age that only its node's clock has measured, which may have stopped.
+ *
+ * @param coveredNanos the start of that part on the node's clock: the proof instant, unless the
+ *     node has covered suspensions until another instant
+ * @param peers the last readings of other machines' clocks that arrived before {@code coveredNanos}
  */
-public record ClockBaselines(int requiredCount, List<Peer> peers) {
-  /** For an answer whose bound needs no second clock. */
-  public static final ClockBaselines NONE = new ClockBaselines(0, List.of());
+public record ClockBaselines(ClockReading arrival, long coveredNanos, List<Peer> peers) {
+  /** For an answer that has no reading, and whose bound needs no second clock. */
+  public static final ClockBaselines NONE =
+      new ClockBaselines(new ClockReading(0, 0, 0), 0, List.of());
 
   /**
    * A process on another machine.
@@ -22,12 +25,14 @@ public record ClockBaselines(int requiredCount, List<Peer> peers) {
 
   static ClockBaselines readFrom(ByteReader reader) {
     return new ClockBaselines(
-        reader.readVarInt(),
+        ClockReading.readFrom(reader),
+        reader.readLong(),
         reader.readList(() -> new Peer(reader.readVarInt(), reader.readLong(), reader.readLong())));
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeVarLong(requiredCount);
+    arrival.writeTo(writer);
+    writer.writeLong(coveredNanos);
     writer.writeList(
         peers,
         peer -> {
@@ -37,7 +42,12 @@ public record ClockBaselines(int requiredCount, List<Peer> peers) {
         });
   }
 
-  boolean isCheckRequired() {
-    return requiredCount > 0;
+  public boolean hasReading() {
+    return arrival.incarnation() != 0;
+  }
+
+  /** Returns 0 if the answer's bound needs no second clock. */
+  public long getUncoveredNanos() {
+    return arrival.clockNanos() - coveredNanos;
   }
 }

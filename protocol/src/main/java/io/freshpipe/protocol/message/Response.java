@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.message;
 
+import io.freshpipe.protocol.ClockSum;
 import io.freshpipe.protocol.rejected.RejectedPage;
 import java.util.BitSet;
 import java.util.List;
@@ -107,7 +108,7 @@ public sealed interface Response {
       List<Object> group)
       implements Response {
     /** The bound of an answer whose age the node cannot prove: 50 years. */
-    public static final long UNPROVEN_BOUND_NANOS = TimeUnit.DAYS.toNanos(50 * 365);
+    public static final long UNPROVEN_BOUND_NANOS = ClockSum.UNKNOWN_NANOS;
 
     /** Creates an answer without a fingerprint. */
     public Context(
@@ -145,8 +146,8 @@ public sealed interface Response {
     }
   }
 
-  /** A reading of the monotonic clock of the process {@code incarnation}. */
-  record Clock(long requestId, long incarnation, long clockNanos) implements Response {}
+  /** The answer to {@link Request.ReadClock}. */
+  record Clock(long requestId, ClockReading reading) implements Response {}
 
   /**
    * A replica's view of its partition.

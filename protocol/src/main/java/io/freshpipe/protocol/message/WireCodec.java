@@ -293,7 +293,7 @@ public final class WireCodec {
     if (context.viewFingerprint() != ViewFingerprint.NONE) {
       writer.writeField(CONTEXT_FINGERPRINT_TAG, () -> writer.writeLong(context.viewFingerprint()));
     }
-    if (context.clockBaselines().isCheckRequired()) {
+    if (context.clockBaselines().hasReading()) {
       writer.writeField(CONTEXT_CLOCK_LIMITS_TAG, () -> context.clockBaselines().writeTo(writer));
     }
     if (!context.group().isEmpty()) {
@@ -348,8 +348,7 @@ public final class WireCodec {
       writer.writeSignedVarLong(position.position());
     } else if (response instanceof Response.Clock clock) {
       writeHeader(CLOCK, clock.requestId(), writer);
-      writer.writeLong(clock.incarnation());
-      writer.writeLong(clock.clockNanos());
+      clock.reading().writeTo(writer);
     } else if (response instanceof Response.ReplicaStatus status) {
       writeReplicaStatus(status, writer);
     } else {
@@ -398,7 +397,7 @@ public final class WireCodec {
       case FAILURE -> readFailure(requestId, reader);
       case SEQUENCE_POSITION ->
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
-      case CLOCK -> new Response.Clock(requestId, reader.readLong(), reader.readLong());
+      case CLOCK -> new Response.Clock(requestId, ClockReading.readFrom(reader));
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
       case REJECTED_RECORDS ->
           new Response.RejectedRecords(

@@ -1,7 +1,5 @@
-package io.freshpipe.core.transport;
+package io.freshpipe.protocol;
 
-import io.freshpipe.core.raft.FrameStamp;
-import io.freshpipe.protocol.message.Response;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +8,11 @@ import org.jspecify.annotations.Nullable;
  * ones are kept at longer intervals, so their count is logarithmic in the uptime.
  */
 public final class ClockHistory {
-  /** Exceeds every elapsed time, and a sum of two does not overflow. */
-  public static final long UNKNOWN_NANOS = Response.Context.UNPROVEN_BOUND_NANOS;
 
   /** A removed reading leaves a gap of at most its age divided by this. */
   private static final int GAP_DIVISOR = 16;
+
+  private static final int RECENT_COUNT = 16;
 
   private long[] receivedNanos = new long[16];
   private long[] peerNanos = new long[16];
@@ -24,8 +22,9 @@ public final class ClockHistory {
   /** A reading of the peer's clock, and the local instant of its receipt. */
   public record Reading(long peerNanos, long receivedNanos) {}
 
-  void addReading(FrameStamp stamp) {
-    long nowNanos = stamp.receivedNanos();
+  /** Adds a reading that the peer took between the local instants {@code afterNanos} and now. */
+  public void addReading(long readingNanos, long afterNanos, long nowNanos) {
+    long lastReadingNanos = size == 0 ? readingNanos : peerNanos[size - 1];
     long lastEchoNanos = getLastEchoNanos();
     if (size > 0 && receivedNanos[size - 1] == nowNanos) {
       size--;
@@ -33,8 +32,8 @@ public final class ClockHistory {
       compactReadings(nowNanos);
     }
     receivedNanos[size] = nowNanos;
-    echoNanos[size] = Math.max(lastEchoNanos, stamp.echoNanos());
-    peerNanos[size++] = stamp.senderNanos();
+    echoNanos[size] = Math.max(lastEchoNanos, afterNanos);
+    peerNanos[size++] = Math.max(lastReadingNanos, readingNanos);
   }
 
   /** Returns the latest local instant that the peer has echoed, or 0. */
@@ -44,14 +43,13 @@ public final class ClockHistory {
 
   /**
    * Returns the most time that the peer's clock has counted between two local instants, or {@link
-   * #UNKNOWN_NANOS} unless one reading precedes them and one follows them.
+   * ClockSum#UNKNOWN_NANOS} unless one reading precedes them and one follows them.
    */
   public long findElapsedNanos(long startNanos, long endNanos) {
     if (getLastEchoNanos() < endNanos || size == 0 || receivedNanos[0] >= startNanos) {
-      return UNKNOWN_NANOS;
+      return ClockSum.UNKNOWN_NANOS;
     }
-    return peerNanos[countBelow(echoNanos, endNanos)]
-        - peerNanos[countBelow(receivedNanos, startNanos) - 1];
+    return getReadingAfter(endNanos) - peerNanos[countBelow(receivedNanos, startNanos) - 1];
   }
 
   /** Returns the last reading that arrived strictly before the local instant {@code nanos}. */
@@ -60,16 +58,32 @@ public final class ClockHistory {
     return index < 0 ? null : new Reading(peerNanos[index], receivedNanos[index]);
   }
 
+  /** Returns the first reading after the local instant {@code nanos}, which the peer has echoed. */
+  public long getReadingAfter(long nanos) {
+    return peerNanos[countBelow(echoNanos, nanos)];
+  }
+
+  /** Returns the latest local instant that is known to precede {@code readingNanos}, or 0. */
+  public long findEchoBefore(long readingNanos) {
+    int index = countBelow(peerNanos, readingNanos) - 1;
+    return index < 0 ? 0 : echoNanos[index];
+  }
+
   public boolean hasReadingSince(long nanos) {
     return size > 0 && receivedNanos[size - 1] >= nanos;
   }
 
-  void clear() {
+  public void clear() {
     size = 0;
   }
 
   private int countBelow(long[] ascendingNanos, long limitNanos) {
-    int result = Arrays.binarySearch(ascendingNanos, 0, size, limitNanos);
+    // Most searches end among the newest readings.
+    int start =
+        size > RECENT_COUNT && ascendingNanos[size - RECENT_COUNT] < limitNanos
+            ? size - RECENT_COUNT
+            : 0;
+    int result = Arrays.binarySearch(ascendingNanos, start, size, limitNanos);
     int count = result >= 0 ? result : -result - 1;
     while (count > 0 && ascendingNanos[count - 1] == limitNanos) {
       count--;
