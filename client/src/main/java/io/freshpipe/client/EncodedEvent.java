@@ -189,13 +189,8 @@ public final class EncodedEvent {
   }
 
   /** Returns the fingerprint of the schema that encoded a valid event. */
-  public StreamFingerprint computeFingerprint() {
-    return Objects.requireNonNull(layout).computeFingerprint();
-  }
-
-  /** Returns true only if both events have the same fingerprint, without computing it. */
-  public boolean hasSameSchema(EncodedEvent other) {
-    return layout != null && layout.hasSameSchema(other.layout);
+  public StreamFingerprint getFingerprint() {
+    return Objects.requireNonNull(layout).getFingerprint();
   }
 
   @Nullable EventLayout getLayout() {

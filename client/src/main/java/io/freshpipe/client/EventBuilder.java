@@ -38,7 +38,7 @@ public final class EventBuilder {
     this.mapping = mapping;
     this.schema = mapping.getSchema();
     this.importStartMillis = importStartMillis;
-    layout = new EventLayout(schema, importStartMillis);
+    layout = new EventLayout(mapping, importStartMillis);
     isPresent = new boolean[schema.fields().size()];
     numbers = new long[isPresent.length];
     strings = new String[isPresent.length];

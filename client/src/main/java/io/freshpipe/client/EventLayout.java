@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventLayout {
   private final StreamSchema schema;
+  private final StreamFingerprint fingerprint;
   private final OptionalLong importStartMillis;
   // A builder's events share a layout, so its fields are compared once for each catalog.
   private volatile StreamSchema lastCompatibleSchema;
 
-  EventLayout(StreamSchema schema, OptionalLong importStartMillis) {
-    this.schema = schema;
+  EventLayout(InputMapping mapping, OptionalLong importStartMillis) {
+    schema = mapping.getSchema();
+    fingerprint = mapping.getFingerprint();
     this.importStartMillis = importStartMillis;
     lastCompatibleSchema = schema;
   }
@@ -34,13 +36,8 @@ final class EventLayout {
     return schema;
   }
 
-  StreamFingerprint computeFingerprint() {
-    return StreamFingerprint.of(schema, schema.fields().size());
-  }
-
-  @SuppressWarnings("ReferenceEquality") // It only avoids a repeated fingerprint.
-  boolean hasSameSchema(@Nullable EventLayout other) {
-    return other != null && other.schema == schema;
+  StreamFingerprint getFingerprint() {
+    return fingerprint;
   }
 
   /** Returns whether every id and index of the schema has the same name in {@code catalog}. */

@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import java.util.function.ObjLongConsumer;
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.client.routing.SequenceQuorum;
@@ -172,7 +173,7 @@ public final class FreshpipeClient implements AutoCloseable {
       return this;
     }
 
-    /** Limits how long a write waits to share a frame with others. The default is 10 ms. */
+    /** Limits how long a write waits to share a frame with others. The default is 20 ms. */
     public Builder maxLinger(Duration duration) {
       maxLinger = duration;
       return this;
@@ -293,7 +294,7 @@ public final class FreshpipeClient implements AutoCloseable {
         copy,
         liveBuffer,
         Math.min(maxBlockNanos, options.timeout().toNanos()),
-        callback -> core.write(copy, options, callback));
+        (callback, elapsedNanos) -> core.write(copy, options, elapsedNanos, callback));
   }
 
   public CompletableFuture<List<WriteResult>> write(List<EncodedEvent> events) {
@@ -563,13 +564,11 @@ public final class FreshpipeClient implements AutoCloseable {
    * writes as {@code UNKNOWN} and the remaining reads as their timeout would.
    */
   @Override
-  @SuppressWarnings(
-      "FutureReturnValueIgnored") // The task fails only if the event loop has stopped.
   public void close() {
     if (!driver.isOnEventLoop()) {
       liveBuffer.awaitEmpty(MAX_CLOSE_DELAY.toNanos());
     }
-    driver.submit(future -> driver.stop());
+    driver.requestStop();
     if (ownedGroup != null) {
       ownedGroup.shutdownGracefully(0, MAX_CLOSE_DELAY.toSeconds(), TimeUnit.SECONDS);
       if (!driver.isOnEventLoop()) {
@@ -584,26 +583,30 @@ public final class FreshpipeClient implements AutoCloseable {
         copy,
         backfillBuffer,
         Long.MAX_VALUE,
-        callback -> core.writeBackfill(copy, WriteOptions.DEFAULT, callback));
+        (callback, elapsedNanos) -> core.writeBackfill(copy, WriteOptions.DEFAULT, callback));
   }
 
   private CompletableFuture<List<WriteResult>> submitWrite(
       List<EncodedEvent> events,
       WriteBuffer buffer,
       long blockNanos,
-      Consumer<Consumer<List<WriteResult>>> write) {
+      ObjLongConsumer<Consumer<List<WriteResult>>> write) {
     int byteCount = buffer.computeReservation(events);
     if (!reserveBytes(events, buffer, byteCount, driver.isOnEventLoop() ? 0 : blockNanos)) {
       return CompletableFuture.completedFuture(buffer.createFullResults(events));
     }
-    return driver.submit(
+    long submittedNanos = System.nanoTime();
+    Runnable releaseBytes = () -> buffer.releaseBytes(byteCount);
+    Consumer<CompletableFuture<List<WriteResult>>> operation =
         future ->
             write.accept(
                 results -> {
-                  buffer.releaseBytes(byteCount);
+                  releaseBytes.run();
                   future.complete(results);
-                }),
-        () -> buffer.releaseBytes(byteCount));
+                }, System.nanoTime() - submittedNanos);
+    return buffer.equals(liveBuffer)
+        ? driver.submitLiveWrite(operation, releaseBytes)
+        : driver.submit(operation, releaseBytes);
   }
 
   /** Waits for space, and meanwhile asks the core to take it from stalled partitions. */

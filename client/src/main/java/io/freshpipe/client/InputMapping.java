@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.client.InputProperty.Role;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InputMapping {
   private final StreamSchema schema;
+  private final StreamFingerprint fingerprint;
   private final Map<String, InputProperty> propertiesByName = new LinkedHashMap<>();
   private final Map<String, List<InputProperty>> propertiesByNormalizedName = new HashMap<>();
   private final Set<String> normalizedParentPaths = new HashSet<>();
@@ -40,6 +42,7 @@ public final class InputMapping {
 
   public InputMapping(StreamSchema schema) {
     this.schema = schema;
+    fingerprint = StreamFingerprint.of(schema, schema.fields().size());
     schema.fields().forEach(field -> addProperty(field.name(), field.type()));
     eventTime = addProperty(schema.eventTimeField(), FieldType.LONG);
     eventId = addProperty(schema.eventIdField(), FieldType.STRING);
@@ -55,6 +58,10 @@ public final class InputMapping {
 
   public StreamSchema getSchema() {
     return schema;
+  }
+
+  StreamFingerprint getFingerprint() {
+    return fingerprint;
   }
 
   /** Returns the fields in order, then the event time and the event id unless they are fields. */

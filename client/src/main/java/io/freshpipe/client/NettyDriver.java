@@ -1,5 +1,8 @@
 package io.freshpipe.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.freshpipe.client.routing.ClientTransport;
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
@@ -60,6 +63,9 @@ final class NettyDriver implements ClientTransport {
           new LinkedBlockingQueue<>(),
           new DefaultThreadFactory("freshpipe-tls", true));
 
+  private static final int MAX_SUBMISSIONS_PER_POLL = 1024;
+  private static final long TIMER_TOLERANCE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
   private final EventLoop eventLoop;
   private final Class<? extends SocketChannel> channelClass;
   private final @Nullable String authToken;
@@ -69,10 +75,29 @@ final class NettyDriver implements ClientTransport {
   private final CompletableFuture<String> handshakeRefusal = new CompletableFuture<>();
   // The first node's. The catalog, events and sessions of a client mean nothing in another cluster.
   private @Nullable String clusterId;
-  private boolean isPollQueued;
+  private final Queue<Submission<?>> submissions = new ConcurrentLinkedQueue<>();
+  // True until the end of the poll, which then looks for the submissions that it has missed.
+  private final AtomicBoolean isPollQueued = new AtomicBoolean();
+  private volatile boolean isWriteRoundScheduled;
   private boolean isClosed;
   private @Nullable Future<?> pollTimer;
   private long pollTimerDueNanos;
+
+  private record Submission<T>(
+      Consumer<CompletableFuture<T>> operation, Runnable onRefused, CompletableFuture<T> future) {
+    void run() {
+      try {
+        operation.accept(future);
+      } catch (RuntimeException e) {
+        fail(e);
+      }
+    }
+
+    void fail(RuntimeException cause) {
+      onRefused.run();
+      future.completeExceptionally(cause);
+    }
+  }
 
   NettyDriver(
       EventLoop eventLoop,
@@ -110,22 +135,8 @@ final class NettyDriver implements ClientTransport {
    * Thread-safe.
    */
   <T> CompletableFuture<T> submit(Consumer<CompletableFuture<T>> operation, Runnable onRefused) {
-    CompletableFuture<T> future = new CompletableFuture<>();
-    try {
-      eventLoop.execute(
-          () -> {
-            try {
-              operation.accept(future);
-            } catch (RuntimeException e) {
-              onRefused.run();
-              future.completeExceptionally(e);
-            }
-            requestPoll();
-          });
-    } catch (RejectedExecutionException e) {
-      onRefused.run();
-      future.completeExceptionally(new FreshpipeException("the client is closed"));
-    }
+    CompletableFuture<T> future = enqueueOperation(operation, onRefused);
+    requestPoll();
     return future;
   }
 
@@ -133,12 +144,40 @@ final class NettyDriver implements ClientTransport {
     return submit(operation, () -> {});
   }
 
-  void stop() {
+  /** Like {@link #submit}, but does not wake the event loop before the write's frame can leave. */
+  <T> CompletableFuture<T> submitLiveWrite(Consumer<CompletableFuture<T>> operation, Runnable onRefused) {
+    CompletableFuture<T> future = enqueueOperation(operation, onRefused);
+    if (!isWriteRoundScheduled || eventLoop.isShuttingDown()) {
+      requestPoll();
+    }
+    return future;
+  }
+
+  private <T> CompletableFuture<T> enqueueOperation(Consumer<CompletableFuture<T>> operation, Runnable onRefused) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    submissions.add(new Submission<>(operation, onRefused, future));
+    return future;
+  }
+
+  /** Closes the core after the earlier submissions. Thread-safe. */
+  void requestStop() {
+    try {
+      eventLoop.execute(this::stop);
+    } catch (RejectedExecutionException e) {
+      requestPoll();
+    }
+  }
+
+  private void stop() {
+    for (int count = submissions.size(); count > 0; count -= MAX_SUBMISSIONS_PER_POLL) {
+      runSubmissions();
+    }
     isClosed = true;
     if (pollTimer != null) {
       pollTimer.cancel(false);
     }
     core.close();
+    requestPoll();
   }
 
   @Override
@@ -178,23 +217,57 @@ final class NettyDriver implements ClientTransport {
 
   /** Polls after the tasks that are already queued, so that their requests share frames. */
   private void requestPoll() {
-    if (!isPollQueued && !isClosed) {
-      isPollQueued = true;
+    if (isPollQueued.get() || isPollQueued.getAndSet(true)) {
+      return;
+    }
+    try {
       eventLoop.execute(this::poll);
+    } catch (RejectedExecutionException e) {
+      isPollQueued.set(false);
+      for (Submission<?> next = submissions.poll(); next != null; next = submissions.poll()) {
+        next.fail(new FreshpipeException("the client is closed"));
+      }
     }
   }
 
   private void poll() {
-    isPollQueued = false;
-    if (isClosed) {
-      return;
+    long delayNanos = 0;
+    try {
+      runSubmissions();
+      delayNanos = core.poll();
+      long writeDelayNanos = isClosed ? 0 : core.getWriteDelayNanos();
+      isWriteRoundScheduled = writeDelayNanos > 0;
+      if (writeDelayNanos > 0) {
+        delayNanos = Math.min(delayNanos, writeDelayNanos);
+      }
+    } finally {
+      isPollQueued.set(false);
+      // An event loop that is shutting down runs tasks, but cancels timers.
+      if (!isClosed && !eventLoop.isShuttingDown()) {
+        scheduleNextPoll(submissions.isEmpty() ? delayNanos : 0);
+      } else if (!submissions.isEmpty()) {
+        requestPoll();
+      }
     }
-    long delayNanos = core.poll();
+  }
+
+  private void runSubmissions() {
+    for (int count = 0; count < MAX_SUBMISSIONS_PER_POLL; count++) {
+      Submission<?> submission = submissions.poll();
+      if (submission == null) {
+        return;
+      }
+      submission.run();
+    }
+  }
+
+  /**
+   * Uses a timer even with no delay, so that the sockets are read between two polls. It also
+   * postpones the timer, which is cheaper than a needless wake-up.
+   */
+  private void scheduleNextPoll(long delayNanos) {
     long dueNanos = System.nanoTime() + delayNanos;
-    if (delayNanos == 0) {
-      requestPoll();
-    } else if (pollTimer == null
-        || dueNanos - pollTimerDueNanos < -TimeUnit.MICROSECONDS.toNanos(100)) {
+    if (pollTimer == null || Math.abs(dueNanos - pollTimerDueNanos) > TIMER_TOLERANCE_NANOS) {
       if (pollTimer != null) {
         pollTimer.cancel(false);
       }

@@ -31,7 +31,7 @@ public final class RejectedRecordEncoder {
   /** The partition is {@code partitionHash} modulo the partition count. */
   public RejectedRecordEncoder(EventEncoder encoder, StreamSchema schema, long partitionHash) {
     this.schema = schema;
-    layout = new EventLayout(schema, OptionalLong.empty());
+    layout = new EventLayout(new InputMapping(schema), OptionalLong.empty());
     int partitionCount = encoder.getPartitionCount();
     partition = Math.floorMod(partitionHash, partitionCount);
     key = findKey(partition, partitionCount);

@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import java.util.Comparator;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -30,14 +31,25 @@ public final class Session {
   // Leaves room for the header and one more entry in the 1,535 bytes that 2,047 characters encode.
   private static final int MAX_TOKEN_ENTRY_BYTES = 1496;
 
-  // In order of update, so that a token omits the least recently used partitions.
-  private final Map<Integer, Long> offsets = new LinkedHashMap<>();
+  private final Map<Integer, PartitionOffset> offsets = new HashMap<>();
+  private long updateCount;
   // The writes to omitted partitions, which a read that was already in flight may lack.
   private final Map<Integer, Long> omittedWriteOffsets = new HashMap<>();
   private final Map<PartitionKey, KeyFloor> floors = new HashMap<>();
   private boolean hasOmittedPartitions;
   private HistoryId historyId = HistoryId.INITIAL;
   private boolean hasUnreportedReset;
+
+  private static final class PartitionOffset {
+    final int partition;
+    long offset;
+    // A token omits the least recently updated partitions.
+    long updateIndex;
+
+    PartitionOffset(int partition) {
+      this.partition = partition;
+    }
+  }
 
   private record PartitionKey(int partition, String key) {}
 
@@ -118,12 +130,13 @@ public final class Session {
   /** Returns an opaque, URL-safe token. A read of a partition that it omits uses {@code latest}. */
   public synchronized String toToken() {
     ByteWriter body = new ByteWriter();
-    List<Map.Entry<Integer, Long>> entries = new ArrayList<>(offsets.entrySet());
+    List<PartitionOffset> entries = new ArrayList<>(offsets.values());
+    entries.sort(Comparator.comparingLong(entry -> entry.updateIndex));
     int entryCount = 0;
     while (entryCount < entries.size() && body.getSize() < MAX_TOKEN_ENTRY_BYTES) {
-      Map.Entry<Integer, Long> entry = entries.get(entries.size() - ++entryCount);
-      body.writeVarLong(entry.getKey());
-      body.writeVarLong(entry.getValue());
+      PartitionOffset entry = entries.get(entries.size() - ++entryCount);
+      body.writeVarLong(entry.partition);
+      body.writeVarLong(entry.offset);
     }
     ByteWriter token = new ByteWriter();
     token.writeByte(TOKEN_VERSION);
@@ -136,16 +149,16 @@ public final class Session {
 
   /** Returns the offset that a read must reach, or empty if a token omitted the partition. */
   public synchronized OptionalLong getOffset(int partition) {
-    Long offset = offsets.get(partition);
-    if (offset == null) {
+    PartitionOffset entry = offsets.get(partition);
+    if (entry == null) {
       return hasOmittedPartitions ? OptionalLong.empty() : OptionalLong.of(0);
     }
-    return OptionalLong.of(offset);
+    return OptionalLong.of(entry.offset);
   }
 
   /** Makes later reads include a write. An omitted partition's offset stays unknown. */
   public synchronized void recordWrite(int partition, long offset) {
-    if (getOffset(partition).isPresent()) {
+    if (!hasOmittedPartitions || offsets.containsKey(partition)) {
       raiseOffset(partition, offset);
     } else {
       omittedWriteOffsets.merge(partition, offset, Math::max);
@@ -200,8 +213,9 @@ public final class Session {
   }
 
   private void raiseOffset(int partition, long offset) {
-    Long previousOffset = offsets.remove(partition);
-    offsets.put(partition, previousOffset == null ? offset : Math.max(previousOffset, offset));
+    PartitionOffset entry = offsets.computeIfAbsent(partition, PartitionOffset::new);
+    entry.offset = Math.max(entry.offset, offset);
+    entry.updateIndex = updateCount++;
   }
 
   private static Session readToken(ByteReader reader) {

@@ -23,6 +23,11 @@ final class PendingRequests {
 
   /** Waits until none is in flight. Every request has a shorter timeout than this wait. */
   void awaitResponses(String kind) throws InterruptedException {
+    awaitResponses(kind, () -> {});
+  }
+
+  /** Also runs {@code pollAction} during and after the wait. */
+  void awaitResponses(String kind, Runnable pollAction) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (count.get() > 0) {
       if (System.nanoTime() - startNanos > DRAIN_TIMEOUT.toNanos()) {
@@ -35,7 +40,9 @@ final class PendingRequests {
                 + DRAIN_TIMEOUT.toSeconds()
                 + " s");
       }
-      Thread.sleep(5);
+      pollAction.run();
+      Thread.sleep(1);
     }
+    pollAction.run();
   }
 }

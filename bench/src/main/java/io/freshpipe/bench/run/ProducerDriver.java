@@ -1,5 +1,7 @@
 package io.freshpipe.bench.run;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.bench.check.WriteOutcome;
 import io.freshpipe.bench.report.Measurements;
@@ -46,9 +48,12 @@ final class ProducerDriver {
   private final double probeShare;
   private final double decidedShare;
   private final @Nullable ProducerSources sources;
+  private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
   private long sequence;
 
   private record Send(TrackedWrite write, long dueNanos, boolean probe) {}
+
+  private record Completion(List<Send> batch, Recorder.CompletedCall call) {}
 
   /** Resends go through the next producer, as after a failover of the source. */
   ProducerDriver(
@@ -103,7 +108,11 @@ final class ProducerDriver {
   void sendEvents() throws IOException, InterruptedException {
     RunClock clock = context.clock();
     while (pacer.hasNext()) {
-      clock.sleepUntil(Math.ceilDiv(pacer.peekDueNanos(), TICK_NANOS) * TICK_NANOS);
+      boolean awaitsResponse = pending.getCount() > 0;
+      recordCompletions();
+      long wakeNanos =
+          awaitsResponse ? Math.min(pacer.peekDueNanos(), clock.getNanos()) : pacer.peekDueNanos();
+      clock.sleepUntil(Math.ceilDiv(wakeNanos, TICK_NANOS) * TICK_NANOS);
       long nowNanos = clock.getNanos();
       long eventTime =
           System.currentTimeMillis() - (sources == null ? 0 : sources.getDelayMillis());
@@ -111,21 +120,22 @@ final class ProducerDriver {
       while (pacer.hasNext() && pacer.peekDueNanos() <= nowNanos && batch.size() < MAX_BATCH_SIZE) {
         addDueEvent(pacer.takeDueNanos(), nowNanos, eventTime, batch);
       }
+      recordFirstSends(batch);
       if (sources != null) {
         batch.stream()
             .collect(Collectors.groupingBy(send -> send.write.getEvent().stream().id()))
             .values()
-            .forEach(streamBatch -> sendBatch(originals, streamBatch, true));
+            .forEach(streamBatch -> sendBatch(originals, streamBatch));
         sources.advanceTime(eventTime);
       } else if (timesEachEvent) {
-        batch.forEach(send -> sendBatch(originals, List.of(send), true));
+        batch.forEach(send -> sendBatch(originals, List.of(send)));
       } else if (!batch.isEmpty()) {
-        sendBatch(originals, batch, true);
+        sendBatch(originals, batch);
       }
       originals.flush();
       resends.flush();
     }
-    pending.awaitResponses("writes");
+    pending.awaitResponses("writes", this::recordCompletions);
     if (sources != null) {
       sources.retire();
     }
@@ -139,7 +149,7 @@ final class ProducerDriver {
     RandomGenerator random = generator.getRandom();
     TrackedWrite earlier = random.nextDouble() < resentShare ? selectResend(random) : null;
     if (earlier != null) {
-      sendBatch(resends, List.of(new Send(earlier, dueNanos, false)), false);
+      sendBatch(resends, List.of(new Send(earlier, dueNanos, false)));
     } else {
       GeneratedEvent event =
           generator.createLiveEvent(eventTime, pacer.computeElapsedMillis(dueNanos));
@@ -158,17 +168,24 @@ final class ProducerDriver {
     return resendCandidates[random.nextInt(levelCount)];
   }
 
-  private void sendBatch(EventSender sender, List<Send> batch, boolean firstSend) {
-    List<TrackedWrite> writes = new ArrayList<>(batch.size());
-    batch.forEach(send -> writes.add(send.write));
-    Recorder recorder = context.recorder();
-    if (firstSend) {
-      recorder.recordSends(writes);
-      for (TrackedWrite write : writes) {
-        resendCandidates[Math.min(Long.numberOfTrailingZeros(++sequence), RESEND_LEVEL_COUNT - 1)] =
-            write;
-      }
+  private void recordFirstSends(List<Send> batch) {
+    context.recorder().recordSends(listWrites(batch));
+    for (Send send : batch) {
+      resendCandidates[Math.min(Long.numberOfTrailingZeros(++sequence), RESEND_LEVEL_COUNT - 1)] =
+          send.write;
     }
+  }
+
+  private static List<TrackedWrite> listWrites(List<Send> batch) {
+    List<TrackedWrite> writes = new ArrayList<>(batch.size());
+    for (Send send : batch) {
+      writes.add(send.write);
+    }
+    return writes;
+  }
+
+  private void sendBatch(EventSender sender, List<Send> batch) {
+    List<TrackedWrite> writes = listWrites(batch);
     long sentNanos = context.clock().getNanos();
     pending.addRequest();
     context
@@ -177,8 +194,7 @@ final class ProducerDriver {
             sender.sendEvents(writes),
             outcomes -> {
               long receivedNanos = context.clock().getNanos();
-              recorder.checkBatch(outcomes, sentNanos, receivedNanos);
-              recorder.submitTask(() -> recordOutcomes(batch, outcomes, sentNanos, receivedNanos));
+completions.add(new Completion(batch, new Recorder.CompletedCall(outcomes, sentNanos, receivedNanos)));
               for (int index = 0; index < batch.size(); index++) {
                 if (batch.get(index).probe) {
                   probes.startProbe(outcomes.get(index), batch.get(index).dueNanos);
@@ -188,15 +204,25 @@ final class ProducerDriver {
             });
   }
 
-  /** Runs on the thread of the measurements. */
-  private void recordOutcomes(
-      List<Send> batch, List<WriteOutcome> outcomes, long sentNanos, long receivedNanos) {
+  /** Hands a tick's results to each thread of the recorder in one task. */
+  private void recordCompletions() {
+    List<Completion> completed = new ArrayList<>();
+    for (Completion next = completions.poll(); next != null; next = completions.poll()) {
+      completed.add(next);
+    }
+    if (!completed.isEmpty()) {
+      context.recorder().checkCalls(completed.stream().map(Completion::call).toList());
+      context.recorder().submitTask(() -> completed.forEach(this::recordOutcomes));
+    }
+  }
 
-    for (int index = 0; index < batch.size(); index++) {
-      WriteOutcome outcome = outcomes.get(index);
-      long dueNanos = batch.get(index).dueNanos;
-      measurements.recordLateness(dueNanos, sentNanos);
-      recordOutcome(measurements, partitioner, outcome, dueNanos, receivedNanos);
+  /** Runs on the thread of the measurements. */
+  private void recordOutcomes(Completion completion) {
+    Recorder.CompletedCall call = completion.call;
+    for (int index = 0; index < completion.batch.size(); index++) {
+      long dueNanos = completion.batch.get(index).dueNanos;
+      measurements.recordLateness(dueNanos, call.sentNanos());
+      recordOutcome(measurements, partitioner, call.outcomes().get(index), dueNanos, call.receivedNanos());
     }
   }
 

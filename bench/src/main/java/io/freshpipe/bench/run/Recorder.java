@@ -32,6 +32,8 @@ final class Recorder {
   private static final int MAX_PRINTED_VIOLATION_COUNT = 10;
   private static final double EVENT_RATE_PER_SHARD = 50_000;
 
+  record CompletedCall(List<WriteOutcome> outcomes, long sentNanos, long receivedNanos) {}
+
   private record CheckerThread(HistoryChecker checker, TaskQueue queue) {}
 
   private final TaskQueue measurementQueue = new TaskQueue();
@@ -97,6 +99,23 @@ final class Recorder {
         outcomes,
         outcome -> outcome.write().getEvent(),
         (checker, shardOutcomes) -> checker.checkBatch(shardOutcomes, sentNanos, receivedNanos));
+  }
+
+  /** Like {@link #checkBatch} for each call, but the calls of one event share a task. */
+  void checkCalls(List<CompletedCall> calls) {
+    List<CompletedCall> singleEventCalls = new ArrayList<>(calls.size());
+    for (CompletedCall call : calls) {
+      if (call.outcomes.size() == 1) {
+        singleEventCalls.add(call);
+      } else {
+        checkBatch(call.outcomes, call.sentNanos, call.receivedNanos);
+      }
+    }
+    submitByShard(
+        singleEventCalls,
+        call -> call.outcomes.getFirst().write().getEvent(),
+        (checker, shardCalls) ->
+            shardCalls.forEach(call -> checker.checkBatch(call.outcomes, call.sentNanos, call.receivedNanos)));
   }
 
   /** Gives each checker, in order, the items whose events name any of its keys. */

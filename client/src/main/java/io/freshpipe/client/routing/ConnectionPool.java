@@ -1,5 +1,7 @@
 package io.freshpipe.client.routing;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,10 +25,11 @@ final class ConnectionPool {
   private final Scheduler.Timer livenessTimer;
   private final Map<String, Endpoint> liveEndpoints = new LinkedHashMap<>();
   private final Map<String, Endpoint> backfillEndpoints = new LinkedHashMap<>();
+  private final Map<Integer, Endpoint> liveEndpointsByNode = new HashMap<>();
   private final Map<Long, Endpoint> endpointsByConnection = new HashMap<>();
   private final Map<Integer, String> addressesByNode = new HashMap<>();
   private final Map<String, Integer> nodesByAddress = new HashMap<>();
-  private final Set<Endpoint> unflushedEndpoints = new LinkedHashSet<>();
+  private final Queue<Endpoint> unflushedEndpoints = new ArrayDeque<>();
   private long nextConnectionId = 1;
 
   ConnectionPool(
@@ -44,6 +47,7 @@ final class ConnectionPool {
 
   /** Adds or replaces addresses. A removed node keeps its address, for requests under way. */
   void updateNodes(List<NodeAddress> nodes) {
+    liveEndpointsByNode.clear();
     for (NodeAddress node : nodes) {
       addressesByNode.put(node.id(), node.clientAddress());
       nodesByAddress.put(node.clientAddress(), node.id());
@@ -55,11 +59,16 @@ final class ConnectionPool {
   }
 
   Endpoint getEndpoint(int nodeId) {
-    return getEndpoint(nodeId, false);
+    Endpoint endpoint = liveEndpointsByNode.get(nodeId);
+    if (endpoint == null) {
+      endpoint = getEndpoint(Objects.requireNonNull(addressesByNode.get(nodeId)), false);
+      liveEndpointsByNode.put(nodeId, endpoint);
+    }
+    return endpoint;
   }
 
   Endpoint getEndpoint(int nodeId, boolean isBackfill) {
-    return getEndpoint(Objects.requireNonNull(addressesByNode.get(nodeId)), isBackfill);
+    return isBackfill ? getEndpoint(Objects.requireNonNull(addressesByNode.get(nodeId)), true) : getEndpoint(nodeId);
   }
 
   Endpoint getEndpoint(String address, boolean isBackfill) {
@@ -94,14 +103,17 @@ final class ConnectionPool {
   }
 
   void requestFlush(Endpoint endpoint) {
-    unflushedEndpoints.add(endpoint);
+    if (!endpoint.isFlushRequested) {
+ endpoint.isFlushRequested = true;
+ unflushedEndpoints.add(endpoint);
+}
   }
 
   /** Sends everything that was queued since the last flush, as one frame per endpoint. */
   void flush() {
     while (!unflushedEndpoints.isEmpty()) {
-      Endpoint endpoint = unflushedEndpoints.iterator().next();
-      unflushedEndpoints.remove(endpoint);
+      Endpoint endpoint = unflushedEndpoints.remove();
+ endpoint.isFlushRequested = false;
       endpoint.flush();
     }
   }

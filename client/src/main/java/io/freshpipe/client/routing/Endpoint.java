@@ -41,6 +41,9 @@ final class Endpoint {
   private static final long MIN_UPLOAD_NANOS_PER_BYTE = SECOND / 64_000;
   private static final long MAX_UPLOAD_NANOS_PER_BYTE = SECOND / 1000;
 
+  // Set by the pool.
+  boolean isFlushRequested;
+
   private final ConnectionPool pool;
   private final Scheduler scheduler;
   private final String address;

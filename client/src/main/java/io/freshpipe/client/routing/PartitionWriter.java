@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.client.routing.NodeQueues.NodeQueue;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
@@ -55,6 +56,9 @@ final class PartitionWriter {
   private static final long RECONNECT_WAIT_NANOS = 5 * MILLISECOND;
   private static final String NO_RESPONSE = "no response from the leader";
 
+  // The queue in which the next attempt waits.
+  @Nullable NodeQueue nodeQueue;
+
   private final CoreContext context;
   private final WriteRouter router;
   private final WriteRouter.Profile profile;
@@ -105,8 +109,8 @@ final class PartitionWriter {
     final long metadataVersion;
     final boolean dropsFields;
     final List<StreamFingerprint> streams;
-    final Set<Integer> pendingForwarders = new HashSet<>();
-    final Set<Integer> pendingNodes = new HashSet<>();
+    final NodeIdSet pendingForwarders = new NodeIdSet();
+    final NodeIdSet pendingNodes = new NodeIdSet();
 
     // That of the last attempt. The ids of earlier attempts are valid wherever it is.
     HistoryId historyId;
@@ -147,14 +151,16 @@ final class PartitionWriter {
       this.originTime = originTime == Scheduler.DISTANT_PAST ? formedAt : originTime;
       metadataVersion = table.metadataVersion();
       historyId = table.history().getCurrentId();
-      dropsFields = records.stream().anyMatch(PendingRecord::isProvisional);
-      Set<StreamFingerprint> fingerprints = new LinkedHashSet<>();
-      for (int i = 0; i < records.size(); i++) {
-        if (i == 0 || !records.get(i).getEvent().hasSameSchema(records.get(i - 1).getEvent())) {
-          fingerprints.add(records.get(i).getEvent().computeFingerprint());
+      boolean hasProvisionalRecord = false;
+      streams = new ArrayList<>(2);
+      for (PendingRecord record : records) {
+        hasProvisionalRecord |= record.isProvisional();
+        StreamFingerprint fingerprint = record.getEvent().getFingerprint();
+        if (!streams.contains(fingerprint)) {
+          streams.add(fingerprint);
         }
       }
-      streams = List.copyOf(fingerprints);
+      dropsFields = hasProvisionalRecord;
     }
   }
 
@@ -287,7 +293,8 @@ final class PartitionWriter {
   }
 
   /** Sends the batch, and returns its size. */
-  int sendBatch(int nodeId) {
+  int sendBatch(NodeQueue queue) {
+    int nodeId = queue.getNodeId();
     Batch sentBatch = prepareBatch();
     if (sentBatch == null) {
       return 0;
@@ -302,7 +309,7 @@ final class PartitionWriter {
         NodeAddress.NO_NODE,
         response -> {
           sentBatch.pendingNodes.remove(nodeId);
-          router.getNodeQueue(nodeId).releaseBytes(sentBatch.bytes.length);
+          queue.releaseBytes(sentBatch.bytes.length);
           if (response instanceof Response.Written) {
             route.forwarderId = NodeAddress.NO_NODE;
           }
@@ -321,7 +328,7 @@ final class PartitionWriter {
     int targetId = leaderId;
     Endpoint leader = context.pool().getEndpoint(targetId, profile.isBackfill());
     long unreachableNanos = leader.measureUnreachableNanos(probedAt);
-    Set<Integer> pendingForwarders = batch == null ? Set.of() : batch.pendingForwarders;
+    NodeIdSet pendingForwarders = batch == null ? new NodeIdSet() : batch.pendingForwarders;
     // A follower may not reach the leader either, so the next one gets a copy after another delay.
     int delayCount = pendingForwarders.size() + (route.forwarderId == NodeAddress.NO_NODE ? 1 : 0);
     boolean isDue =
@@ -472,7 +479,7 @@ final class PartitionWriter {
       queueFor(leaderId);
     } else {
       resetBatchLimit();
-      router.getNodeQueue(leaderId).removeWriter(this);
+      nodeQueue = null;
     }
   }
 
@@ -485,7 +492,7 @@ final class PartitionWriter {
     setLeader(nodeId);
     backoffTimer.cancel();
     if (batch == null || !batch.pendingNodes.contains(nodeId)) {
-      router.getNodeQueue(nodeId).addWriter(this);
+      router.getNodeQueues().getQueue(nodeId).addWriter(this);
     }
     if (route.forwarderId != NodeAddress.NO_NODE) {
       Endpoint leader = context.pool().getEndpoint(nodeId, profile.isBackfill());
@@ -497,7 +504,7 @@ final class PartitionWriter {
 
   private void setLeader(int nodeId) {
     if (nodeId != leaderId) {
-      router.getNodeQueue(leaderId).removeWriter(this);
+      nodeQueue = null;
       leaderId = nodeId;
       route.leaderId = nodeId;
     }

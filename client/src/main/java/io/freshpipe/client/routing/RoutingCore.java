@@ -136,6 +136,11 @@ public final class RoutingCore {
     return scheduler.getNextDelayNanos();
   }
 
+  /** Returns how long the owner can hold new live writes without delaying their frames. */
+  public long getWriteDelayNanos() {
+    return Math.max(0, liveWrites.getNodeQueues().getNextRoundAt() - scheduler.getNow());
+  }
+
   public void onConnected(long connectionId) {
     updateEndpoint(connectionId, Endpoint::onConnected);
   }
@@ -169,10 +174,17 @@ public final class RoutingCore {
   /** Writes live events. A key's events are appended in the order of the calls and of the list. */
   public void write(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
+    write(events, options, 0, callback);
+  }
+
+  /** Writes live events of whose timeout {@code elapsedNanos} have passed. */
+  public void write(
+      List<EncodedEvent> events, WriteOptions options, long elapsedNanos, Consumer<List<WriteResult>> callback) {
     checkOpen();
     liveWrites.write(
         events,
         options.session() == null ? options.withSession(defaultSession) : options,
+ scheduler.getNow() - elapsedNanos,
         RecordListener.NONE,
         callback);
   }
@@ -183,7 +195,7 @@ public final class RoutingCore {
   public void writeBackfill(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     checkOpen();
-    backfillWrites.write(events, options, RecordListener.NONE, callback);
+    backfillWrites.write(events, options, scheduler.getNow(), RecordListener.NONE, callback);
   }
 
   /** Sends another client's write once to its target node. The response has the write's id. */

@@ -1,5 +1,7 @@
 package io.freshpipe.client.routing;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeSet;
@@ -13,14 +15,15 @@ final class Scheduler {
   /** An instant that precedes every other by more than any interval in the core. */
   static final long DISTANT_PAST = Long.MIN_VALUE / 2;
 
+  private static final long[] MAX_DELAY_BY_LIST = {0, 32 * MILLISECOND, SECOND, Long.MAX_VALUE};
+
   private final LongSupplier nanoClock;
   private final long originNanos;
-  private final TreeSet<Timer> timers =
-      new TreeSet<>(
-          (left, right) ->
-              left.dueAt != right.dueAt
-                  ? Long.compare(left.dueAt, right.dueAt)
-                  : Long.compare(left.sequence, right.sequence));
+  // Timers with similar delays are mostly scheduled in order, so they are appended to sorted,
+  // circular lists in constant time. A timer that a newer one precedes moves to the tree.
+  private final Timer[] listHeads = new Timer[MAX_DELAY_BY_LIST.length];
+  private final TreeSet<Timer> displacedTimers = new TreeSet<>(Scheduler::compareTimers);
+  private long lastRunAt;
   private long nextSequence;
   private boolean isClosed;
 
@@ -31,6 +34,8 @@ final class Scheduler {
     private boolean isScheduled;
     private long dueAt;
     private long sequence;
+    private Timer previous = this;
+    private Timer next = this;
 
     private Timer(Runnable action, boolean runsOnClose) {
       this.action = action;
@@ -42,7 +47,26 @@ final class Scheduler {
       dueAt = instant;
       sequence = nextSequence++;
       isScheduled = true;
-      timers.add(this);
+      int listIndex = 0;
+      while (instant - lastRunAt > MAX_DELAY_BY_LIST[listIndex]) {
+        listIndex++;
+      }
+      Timer head = listHeads[listIndex];
+      while (head.previous.isScheduled && head.previous.dueAt > instant) {
+        displacedTimers.add(head.previous);
+        head.previous.unlink();
+      }
+      previous = head.previous;
+      next = head;
+      previous.next = this;
+      head.previous = this;
+    }
+
+    private void unlink() {
+      previous.next = next;
+      next.previous = previous;
+      previous = this;
+      next = this;
     }
 
     void scheduleAfter(long delayNanos) {
@@ -58,7 +82,11 @@ final class Scheduler {
     void cancel() {
       if (isScheduled) {
         isScheduled = false;
-        timers.remove(this);
+        if (next.equals(this)) {
+          displacedTimers.remove(this);
+        } else {
+          unlink();
+        }
       }
     }
   }
@@ -66,6 +94,7 @@ final class Scheduler {
   Scheduler(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     originNanos = nanoClock.getAsLong();
+    Arrays.setAll(listHeads, index -> createTimer(() -> {}));
   }
 
   /** As thread-safe as the clock. */
@@ -83,9 +112,8 @@ final class Scheduler {
   }
 
   void runDueTimers() {
-    long now = getNow();
-    while (!timers.isEmpty() && timers.first().dueAt <= now) {
-      Timer timer = timers.first();
+    lastRunAt = getNow();
+    for (Timer timer = findFirstTimer(); timer != null && timer.dueAt <= lastRunAt; timer = findFirstTimer()) {
       timer.cancel();
       timer.action.run();
     }
@@ -94,7 +122,24 @@ final class Scheduler {
   /** Returns the time until the next timer, and at most a second. */
   long getNextDelayNanos() {
     long now = getNow();
-    return timers.isEmpty() ? SECOND : Math.min(SECOND, Math.max(now, timers.first().dueAt) - now);
+    Timer timer = findFirstTimer();
+    return timer == null ? SECOND : Math.min(SECOND, Math.max(now, timer.dueAt) - now);
+  }
+
+  private @Nullable Timer findFirstTimer() {
+    Timer first = displacedTimers.isEmpty() ? null : displacedTimers.first();
+    for (Timer head : listHeads) {
+      if (head.next.isScheduled && (first == null || compareTimers(head.next, first) < 0)) {
+        first = head.next;
+      }
+    }
+    return first;
+  }
+
+  private static int compareTimers(Timer left, Timer right) {
+    return left.dueAt != right.dueAt
+        ? Long.compare(left.dueAt, right.dueAt)
+        : Long.compare(left.sequence, right.sequence);
   }
 
   boolean isClosed() {
@@ -108,6 +153,12 @@ final class Scheduler {
 
   void close() {
     isClosed = true;
+    TreeSet<Timer> timers = new TreeSet<>(displacedTimers);
+    for (Timer head : listHeads) {
+      for (Timer timer = head.next; timer.isScheduled; timer = timer.next) {
+        timers.add(timer);
+      }
+    }
     for (Timer timer : List.copyOf(timers)) {
       boolean mustRun = timer.isScheduled && timer.runsOnClose;
       timer.cancel();

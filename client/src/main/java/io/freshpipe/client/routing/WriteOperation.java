@@ -438,29 +438,21 @@ final class WriteOperation {
   }
 
   private static WriteResult combineOutcomes(List<PendingRecord> eventRecords) {
-    PendingRecord first = eventRecords.get(0);
-    if (eventRecords.size() == 1 && first.error == null) {
-      return new WriteResult(
-          first.outcome != RecordOutcome.APPENDED ? WriteStatus.DUPLICATE : WriteStatus.ACCEPTED,
-          first.sourceTime,
-          Collections.singletonMap(first.record.entity(), first.offset),
-          null,
-          false,
-          first.outcome == RecordOutcome.CONFLICT,
-          first.outcome.isAdded() ? 1 : 0);
-    }
-    Map<String, Long> offsets = new LinkedHashMap<>();
+    String[] entities = new String[eventRecords.size()];
+    long[] offsets = new long[entities.length];
     long sourceTime = 0;
     boolean isDuplicate = false;
     boolean isConflict = false;
     int addedKeyCount = 0;
-    for (PendingRecord record : eventRecords) {
+    for (int i = 0; i < entities.length; i++) {
+      PendingRecord record = eventRecords.get(i);
       if (record.error != null) {
         boolean isRejected = eventRecords.stream().allMatch(other -> other.isNeverApplied);
         return WriteResult.createFailure(
             isRejected ? WriteStatus.REJECTED : WriteStatus.UNKNOWN, record.error);
       }
-      offsets.put(record.record.entity(), record.offset);
+      entities[i] = record.record.entity();
+ offsets[i] = record.offset;
       sourceTime = Math.max(sourceTime, record.sourceTime);
       isDuplicate |= record.outcome != RecordOutcome.APPENDED;
       isConflict |= record.outcome == RecordOutcome.CONFLICT;
@@ -469,7 +461,7 @@ final class WriteOperation {
     return new WriteResult(
         isDuplicate ? WriteStatus.DUPLICATE : WriteStatus.ACCEPTED,
         sourceTime,
-        Collections.unmodifiableMap(offsets),
+        new EntityOffsets(entities, offsets),
         null,
         false,
         isConflict,

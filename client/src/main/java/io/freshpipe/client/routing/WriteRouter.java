@@ -36,33 +36,17 @@ final class WriteRouter {
   // Concurrent decisions have no order, so none waits for another's batch, up to this many.
   private static final int MAX_DECISION_WRITERS_PER_PARTITION = 32;
 
-  // Holds a busy client near 1,000 frames a second, until the linger reaches its limit.
-  private static final long LINGER_PER_NODE_NANOS = MILLISECOND;
-
-  // A smaller cluster has few producers, so each may send more frames (journal/live-path.md).
-  private static final int FULL_LINGER_NODE_COUNT = 10;
-
-  // A loaded node appends only once in each flush, so more frames than this only cost it wake-ups.
-  private static final int FRAMES_PER_ROUND_TRIP = 3;
-  private static final long MAX_ROUND_TRIP_SAMPLE_NANOS = 21 * MILLISECOND;
-  // A partition with a batch in flight misses a frame, and then waits for the next. So where frames
-  // are rare, one also waits for the first answer to its predecessor, up to this many lingers.
-  private static final long MIN_SELF_CLOCKED_LINGER_NANOS = 10 * MILLISECOND;
-  private static final int UNANSWERED_LINGER_FACTOR = 3;
-
   private final CoreContext context;
   private final Profile profile;
   private final EventEncoder encoder;
-  private final long maxLingerNanos;
   private final Deque<QueuedOperation> queuedOperations = new ArrayDeque<>();
   private final Map<Integer, List<PartitionWriter>> writersByPartition = new HashMap<>();
-  private final Map<Integer, NodeQueue> nodeQueues = new HashMap<>();
+  private final NodeQueues nodeQueues;
   private final BacklogDetector backlogDetector = new BacklogDetector();
   private BooleanSupplier isBufferHalfFull = () -> false;
   // The records of the operations that have no result yet.
   private long pendingRecordCount;
   private long lastAcknowledgedAt = Scheduler.DISTANT_PAST;
-  private long smoothedRoundTripNanos;
   private final Scheduler.Timer evictionTimer;
   private long lastBlockedAt = Scheduler.DISTANT_PAST;
   private long lastThrottledAt = Scheduler.DISTANT_PAST;
@@ -115,83 +99,21 @@ final class WriteRouter {
     }
   }
 
-  /**
-   * The partitions that have a batch for one node. They leave in one frame, at most once a linger.
-   */
-  final class NodeQueue {
-    private final int nodeId;
-    private final Set<PartitionWriter> readyWriters = new LinkedHashSet<>();
-    private final Scheduler.Timer flushTimer = context.scheduler().createTimer(this::flush);
-    private long lastFlushedAt = Scheduler.DISTANT_PAST;
-    private long inFlightBytes;
-    private boolean isFrameUnanswered;
-
-    private NodeQueue(int nodeId) {
-      this.nodeId = nodeId;
-    }
-
-    void addWriter(PartitionWriter writer) {
-      readyWriters.add(writer);
-      scheduleFlush();
-    }
-
-    void removeWriter(PartitionWriter writer) {
-      readyWriters.remove(writer);
-    }
-
-    void releaseBytes(int byteCount) {
-      inFlightBytes -= byteCount;
-      isFrameUnanswered = false;
-      scheduleFlush();
-    }
-
-    private void scheduleFlush() {
-      if (!readyWriters.isEmpty() && inFlightBytes < profile.targetNodeBytes()) {
-        long linger = computeLinger();
-        boolean awaitsAnswer = isFrameUnanswered && linger >= MIN_SELF_CLOCKED_LINGER_NANOS;
-        flushTimer.scheduleNoLaterThan(
-            lastFlushedAt + (awaitsAnswer ? UNANSWERED_LINGER_FACTOR * linger : linger));
-      }
-    }
-
-    private long computeLinger() {
-      long nodeCount = context.routing().getTable().nodes().size();
-      long lingerPerNode =
-          LINGER_PER_NODE_NANOS
-              * Math.min(nodeCount, FULL_LINGER_NODE_COUNT)
-              / FULL_LINGER_NODE_COUNT;
-      return Math.min(
-          maxLingerNanos,
-          Math.max(lingerPerNode * nodeCount, smoothedRoundTripNanos / FRAMES_PER_ROUND_TRIP));
-    }
-
-    private void flush() {
-      lastFlushedAt = context.scheduler().getNow();
-      // Forming a batch can complete a call, whose callback may add a writer.
-      while (!readyWriters.isEmpty() && inFlightBytes < profile.targetNodeBytes()) {
-        PartitionWriter writer = readyWriters.iterator().next();
-        readyWriters.remove(writer);
-        int byteCount = writer.sendBatch(nodeId);
-        inFlightBytes += byteCount;
-        isFrameUnanswered |= byteCount > 0;
-      }
-    }
-  }
-
   WriteRouter(CoreContext context, Profile profile, EventEncoder encoder, Duration maxLinger) {
     this.context = context;
     this.profile = profile;
     this.encoder = encoder;
-    maxLingerNanos = maxLinger.toNanos();
+    nodeQueues = new NodeQueues(context, profile.targetNodeBytes(), maxLinger);
     evictionTimer = context.scheduler().createTimer(this::runEviction);
   }
 
   WriteOperation write(
       List<EncodedEvent> events,
       WriteOptions options,
+      long submittedAt,
       RecordListener recordListener,
       Consumer<List<WriteResult>> callback) {
-    int recordCount = events.stream().mapToInt(event -> event.getRecords().size()).sum();
+    int recordCount = countRecords(events);
     pendingRecordCount += recordCount;
     WriteOperation operation =
         new WriteOperation(
@@ -205,7 +127,7 @@ final class WriteRouter {
               pendingRecordCount -= recordCount;
               callback.accept(results);
             });
-    operation.startTimeout(context.scheduler().getNow());
+    operation.startTimeout(submittedAt);
     RoutingTable knownTable = context.routing().findTable();
     if (knownTable != null) {
       operation.encodeOutdatedEvents(knownTable.catalog());
@@ -220,6 +142,14 @@ final class WriteRouter {
     return operation;
   }
 
+  private static int countRecords(List<EncodedEvent> events) {
+    int recordCount = 0;
+    for (EncodedEvent event : events) {
+      recordCount += event.getRecords().size();
+    }
+    return recordCount;
+  }
+
   /** Returns {@code recordCount} as a multiple of the mean partition's pending records. */
   double computeRelativeLoad(int recordCount) {
     return (double) recordCount
@@ -227,8 +157,8 @@ final class WriteRouter {
         / Math.max(1, pendingRecordCount);
   }
 
-  NodeQueue getNodeQueue(int nodeId) {
-    return nodeQueues.computeIfAbsent(nodeId, NodeQueue::new);
+  NodeQueues getNodeQueues() {
+    return nodeQueues;
   }
 
   /** Restarts the timeouts of backfill: the cluster is reachable, and sets the pace. */
@@ -237,8 +167,7 @@ final class WriteRouter {
   }
 
   void recordAcknowledgment(long roundTripNanos) {
-    smoothedRoundTripNanos +=
-        (Math.min(roundTripNanos, MAX_ROUND_TRIP_SAMPLE_NANOS) - smoothedRoundTripNanos) / 8;
+    nodeQueues.recordRoundTrip(roundTripNanos);
     lastAcknowledgedAt = context.scheduler().getNow();
   }
 

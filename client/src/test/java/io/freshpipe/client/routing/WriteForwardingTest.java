@@ -33,7 +33,7 @@ class WriteForwardingTest {
         .containsExactly(1, 1, NodeAddress.NO_NODE);
     assertThat(cluster.writes)
         .extracting(Request.Write::streams)
-        .containsOnly(List.of(encode("a").computeFingerprint()));
+        .containsOnly(List.of(encode("a").getFingerprint()));
   }
 
   @Test

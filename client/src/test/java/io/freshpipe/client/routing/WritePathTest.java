@@ -297,6 +297,18 @@ class WritePathTest {
   }
 
   @Test
+  void writeThatItsOwnerHeldDuringALongPauseIsNotSent() {
+    EncodedEvent event = encode("a");
+    long pauseNanos = 2 * RoutingCore.LONG_PAUSE_NANOS;
+    cluster.now += pauseNanos;
+    List<WriteResult> results = new ArrayList<>();
+    cluster.core.write(List.of(event), WriteOptions.DEFAULT, pauseNanos, results::addAll);
+    cluster.runFor(1000);
+    assertThat(results).extracting(WriteResult::status).containsExactly(WriteStatus.UNKNOWN);
+    assertThat(cluster.writes).isEmpty();
+  }
+
+  @Test
   void closeEndsPendingWrites() {
     List<WriteResult> results = new ArrayList<>();
     cluster.core.write(List.of(encode("a")), WriteOptions.DEFAULT, results::addAll);

@@ -53,7 +53,7 @@ class StreamFingerprintTest {
               event.getRecords().getFirst().bytes(),
               false,
               false,
-              List.of(event.computeFingerprint()),
+              List.of(event.getFingerprint()),
               0);
 
       assertThat(rebuilt.sendRequest(1, write))
