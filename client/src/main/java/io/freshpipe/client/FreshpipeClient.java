@@ -1,6 +1,5 @@
 package io.freshpipe.client;
 
-import java.util.function.ObjLongConsumer;
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.client.routing.SequenceQuorum;
@@ -43,6 +42,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -564,6 +564,7 @@ public final class FreshpipeClient implements AutoCloseable {
    * writes as {@code UNKNOWN} and the remaining reads as their timeout would.
    */
   @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The termination future is awaited.
   public void close() {
     if (!driver.isOnEventLoop()) {
       liveBuffer.awaitEmpty(MAX_CLOSE_DELAY.toNanos());
@@ -603,7 +604,8 @@ public final class FreshpipeClient implements AutoCloseable {
                 results -> {
                   releaseBytes.run();
                   future.complete(results);
-                }, System.nanoTime() - submittedNanos);
+                },
+                System.nanoTime() - submittedNanos);
     return buffer.equals(liveBuffer)
         ? driver.submitLiveWrite(operation, releaseBytes)
         : driver.submit(operation, releaseBytes);

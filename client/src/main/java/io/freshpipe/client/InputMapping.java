@@ -1,9 +1,9 @@
 package io.freshpipe.client;
 
-import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.client.InputProperty.Role;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.StreamFingerprint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,8 +1,5 @@
 package io.freshpipe.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import io.freshpipe.client.routing.ClientTransport;
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
@@ -30,14 +27,17 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -145,7 +145,8 @@ final class NettyDriver implements ClientTransport {
   }
 
   /** Like {@link #submit}, but does not wake the event loop before the write's frame can leave. */
-  <T> CompletableFuture<T> submitLiveWrite(Consumer<CompletableFuture<T>> operation, Runnable onRefused) {
+  <T> CompletableFuture<T> submitLiveWrite(
+      Consumer<CompletableFuture<T>> operation, Runnable onRefused) {
     CompletableFuture<T> future = enqueueOperation(operation, onRefused);
     if (!isWriteRoundScheduled || eventLoop.isShuttingDown()) {
       requestPoll();
@@ -153,7 +154,8 @@ final class NettyDriver implements ClientTransport {
     return future;
   }
 
-  private <T> CompletableFuture<T> enqueueOperation(Consumer<CompletableFuture<T>> operation, Runnable onRefused) {
+  private <T> CompletableFuture<T> enqueueOperation(
+      Consumer<CompletableFuture<T>> operation, Runnable onRefused) {
     CompletableFuture<T> future = new CompletableFuture<>();
     submissions.add(new Submission<>(operation, onRefused, future));
     return future;

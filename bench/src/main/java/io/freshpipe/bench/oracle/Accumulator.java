@@ -1,5 +1,6 @@
 package io.freshpipe.bench.oracle;
 
+import java.time.Duration;
 import java.util.List;
 
 /** One feature's state for one key. It holds the events that no later answer may omit. */
@@ -11,7 +12,11 @@ abstract class Accumulator {
     }
   }
 
+  /** State is kept this long past its window, since the cluster's clock may be behind. */
+  private static final long EVICTION_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
+
   final Feature feature;
+  private long firstRetainedBucket = Long.MIN_VALUE;
 
   Accumulator(Feature feature) {
     this.feature = feature;
@@ -25,6 +30,20 @@ abstract class Accumulator {
       case "decayed_sum" -> new DecayAccumulator(feature);
       default -> new NumericAccumulator(feature);
     };
+  }
+
+  final void addEvent(LoggedEvent logged) {
+    Object value = feature.extractValue(logged.event());
+    if (value == null) {
+      return;
+    }
+    addSample(new Sample(value, logged));
+    long firstBucket =
+        feature.computeFirstBucket(logged.event().eventTime() - EVICTION_DELAY_MILLIS);
+    if (firstBucket > firstRetainedBucket) {
+      firstRetainedBucket = firstBucket;
+      evictBefore(firstBucket);
+    }
   }
 
   abstract void addSample(Sample sample);

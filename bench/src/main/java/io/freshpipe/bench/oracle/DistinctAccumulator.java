@@ -12,6 +12,9 @@ final class DistinctAccumulator extends Accumulator {
 
   private final Map<Object, Long> newestBuckets = new HashMap<>();
   private final TreeMap<Long, Long> valueCounts = new TreeMap<>();
+  // The values in the buckets from windowStart on.
+  private long windowCount;
+  private long windowStart = Long.MAX_VALUE;
 
   DistinctAccumulator(Feature feature) {
     super(feature);
@@ -24,6 +27,9 @@ final class DistinctAccumulator extends Accumulator {
     if (previous == null || previous < bucket) {
       newestBuckets.put(sample.value(), bucket);
       valueCounts.merge(bucket, 1L, Long::sum);
+      if (bucket >= windowStart && (previous == null || previous < windowStart)) {
+        windowCount++;
+      }
       if (previous != null) {
         valueCounts.computeIfPresent(previous, (_, count) -> count == 1 ? null : count - 1);
       }
@@ -42,13 +48,20 @@ final class DistinctAccumulator extends Accumulator {
   @Override
   Expectation evaluate(long evaluatedAt, List<Sample> recent) {
     long firstBucket = feature.computeFirstBucket(evaluatedAt);
+    if (firstBucket != windowStart) {
+      windowStart = firstBucket;
+      windowCount = countValues(firstBucket);
+    }
     long count =
-        countValues(firstBucket)
-            + recent.stream()
-                .map(Sample::value)
-                .filter(value -> newestBuckets.getOrDefault(value, Long.MIN_VALUE) < firstBucket)
-                .distinct()
-                .count();
+        recent.isEmpty()
+            ? windowCount
+            : windowCount
+                + recent.stream()
+                    .map(Sample::value)
+                    .filter(
+                        value -> newestBuckets.getOrDefault(value, Long.MIN_VALUE) < firstBucket)
+                    .distinct()
+                    .count();
     return count <= MAX_EXACT_COUNT
         ? new Expectation.Exact(count)
         : new Expectation.Approximate((double) count, MAX_RELATIVE_ERROR * count);

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** Computes count, sum, avg, min, max and stddev. */
 final class NumericAccumulator extends Accumulator {
   private final TreeMap<Long, Moments> buckets = new TreeMap<>();
+  // The buckets from windowStart on, combined, since a busy key is read many times in each bucket.
+  private Moments window = new Moments();
+  private long windowStart = Long.MAX_VALUE;
 
   NumericAccumulator(Feature feature) {
     super(feature);
@@ -15,9 +18,11 @@ final class NumericAccumulator extends Accumulator {
 
   @Override
   void addSample(Sample sample) {
-    buckets
-        .computeIfAbsent(feature.computeBucket(sample.getEventTime()), _ -> new Moments())
-        .addValue(sample.value());
+    long bucket = feature.computeBucket(sample.getEventTime());
+    buckets.computeIfAbsent(bucket, _ -> new Moments()).addValue(sample.value());
+    if (bucket >= windowStart) {
+      window.addValue(sample.value());
+    }
   }
 
   @Override
@@ -28,8 +33,15 @@ final class NumericAccumulator extends Accumulator {
   @Override
   Expectation evaluate(long evaluatedAt, List<Sample> recent) {
     long firstBucket = feature.computeFirstBucket(evaluatedAt);
+    if (firstBucket != windowStart) {
+      windowStart = firstBucket;
+      window = new Moments();
+      buckets.tailMap(firstBucket).values().forEach(window::addMoments);
+    }
     Moments total = new Moments();
-    buckets.tailMap(firstBucket).values().forEach(total::addMoments);
+    if (window.count > 0) {
+      total.addMoments(window);
+    }
     recent.forEach(sample -> total.addValue(sample.value()));
     return switch (feature.function()) {
       case "count" -> new Expectation.Exact(total.count);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Computes first, last and last_n, from the best candidates of each bucket. */
@@ -47,12 +48,19 @@ final class OrderedAccumulator extends Accumulator {
   Expectation evaluate(long evaluatedAt, List<Sample> recent) {
     long firstBucket = feature.computeFirstBucket(evaluatedAt);
     List<Sample> candidates = new ArrayList<>();
-    for (List<Sample> bucket : buckets.tailMap(firstBucket).values()) {
+    NavigableMap<Long, List<Sample>> window = buckets.tailMap(firstBucket, true);
+    for (List<Sample> bucket :
+        (feature.function().equals("first") ? window : window.descendingMap()).values()) {
+      if (candidates.size() >= feature.length()) {
+        break;
+      }
       bucket.forEach(sample -> insertCandidate(candidates, sample));
     }
     recent.forEach(sample -> insertCandidate(candidates, sample));
-    List<Expectation> elements =
-        candidates.stream().limit(feature.length()).map(s -> expectValue(s, candidates)).toList();
+    List<Expectation> elements = new ArrayList<>();
+    for (Sample sample : candidates.subList(0, Math.min(candidates.size(), feature.length()))) {
+      elements.add(expectValue(sample, candidates));
+    }
     if (feature.function().equals("last_n")) {
       return new Expectation.Sequence(elements);
     }
@@ -60,10 +68,14 @@ final class OrderedAccumulator extends Accumulator {
   }
 
   private static Expectation expectValue(Sample sample, List<Sample> candidates) {
-    List<Sample> ties =
-        candidates.stream().filter(c -> TIME_ORDER.compare(c, sample) == 0).toList();
-    return ties.stream().allMatch(tie -> tie.source().exactOffset())
-        ? new Expectation.Exact(sample.value())
-        : new Expectation.AnyOf(ties.stream().map(Sample::value).toList());
+    List<Object> tiedValues = new ArrayList<>();
+    boolean isOrderKnown = true;
+    for (Sample candidate : candidates) {
+      if (TIME_ORDER.compare(candidate, sample) == 0) {
+        tiedValues.add(candidate.value());
+        isOrderKnown &= candidate.source().exactOffset();
+      }
+    }
+    return isOrderKnown ? new Expectation.Exact(sample.value()) : new Expectation.AnyOf(tiedValues);
   }
 }

@@ -3,21 +3,16 @@ package io.freshpipe.bench.oracle;
 import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.bench.workload.Workload;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a view's expected values from events, with no code from the engine. */
 public final class ViewOracle {
-  /** State is kept this long past its window, since the cluster's clock may be behind. */
-  private static final long EVICTION_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
-
   private final List<Feature> features = new ArrayList<>();
   private final List<String> requestNames;
   private final Map<Integer, List<Expression>> groupPartsByStream = new HashMap<>();
@@ -68,22 +63,12 @@ public final class ViewOracle {
 
     /** Adds events that every later comparison includes. */
     public void addEvents(List<LoggedEvent> events) {
-      events.stream()
-          .collect(Collectors.groupingBy(logged -> computeGroup(logged.event())))
-          .forEach(
-              (group, groupEvents) ->
-                  addToGroup(
-                      accumulatorsByGroup.computeIfAbsent(group, _ -> createAccumulators()),
-                      groupEvents));
-    }
-
-    private void addToGroup(List<Accumulator> accumulators, List<LoggedEvent> events) {
-      long newestTime = events.stream().mapToLong(e -> e.event().eventTime()).max().orElse(0);
-      for (Accumulator accumulator : accumulators) {
-        long firstBucket =
-            accumulator.feature.computeFirstBucket(newestTime - EVICTION_DELAY_MILLIS);
-        extractSamples(accumulator.feature, events, firstBucket).forEach(accumulator::addSample);
-        accumulator.evictBefore(firstBucket);
+      for (LoggedEvent logged : events) {
+        for (Accumulator accumulator :
+            accumulatorsByGroup.computeIfAbsent(
+                computeGroup(logged.event()), _ -> createAccumulators())) {
+          accumulator.addEvent(logged);
+        }
       }
     }
 
@@ -155,6 +140,9 @@ public final class ViewOracle {
 
   private static List<Accumulator.Sample> extractSamples(
       Feature feature, List<LoggedEvent> events, long firstBucket) {
+    if (events.isEmpty()) {
+      return List.of();
+    }
     List<Accumulator.Sample> samples = new ArrayList<>();
     for (LoggedEvent logged : events) {
       Object value = feature.extractValue(logged.event());

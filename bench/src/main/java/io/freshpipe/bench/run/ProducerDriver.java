@@ -1,7 +1,5 @@
 package io.freshpipe.bench.run;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.bench.check.WriteOutcome;
 import io.freshpipe.bench.report.Measurements;
@@ -15,6 +13,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
@@ -194,7 +194,9 @@ final class ProducerDriver {
             sender.sendEvents(writes),
             outcomes -> {
               long receivedNanos = context.clock().getNanos();
-completions.add(new Completion(batch, new Recorder.CompletedCall(outcomes, sentNanos, receivedNanos)));
+              completions.add(
+                  new Completion(
+                      batch, new Recorder.CompletedCall(outcomes, sentNanos, receivedNanos)));
               for (int index = 0; index < batch.size(); index++) {
                 if (batch.get(index).probe) {
                   probes.startProbe(outcomes.get(index), batch.get(index).dueNanos);
@@ -222,7 +224,8 @@ completions.add(new Completion(batch, new Recorder.CompletedCall(outcomes, sentN
     for (int index = 0; index < completion.batch.size(); index++) {
       long dueNanos = completion.batch.get(index).dueNanos;
       measurements.recordLateness(dueNanos, call.sentNanos());
-      recordOutcome(measurements, partitioner, call.outcomes().get(index), dueNanos, call.receivedNanos());
+      recordOutcome(
+          measurements, partitioner, call.outcomes().get(index), dueNanos, call.receivedNanos());
     }
   }
 

@@ -115,7 +115,8 @@ final class Recorder {
         singleEventCalls,
         call -> call.outcomes.getFirst().write().getEvent(),
         (checker, shardCalls) ->
-            shardCalls.forEach(call -> checker.checkBatch(call.outcomes, call.sentNanos, call.receivedNanos)));
+            shardCalls.forEach(
+                call -> checker.checkBatch(call.outcomes, call.sentNanos, call.receivedNanos)));
   }
 
   /** Gives each checker, in order, the items whose events name any of its keys. */

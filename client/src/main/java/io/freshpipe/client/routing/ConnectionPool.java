@@ -1,16 +1,14 @@
 package io.freshpipe.client.routing;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.freshpipe.protocol.message.NodeAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Queue;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +66,9 @@ final class ConnectionPool {
   }
 
   Endpoint getEndpoint(int nodeId, boolean isBackfill) {
-    return isBackfill ? getEndpoint(Objects.requireNonNull(addressesByNode.get(nodeId)), true) : getEndpoint(nodeId);
+    return isBackfill
+        ? getEndpoint(Objects.requireNonNull(addressesByNode.get(nodeId)), true)
+        : getEndpoint(nodeId);
   }
 
   Endpoint getEndpoint(String address, boolean isBackfill) {
@@ -104,16 +104,16 @@ final class ConnectionPool {
 
   void requestFlush(Endpoint endpoint) {
     if (!endpoint.isFlushRequested) {
- endpoint.isFlushRequested = true;
- unflushedEndpoints.add(endpoint);
-}
+      endpoint.isFlushRequested = true;
+      unflushedEndpoints.add(endpoint);
+    }
   }
 
   /** Sends everything that was queued since the last flush, as one frame per endpoint. */
   void flush() {
     while (!unflushedEndpoints.isEmpty()) {
       Endpoint endpoint = unflushedEndpoints.remove();
- endpoint.isFlushRequested = false;
+      endpoint.isFlushRequested = false;
       endpoint.flush();
     }
   }

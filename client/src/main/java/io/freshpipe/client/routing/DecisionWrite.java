@@ -209,7 +209,7 @@ final class DecisionWrite implements RecordListener {
         router.write(
             List.of(event),
             WriteOptions.DEFAULT.withSession(session).withTimeout(timeout),
-context.scheduler().getNow(),
+            context.scheduler().getNow(),
             this,
             results -> {
               result = results.get(0);

@@ -130,7 +130,9 @@ final class NodeQueues {
     long now = context.scheduler().getNow();
     long nodeCount = context.routing().getTable().nodes().size();
     long lingerPerNode =
-        LINGER_PER_NODE_NANOS * Math.min(nodeCount, FULL_LINGER_NODE_COUNT) / FULL_LINGER_NODE_COUNT;
+        LINGER_PER_NODE_NANOS
+            * Math.min(nodeCount, FULL_LINGER_NODE_COUNT)
+            / FULL_LINGER_NODE_COUNT;
     long minInterval = smoothedRoundTripNanos / FRAMES_PER_ROUND_TRIP;
     lingerNanos = Math.min(maxLingerNanos, Math.max(lingerPerNode * nodeCount, minInterval));
     nextRoundAt = now + Math.min(lingerNanos, Math.max(ROUND_INTERVAL_NANOS, minInterval));

@@ -1,8 +1,8 @@
 package io.freshpipe.client.routing;
 
-import io.freshpipe.client.routing.NodeQueues.NodeQueue;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
+import io.freshpipe.client.routing.NodeQueues.NodeQueue;
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
@@ -19,7 +19,6 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -179,12 +179,15 @@ public final class RoutingCore {
 
   /** Writes live events of whose timeout {@code elapsedNanos} have passed. */
   public void write(
-      List<EncodedEvent> events, WriteOptions options, long elapsedNanos, Consumer<List<WriteResult>> callback) {
+      List<EncodedEvent> events,
+      WriteOptions options,
+      long elapsedNanos,
+      Consumer<List<WriteResult>> callback) {
     checkOpen();
     liveWrites.write(
         events,
         options.session() == null ? options.withSession(defaultSession) : options,
- scheduler.getNow() - elapsedNanos,
+        scheduler.getNow() - elapsedNanos,
         RecordListener.NONE,
         callback);
   }

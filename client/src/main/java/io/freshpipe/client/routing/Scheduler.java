@@ -1,11 +1,11 @@
 package io.freshpipe.client.routing;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The core's time and timers. All instants are nanoseconds since the core was created. */
 final class Scheduler {
@@ -113,7 +113,9 @@ final class Scheduler {
 
   void runDueTimers() {
     lastRunAt = getNow();
-    for (Timer timer = findFirstTimer(); timer != null && timer.dueAt <= lastRunAt; timer = findFirstTimer()) {
+    for (Timer timer = findFirstTimer();
+        timer != null && timer.dueAt <= lastRunAt;
+        timer = findFirstTimer()) {
       timer.cancel();
       timer.action.run();
     }

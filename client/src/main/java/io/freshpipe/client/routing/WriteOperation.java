@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -452,7 +451,7 @@ final class WriteOperation {
             isRejected ? WriteStatus.REJECTED : WriteStatus.UNKNOWN, record.error);
       }
       entities[i] = record.record.entity();
- offsets[i] = record.offset;
+      offsets[i] = record.offset;
       sourceTime = Math.max(sourceTime, record.sourceTime);
       isDuplicate |= record.outcome != RecordOutcome.APPENDED;
       isConflict |= record.outcome == RecordOutcome.CONFLICT;

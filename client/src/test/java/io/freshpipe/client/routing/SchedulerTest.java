@@ -19,7 +19,9 @@ class SchedulerTest {
     SplittableRandom random = new SplittableRandom(1);
     List<Integer> runIndexes = new ArrayList<>();
     List<Scheduler.Timer> timers =
-        IntStream.range(0, 200).mapToObj(i -> scheduler.createTimer(() -> runIndexes.add(i))).toList();
+        IntStream.range(0, 200)
+            .mapToObj(i -> scheduler.createTimer(() -> runIndexes.add(i)))
+            .toList();
     Map<Integer, Long> dueTimes = new LinkedHashMap<>();
     for (int step = 0; step < 20_000; step++) {
       int index = random.nextInt(timers.size());
@@ -27,7 +29,8 @@ class SchedulerTest {
       if (random.nextInt(4) == 0) {
         timers.get(index).cancel();
       } else {
-        dueTimes.put(index, now + random.nextLong(-1, 1L << random.nextInt(13)) * Scheduler.MILLISECOND);
+        dueTimes.put(
+            index, now + random.nextLong(-1, 1L << random.nextInt(13)) * Scheduler.MILLISECOND);
         timers.get(index).scheduleAt(dueTimes.get(index));
       }
       if (step % 20 == 0) {
