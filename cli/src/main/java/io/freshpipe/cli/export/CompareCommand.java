@@ -1,5 +1,7 @@
 package io.freshpipe.cli.export;
 
+import io.freshpipe.server.scan.VersionComparison;
+import java.util.function.IntConsumer;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.cli.admin.TextFormats;
@@ -47,9 +49,6 @@ import tools.jackson.databind.node.ObjectNode;
 public final class CompareCommand implements Callable<Integer> {
   private static final int MAX_SAMPLE_SIZE = 1_000_000;
 
-  /** Even with their largest arguments, this many keys fit in a query. */
-  private static final int KEYS_PER_SCAN = 128;
-
   @Spec private CommandSpec spec;
 
   @Mixin private ClientOptions options;
@@ -68,11 +67,7 @@ public final class CompareCommand implements Callable<Integer> {
       names = "--sample",
       paramLabel = "N",
       description = "How many keys to compare, of those with the newest events. Default: 1000.")
-  private int sampleSize = 1000;
-
-  private final Map<String, FeatureDifference> differences = new LinkedHashMap<>();
-  private final AtomicInteger keyCount = new AtomicInteger();
-  private final AtomicInteger oversizedCount = new AtomicInteger();
+  private int sampleSize = VersionComparison.DEFAULT_SAMPLE_SIZE;
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
@@ -80,102 +75,14 @@ public final class CompareCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--sample is " + sampleSize + "; expected 1 to " + MAX_SAMPLE_SIZE);
     }
-    ObjectNode result = JsonMapper.shared().createObjectNode().put("view", view);
+    JsonNode result;
     try (FreshpipeClient client = options.connectClient();
-        ParallelScans scans = new ParallelScans(client);
         ProgressLine progress = new ProgressLine(options.getErr())) {
-      Catalog catalog = client.getRoutingTable().catalog();
-      List<ViewDefinition> versions =
-          versionNumbers.stream().map(number -> catalog.requireReadyView(view, number)).toList();
-      List<String> firstNames = versions.getFirst().listAnswerNames();
-      List<String> secondNames = versions.getLast().listAnswerNames();
-      versions.stream().mapToInt(ViewDefinition::version).forEach(result.putArray("versions")::add);
-      firstNames.stream()
-          .filter(name -> !secondNames.contains(name))
-          .forEach(result.putArray("removed_features")::add);
-      secondNames.stream()
-          .filter(name -> !firstNames.contains(name))
-          .forEach(result.putArray("added_features")::add);
-      firstNames.stream()
-          .filter(secondNames::contains)
-          .forEach(name -> differences.put(name, new FeatureDifference()));
-      compareKeys(
-          client,
-          scans,
-          versions,
-          new KeySample(client, catalog, versions, sampleSize).drawKeys(scans),
-          progress);
+      IntConsumer showProgress = count -> progress.showProgress((double) count / sampleSize, () -> "compared %,d keys".formatted(count));
+      result = new VersionComparison(showProgress).compareVersions(client, view, versionNumbers, sampleSize);
     }
-    ObjectNode features =
-        result
-            .put("keys", keyCount.get())
-            .put("oversized_keys", oversizedCount.get())
-            .putObject("features");
-    differences.forEach(
-        (name, difference) -> difference.writeTo(features.putObject(name), keyCount.get()));
     options.printResult(result, () -> formatResult(result));
     return ExitCode.OK;
-  }
-
-  private void compareKeys(
-      FreshpipeClient client,
-      ParallelScans scans,
-      List<ViewDefinition> versions,
-      Collection<ScanQuery.Key> keys,
-      ProgressLine progress)
-      throws InterruptedException, ExecutionException {
-    int entityId = versions.getFirst().entityId();
-    int partitionCount = client.getRoutingTable().replicas().size();
-    List<Integer> viewIds = versions.stream().map(ViewDefinition::id).toList();
-    Map<Integer, List<ScanQuery.Key>> keysByPartition =
-        keys.stream()
-            .sorted(Comparator.comparing(ScanQuery.Key::toBytes, Arrays::compareUnsigned))
-            .collect(
-                Collectors.groupingBy(
-                    key -> Partitioner.computePartition(entityId, key.toBytes(), partitionCount)));
-    for (Map.Entry<Integer, List<ScanQuery.Key>> partition : keysByPartition.entrySet()) {
-      for (List<ScanQuery.Key> batch :
-          partition.getValue().stream()
-              .gather(java.util.stream.Gatherers.windowFixed(KEYS_PER_SCAN))
-              .toList()) {
-        ScanQuery query =
-            new ScanQuery(
-                ScanQuery.Kind.LOOKUP,
-                entityId,
-                viewIds,
-                EventSelection.NONE,
-                batch,
-                ScanQuery.LATEST_OFFSET,
-                client.getClusterTimeMillis());
-        HistoryScan scan = client.openScan(partition.getKey(), query, new byte[0]);
-        Iterator<ScanQuery.Key> rowKeys = batch.iterator();
-        scans.submitScan(
-            () -> scan.forEachRow(row -> compareAnswers(rowKeys.next(), versions, row.answers())));
-        progress.showProgress(
-            (double) keyCount.get() / keys.size(),
-            () -> "compared %,d keys".formatted(keyCount.get()));
-      }
-    }
-    scans.awaitAllScans();
-  }
-
-  private void compareAnswers(
-      ScanQuery.Key key, List<ViewDefinition> versions, List<ScanRow.Answer> answers) {
-    if (answers.stream().anyMatch(ScanRow.Answer::isOversized)) {
-      oversizedCount.incrementAndGet();
-      return;
-    }
-    keyCount.incrementAndGet();
-    Features first = new Features(versions.getFirst(), answers.getFirst().features());
-    Features second = new Features(versions.getLast(), answers.getLast().features());
-    differences.forEach(
-        (name, difference) ->
-            difference.addValues(key, getValueOrError(first, name), getValueOrError(second, name)));
-  }
-
-  private static @Nullable Object getValueOrError(Features features, String name) {
-    String error = features.getErrors().get(name);
-    return error == null ? features.getValues().get(name) : Map.of("error", error);
   }
 
   private String formatResult(JsonNode result) {
@@ -201,14 +108,14 @@ public final class CompareCommand implements Callable<Integer> {
                 .formatted(
                     view,
                     versionNumbers,
-                    keyCount.get(),
+                    result.path("keys").asInt(),
                     TextFormats.formatTable(rows).stripTrailing()));
     result.path("added_features").forEach(name -> text.append("\nadded: ").append(name.asString()));
     result
         .path("removed_features")
         .forEach(name -> text.append("\nremoved: ").append(name.asString()));
     return text
-        + (oversizedCount.get() == 0
+        + (result.path("oversized_keys").asInt() == 0
             ? ""
             : "\nkeys left out for an oversized row: " + oversizedCount);
   }

@@ -1,5 +1,7 @@
 package io.freshpipe.cli.api;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -50,11 +52,95 @@ class DashboardDisplayIntegrationTest {
   void partitionsOfALaggingSourceAreOverBudget() {
     editResponses(
         "v1/sources",
-        "body.sources = [{stream: 'payments', source: 'east', age_ms: 8000, lagging_partitions: []}]");
+        "body.sources = [{stream: 'payments', source: 'east', age_ms: 8000, lagging_partitions: [], has_view: true}]");
 
     waitForText("summary", "Partitions within budget\n0\n");
     assertThat(browser.findElements(By.cssSelector("#heat-map :not(.level-4, .level-5)")))
         .isEmpty();
+    waitForText("stages", "Source payments/east");
+    assertThat(browser.findElement(By.id("stages")).getText()).doesNotContain("left");
+  }
+
+  @Test
+  void silentSourceWithoutAViewAffectsNoPartition() throws Exception {
+    String pipeline = "streams: {unused: {retention: 1d, fields: {a: string}, keys: {card: a}, sources: [west]}}";
+    fixture.runSuccessfully("apply", fixture.writeFile("unused.yaml", pipeline));
+    waitForText("sources", "no report");
+    waitForText("summary", "Partitions within budget\n6\n");
+  }
+
+  @Test
+  void chartHasTheSamplesFromBeforeThePageWasOpened() throws Exception {
+    fixture.callRoute(2, "POST", "/v1/faults", "{\"stage\": \"index\", \"delay_ms\": 8000, \"duration_ms\": 8000}");
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(
+            () ->
+                assertThat(fixture.callRoute(1, "GET", "/v1/ages", "").json().findValues("oldest_ms"))
+                    .anyMatch(age -> age.asLong(0) > 2000)
+                    .last()
+                    .matches(age -> age.asLong(0) < 1000));
+    openDashboard();
+    await()
+        .untilAsserted(() -> assertThat(browser.findElement(By.id("chart-detail")).getText()).containsPattern("Peak at .*: oldest ([\\d.]+ s|unknown)"));
+  }
+
+  @Test
+  void unknownAgeIsNoPartOfTheLine() {
+    editResponses("v1/status", "body.partitions.forEach((partition) => (partition.watermark_age_ms = null))");
+    waitForText("chart-detail", "oldest unknown");
+    await().until(() -> !browser.findElements(By.cssSelector("#age-chart .unknown")).isEmpty());
+  }
+
+  @Test
+  void busiestKeyIsNamedAsText() {
+    AtomicInteger eventCount = new AtomicInteger();
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(
+            () -> {
+              fixture.writePayments(
+                  Stream.generate(() -> ClusterFixture.createPayment("e-" + eventCount.incrementAndGet(), System.currentTimeMillis(), "<b>hot")).limit(100).toArray());
+              assertThat(browser.findElement(By.id("activity")).getText()).contains("card=<b>hot", "Busiest partitions");
+            });
+    assertThat(browser.findElement(By.id("summary")).getText()).containsPattern("Live events\n[1-9]");
+  }
+
+  @Test
+  void inactiveVersionIsShownComparedAndRead() throws Exception {
+    fixture.writePayments(ClusterFixture.createPayment("compared", System.currentTimeMillis(), "c-9"));
+    String pipeline = "views: {cards: {version: 2, entity: card, features: {count_1d: {stream: payments, function: sum, value: 4711, window: 1d}}}}";
+    fixture.runSuccessfully("apply", fixture.writeFile("v2.yaml", pipeline), "--wait");
+    openDashboard();
+    browser.findElement(By.cssSelector("#version-choice [value='cards:2']")).click();
+    browser.findElement(By.id("show-definition")).click();
+    waitForText("version-result", "function: sum");
+    browser.findElement(By.id("compare-versions")).click();
+    waitForText("version-result", "(100.0%)");
+    waitForText("version-result", "max_amount removed");
+    browser.findElement(By.id("lookup-version")).sendKeys("2");
+    browser.findElement(By.id("lookup-key")).sendKeys("c-9", Keys.ENTER);
+    waitForText("lookup-result", "4711");
+  }
+
+  @Test
+  void longViewNameAndManyFeaturesStayVisible() {
+    editResponses("v1/status", "body.views.push({...body.views[0], name: 'v'.repeat(128)})");
+    waitForText("views", "vvv");
+    lookUpKey("{features: {...Array(30).fill(1)}}");
+    assertThat(
+            browser.executeScript(
+                "const [views, result] = ['views', 'lookup-result'].map((id) => document.getElementById(id));"
+                    + " return views.scrollWidth - views.clientWidth + result.scrollHeight - result.clientHeight"))
+        .isEqualTo(0L);
+  }
+
+  @Test
+  void failedLookupIsRepeated() {
+    editResponses("v1/context", "if (!window.hasFailed) { window.hasFailed = true; throw new Error() }");
+    browser.findElement(By.id("lookup-key")).sendKeys("c-1", Keys.ENTER);
+    waitForText("lookup-result", "Read at");
+    assertThat(browser.executeScript("return window.hasFailed")).isEqualTo(true);
   }
 
   @Test

@@ -21,7 +21,7 @@ public record NodeHealth(
     @Nullable String clockProblem,
     boolean hasWrongClock,
     List<Integer> oversizedGroupIds,
-    List<TopicReaderStatus> topicReaders) {
+    List<TopicReaderStatus> topicReaders, NodeActivity activity) {
   public static final NodeHealth HEALTHY =
-      new NodeHealth(null, List.of(), Map.of(), null, false, List.of(), List.of());
+      new NodeHealth(null, List.of(), Map.of(), null, false, List.of(), List.of(), NodeActivity.NONE);
 }

@@ -1,5 +1,8 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.control.NodeActivity;
+import io.freshpipe.core.partition.HotKeyTracker;
+import io.freshpipe.core.scan.ScanService;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -40,7 +43,11 @@ import org.jspecify.annotations.Nullable;
  * Describes one shard of a node: its readiness, its metrics, and its report to the control plane.
  */
 final class NodeMonitor {
+  /** No cardholder reaches this rate, so the status names none. */
+  private static final double MIN_REPORTED_KEY_RATE = 10;
+
   private final ShardContext context;
+  private final ScanService scans;
   private final NodeInfo self;
   private final ReplicaSet replicaSet;
   private final ViewManager views;
@@ -57,7 +64,7 @@ final class NodeMonitor {
       ReplicaSet replicaSet,
       ViewManager views,
       IndexService indexes,
-      AdmissionController admission,
+      AdmissionController admission, ScanService scans,
       Supplier<List<RejectedStore.Usage>> rejectedUsages) {
     this.context = context;
     this.self = self;
@@ -65,6 +72,7 @@ final class NodeMonitor {
     this.views = views;
     this.indexes = indexes;
     this.admission = admission;
+ this.scans = scans;
     this.rejectedUsages = rejectedUsages;
     producers = new ProducerMonitor(context.getRuntime().clock());
   }
@@ -265,7 +273,21 @@ final class NodeMonitor {
         findClockProblem(),
         !context.getClusterClock().isOwnClockRight(),
         listOversizedGroupIds(),
-        topicReaders);
+        topicReaders, describeActivity());
+  }
+
+  private NodeActivity describeActivity() {
+    HotKeyTracker tracker = context.getIngestStatistics().getHotKeys();
+    long nowMillis = context.getClusterClock().getTimeMillis();
+    HotKeyTracker.Rates rates = tracker.getRates(nowMillis);
+    return new NodeActivity(
+        rates.eventsPerSecond(),
+        rates.partitionRates().entrySet().stream().map(rate -> new NodeActivity.Load(rate.getKey(), null, rate.getValue())).toList(),
+        Stream.ofNullable(tracker.findEstimate(nowMillis))
+            .filter(key -> key.recordsPerSecond() >= MIN_REPORTED_KEY_RATE)
+            .map(key -> new NodeActivity.Load(key.partition(), key.key(), key.recordsPerSecond()))
+            .toList(),
+        scans.countScansByJob());
   }
 
   private List<Integer> listOversizedGroupIds() {

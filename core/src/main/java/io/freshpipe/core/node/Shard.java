@@ -90,6 +90,12 @@ public final class Shard {
     admission =
         new AdmissionController(
             settings.admissionPolicy(), context.getScheduler(), settings.workerCount());
+    scans =
+        new ScanService(
+            context,
+            views.getPrograms(),
+            context.getServices().getHeapBudget(),
+            context.getRowStores().getMemory().getMaxRowBytes());
     monitor =
         new NodeMonitor(
             context,
@@ -97,18 +103,12 @@ public final class Shard {
             replicaSet,
             views,
             indexes,
-            admission,
+            admission, scans,
             this::listRejectedUsages);
     control = new ControlLink(controlService, context, this::applyMetadata);
     routing = new RoutingService(context, control, replicaSet);
 
     pacer = new CyclePacer(context.getNowNanos());
-    scans =
-        new ScanService(
-            context,
-            views.getPrograms(),
-            context.getServices().getHeapBudget(),
-            context.getRowStores().getMemory().getMaxRowBytes());
     ticker =
         new NodeTicker(
             context,

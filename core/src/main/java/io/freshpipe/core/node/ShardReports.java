@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.partition.HotKeyTracker;
@@ -81,7 +82,7 @@ final class ShardReports {
         findFirstReason(parts, NodeHealth::clockProblem),
         parts.stream().anyMatch(NodeHealth::hasWrongClock),
         concatLists(parts, NodeHealth::oversizedGroupIds).stream().distinct().toList(),
-        concatLists(parts, NodeHealth::topicReaders));
+        concatLists(parts, NodeHealth::topicReaders), NodeActivity.merge(parts.stream().map(NodeHealth::activity).toList()));
   }
 
   private static IngestStatistics.Sample mergeStreams(

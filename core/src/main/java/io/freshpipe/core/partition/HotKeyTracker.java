@@ -1,5 +1,10 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.util.Map;
+import java.util.TreeMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,7 +13,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates the busiest key among the live records that this node leads, without storing any key. A
+ * Estimates the busiest key among the live records that this node leads. A
  * sample of the records is counted in hash buckets, so the estimate exceeds the true share by about
  * 1 / {@value #BUCKET_COUNT}, apart from sampling error.
  */
@@ -16,6 +21,7 @@ public final class HotKeyTracker {
   static final long WINDOW_MILLIS = 10_000;
   private static final int BUCKET_COUNT = 4096;
   private static final int SAMPLE_INTERVAL = 8;
+  private static final double RATE_PER_SAMPLE = 1000.0 * SAMPLE_INTERVAL / WINDOW_MILLIS;
 
   private final int[] counts = new int[BUCKET_COUNT];
   private final SplittableRandom random = new SplittableRandom(0);
@@ -23,10 +29,17 @@ public final class HotKeyTracker {
   private int sampleCount;
   private int maxCount;
   private int hottestPartition;
+  private String hottestKey = "";
+  private int eventCount;
+  private Map<Integer, Double> partitionRates = new TreeMap<>();
+  private Rates lastRates = new Rates(0, Map.of());
   private @Nullable Estimate lastEstimate;
 
   /** The busiest key of the last complete window. {@code share} is of this node's records. */
-  public record Estimate(int partition, double share, double recordsPerSecond) {}
+  public record Estimate(int partition, String key, double share, double recordsPerSecond) {}
+
+  /** The events a second of the last complete window, and its records a second by partition. */
+  public record Rates(double eventsPerSecond, Map<Integer, Double> partitionRates) {}
 
   /** Returns the busiest key of several shards, with its share of all their records; or null. */
   public static @Nullable Estimate mergeEstimates(List<Estimate> estimates) {
@@ -37,7 +50,7 @@ public final class HotKeyTracker {
         .map(
             busiest ->
                 new Estimate(
-                    busiest.partition(),
+                    busiest.partition(), busiest.key(),
                     busiest.recordsPerSecond() / totalRate,
                     busiest.recordsPerSecond()))
         .orElse(null);
@@ -49,17 +62,31 @@ public final class HotKeyTracker {
     return lastEstimate;
   }
 
-  void addRecord(int partition, byte[] keyArray, int keyStart, int keyLength, long nowMillis) {
+  public Rates getRates(long nowMillis) {
+    advanceWindow(nowMillis);
+    return lastRates;
+  }
+
+  void addRecord(int partition, RecordCursor record, Catalog catalog, long nowMillis) {
     if (random.nextInt(SAMPLE_INTERVAL) != 0) {
       return;
     }
     advanceWindow(nowMillis);
-    long hash = Hashing.komihash5_0().hashBytesToLong(keyArray, keyStart, keyLength);
+    StreamSchema stream = catalog.findStream(record.getStreamId());
+    if (stream == null) {
+      return;
+    }
+    eventCount += stream.findFirstEntityId(record::isNull) == record.getEntityId() ? 1 : 0;
+    partitionRates.merge(partition, RATE_PER_SAMPLE, Double::sum);
+    long hash = Hashing.komihash5_0().hashBytesToLong(record.getArray(), record.getKeyStart(), record.getKeyLength());
     int count = ++counts[(int) (hash + partition) & (BUCKET_COUNT - 1)];
     sampleCount++;
     if (count > maxCount) {
       maxCount = count;
       hottestPartition = partition;
+      for (StreamSchema.KeyBinding key : stream.keys()) {
+        hottestKey = key.entityId() == record.getEntityId() ? key.entity() + "=" + record.decodeKey() : hottestKey;
+      }
     }
   }
 
@@ -71,10 +98,13 @@ public final class HotKeyTracker {
     lastEstimate =
         newWindow == window + 1 && sampleCount > 0
             ? new Estimate(
-                hottestPartition,
+                hottestPartition, hottestKey,
                 (double) maxCount / sampleCount,
-                1000.0 * SAMPLE_INTERVAL * maxCount / WINDOW_MILLIS)
+                RATE_PER_SAMPLE * maxCount)
             : null;
+    lastRates = newWindow == window + 1 ? new Rates(RATE_PER_SAMPLE * eventCount, partitionRates) : new Rates(0, Map.of());
+    partitionRates = new TreeMap<>();
+    eventCount = 0;
     window = newWindow;
     sampleCount = 0;
     maxCount = 0;

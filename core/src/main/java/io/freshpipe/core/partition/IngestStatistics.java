@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.util.List;
@@ -57,12 +58,12 @@ public final class IngestStatistics {
     totalsByStreamId.computeIfAbsent(streamId, _ -> new Totals()).conflictCount++;
   }
 
-  void addRecord(int partition, RecordCursor record, long sourceTime) {
+  void addRecord(int partition, RecordCursor record, Catalog catalog, long sourceTime) {
     if (record.getEntityId() == RejectedFormat.ENTITY_ID) {
       return;
     }
     hotKeys.addRecord(
-        partition, record.getArray(), record.getKeyStart(), record.getKeyLength(), sourceTime);
+        partition, record, catalog, sourceTime);
     Totals totals = totalsByStreamId.computeIfAbsent(record.getStreamId(), _ -> new Totals());
     totals.recordCount++;
     totals.delaySumMillis +=

@@ -85,7 +85,7 @@ final class WriteAppender {
       recentIds.addRecord(
           cursor.getTimeMillis(), isLive, sourceTime, entry.computeBatchIdOrTag(write));
       if (isLive) {
-        host.getIngestStatistics().addRecord(write.request.partition(), cursor, nowMillis);
+        host.getIngestStatistics().addRecord(write.request.partition(), cursor, host.getCatalog(), nowMillis);
       }
       entry.addRecord(cursor, write);
     }

@@ -1,5 +1,7 @@
 package io.freshpipe.core.scan;
 
+import io.freshpipe.protocol.catalog.StreamSchema;
+import java.util.stream.Collectors;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.protocol.ByteWriter;
@@ -127,6 +129,19 @@ public final class PartitionScan implements Closeable {
     Page page = new Page(output.toByteArray(), position.encode(), isFinished);
     output.truncate(0);
     return page;
+  }
+
+  String describeQuery() {
+    StreamSchema stream = snapshot.catalog().findStream(query.events().streamId());
+    String views =
+        query.viewIds().stream()
+            .map(id -> Objects.requireNonNull(snapshot.catalog().findView(id)).definition())
+            .map(view -> view.name() + " v" + view.version())
+            .collect(Collectors.joining(", "));
+    if (stream == null) {
+      return (query.kind() == ScanQuery.Kind.EXPLANATION ? "explaining " : "comparing ") + views;
+    }
+    return views.isEmpty() ? "reading the events of " + stream.name() : "computing " + views + " for " + stream.name();
   }
 
   /** Returns the heap that one key with many groups takes beyond the limits. */

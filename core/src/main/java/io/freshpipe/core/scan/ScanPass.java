@@ -112,16 +112,7 @@ final class ScanPass {
         || !input.selection().containsEvent(eventId, record.getTimeMillis())) {
       return false;
     }
-    return query.kind() != ScanQuery.Kind.FIRST_KEY_EVENTS || isFirstKey(input.schema(), record);
-  }
-
-  private boolean isFirstKey(StreamSchema stream, FieldValues record) {
-    for (StreamSchema.KeyBinding key : stream.keys()) {
-      if (!record.isNull(key.fieldIndex())) {
-        return key.entityId() == query.entityId();
-      }
-    }
-    return false;
+    return query.kind() != ScanQuery.Kind.FIRST_KEY_EVENTS || input.schema().findFirstEntityId(record::isNull) == query.entityId();
   }
 
   /** Groups and request fields come from the selected event. */

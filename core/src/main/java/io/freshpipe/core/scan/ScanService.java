@@ -1,5 +1,6 @@
 package io.freshpipe.core.scan;
 
+import java.util.TreeMap;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.partition.PartitionHost;
@@ -78,6 +79,17 @@ public final class ScanService {
       scan.close();
     }
     return response;
+  }
+
+  /** Returns the number of open scans for each description of a query. */
+  public Map<String, Integer> countScansByJob() {
+    Map<String, Integer> counts = new TreeMap<>();
+    for (OpenScan scan : scansById.values()) {
+      if (scan.task != null) {
+        counts.merge(scan.task.description, 1, Integer::sum);
+      }
+    }
+    return counts;
   }
 
   /** Closes the scans whose clients have stopped polling. */
@@ -206,6 +218,7 @@ public final class ScanService {
     private final ReplicaSnapshot snapshot;
     private final PartitionScan.Limits limits;
     private @Nullable PartitionScan scan;
+    private volatile String description = "waiting for slack";
 
     PageTask(Request.Scan request, ReplicaSnapshot snapshot, PartitionScan.Limits limits) {
       this.request = request;
@@ -219,6 +232,7 @@ public final class ScanService {
         scan =
             new PartitionScan(
                 ScanQuery.decode(request.query()), request.position(), snapshot, limits);
+        description = scan.describeQuery();
       }
       return scan.runSlice();
     }

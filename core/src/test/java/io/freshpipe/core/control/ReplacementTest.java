@@ -49,7 +49,7 @@ class ReplacementTest {
               null,
               false,
               List.of(),
-              List.of());
+              List.of(), NodeActivity.NONE);
       cluster.runFor(2000);
     }
 

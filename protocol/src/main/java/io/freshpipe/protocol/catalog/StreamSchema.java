@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.catalog;
 
+import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,16 @@ public record StreamSchema(
         LegacyOrder.NONE,
         false,
         null);
+  }
+
+  /** Returns the entity of an event's first key that is not null, or 0. */
+  public int findFirstEntityId(IntPredicate isFieldNull) {
+    for (KeyBinding key : keys) {
+      if (!isFieldNull.test(key.fieldIndex())) {
+        return key.entityId();
+      }
+    }
+    return 0;
   }
 
   public StreamTopic getTopic() {

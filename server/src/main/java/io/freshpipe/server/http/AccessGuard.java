@@ -47,7 +47,7 @@ final class AccessGuard {
     if (template.endsWith("/barrier")) {
       return Role.WRITE;
     }
-    if (template.equals("/v1/explain")) {
+    if (template.equals("/v1/explain") || template.equals("/v1/compare")) {
       return Role.EXPORT;
     }
     if (isQuery(method) || template.equals("/v1/context")) {

@@ -53,6 +53,11 @@ public final class EventLoopGateway implements NodeGateway {
   }
 
   @Override
+  public int getNodeId() {
+    return config.nodeId();
+  }
+
+  @Override
   public HeapBudget getHeapBudget() {
     return node.getHeapBudget();
   }

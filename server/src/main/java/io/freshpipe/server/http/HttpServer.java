@@ -28,6 +28,7 @@ public final class HttpServer implements AutoCloseable {
   private final ExecutorService workers;
   private final RequestMetrics metrics = new RequestMetrics();
   private final RequestMemory memory;
+  private final AgeHistory ages;
   private final HttpListener listener;
 
   /**
@@ -55,6 +56,8 @@ public final class HttpServer implements AutoCloseable {
     SecurityMetrics.registerGauges(security, metrics.getRegistry());
     Router router =
         createRouter(isFaultInjectionEnabled, node, client, metrics, workers, memory, backups);
+    ages = new AgeHistory(node, client);
+    ages.addRoutes(router, workers);
     this.listener =
         new HttpListener(
             client.getEventLoop(),
@@ -64,6 +67,7 @@ public final class HttpServer implements AutoCloseable {
             router,
             workers,
             metrics);
+    ages.startSampling();
   }
 
   static Router createRouter(
@@ -79,7 +83,7 @@ public final class HttpServer implements AutoCloseable {
     new EventRoutes(node, client, metrics, memory).addRoutes(router);
     new SourceRoutes(node, client).addRoutes(router);
     new RejectedRoutes(node, client, workers, memory).addRoutes(router);
-    new ExplainRoutes(client).addRoutes(router);
+    new ScanRoutes(client).addRoutes(router);
     new PartitionRoutes(client).addRoutes(router);
     new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
     new DashboardRoutes().addRoutes(router);
@@ -107,6 +111,7 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
+    ages.close();
     listener.close();
     workers.shutdownNow();
   }

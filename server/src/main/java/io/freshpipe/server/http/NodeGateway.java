@@ -30,6 +30,8 @@ public interface NodeGateway {
     return new HeapBudget(Runtime.getRuntime().maxMemory());
   }
 
+  int getNodeId();
+
   CompletableFuture<AdminResult> submitCommand(AdminCommand command);
 
   CompletableFuture<RejectedResult> submitRejectedCommand(RejectedCommand command);

@@ -1,5 +1,7 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.protocol.message.Barrier;
@@ -121,6 +123,12 @@ final class SourceRoutes {
         });
   }
 
+  /** Returns whether the source's age is part of any view's bound. */
+  static boolean hasView(Catalog catalog, SourceWatermarks.Status source) {
+    StreamSchema stream = catalog.findStream(source.stream());
+    return stream != null && catalog.views().stream().flatMap(view -> view.definition().features().stream()).anyMatch(feature -> feature.streamId() == stream.id());
+  }
+
   private CompletableFuture<ApiResponse> listSources() {
     return node.listSources()
         .thenApply(
@@ -135,6 +143,7 @@ final class SourceRoutes {
                         json.writePOJOProperty("event_time", source.eventTime());
                         json.writePOJOProperty("age_ms", source.ageMillis());
                         json.writePOJOProperty("lagging_partitions", source.laggingPartitions());
+ json.writeBooleanProperty("has_view", hasView(node.getCatalog(), source));
                         json.writeEndObject();
                       }
                       json.writeEndArray();

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeHealth;
@@ -51,7 +52,29 @@ final class StatusEncoder {
     json.writeArrayPropertyStart("topics");
     TopicSummary.listSummaries(status).forEach(topic -> topic.writeTo(json));
     json.writeEndArray();
+    writeActivity(json, status.nodes());
     writeViews(json, status);
+  }
+
+  private static void writeActivity(JsonGenerator json, List<ClusterStatus.Node> nodes) {
+    NodeActivity activity =
+        NodeActivity.merge(nodes.stream().map(ClusterStatus.Node::health).filter(Objects::nonNull).map(NodeHealth::activity).toList());
+    json.writeNumberProperty("events_per_second", Math.round(activity.eventsPerSecond()));
+    writeLoads(json, "busiest_partitions", activity.busiestPartitions());
+    writeLoads(json, "busiest_keys", activity.busiestKeys());
+    json.writePOJOProperty("scans", activity.scanCounts());
+  }
+
+  private static void writeLoads(JsonGenerator json, String name, List<NodeActivity.Load> loads) {
+    json.writeArrayPropertyStart(name);
+    for (NodeActivity.Load load : loads) {
+      json.writeStartObject();
+      json.writeNumberProperty("partition", load.partition());
+      json.writeStringProperty("key", load.key());
+      json.writeNumberProperty("records_per_second", Math.round(load.recordsPerSecond()));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 
   static void writeViews(JsonGenerator json, ClusterStatus status) {

@@ -209,6 +209,7 @@ paths:
                         source: {type: string}
                         event_time: {type: [integer, "null"], format: int64}
                         age_ms: {type: [integer, "null"], format: int64}
+                        has_view: {type: boolean, description: Whether any view reads the stream.}
                         lagging_partitions: {type: array, items: {type: integer}, description: The partitions in which the source is over the budget. Empty if it is in all or none.}
         default: {$ref: "#/components/responses/Error"}
 
@@ -325,6 +326,73 @@ paths:
       summary: Lists the nodes' binary protocol addresses, one host:port a line.
       responses:
         "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/ages:
+    get:
+      operationId: listAges
+      summary: Returns the cluster's context ages in the last hour. Only the sampling nodes have any.
+      responses:
+        "200":
+          description: The samples, oldest first. An unknown age is null.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  sampling_nodes: {type: array, items: {type: integer}}
+                  interval_ms: {type: integer}
+                  samples:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        elapsed_ms: {type: integer, description: The time since the sample.}
+                        oldest_ms: {type: [integer, "null"], format: int64}
+                        median_ms: {type: [integer, "null"], format: int64}
+                        source_ms: {type: [integer, "null"], format: int64, description: Absent if no view has a source.}
+                        replaying: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/compare:
+    post:
+      operationId: compareVersions
+      summary: Compares two versions of a view on a sample of keys, within 25 s. It needs the export role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [view, versions]
+              properties:
+                view: {type: string}
+                versions: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
+                sample: {type: integer, minimum: 1, maximum: 2000, default: 1000}
+      responses:
+        "200":
+          description: The differences.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  view: {type: string}
+                  versions: {type: array, items: {type: integer}}
+                  keys: {type: integer}
+                  oversized_keys: {type: integer, description: The keys that were left out.}
+                  added_features: {type: array, items: {type: string}}
+                  removed_features: {type: array, items: {type: string}}
+                  features:
+                    type: object
+                    additionalProperties:
+                      type: object
+                      properties:
+                        different_keys: {type: integer}
+                        different_share: {type: number}
+                        mean_difference: {type: number, description: Over the keys whose numbers differ.}
+                        max_difference: {type: number}
+                        example: {type: object, additionalProperties: true, description: A key and its two values.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/explain:
@@ -717,12 +785,23 @@ components:
       description: Null if the metadata leader answered. Otherwise the status is only what this node knows.
       type: [string, "null"]
 
+    Load:
+      type: object
+      properties:
+        partition: {type: integer}
+        key: {type: [string, "null"], description: ENTITY=KEY}
+        records_per_second: {type: integer}
+
     Status:
       type: object
       required: [nodes, partitions, views]
       properties:
         cluster_id: {type: string}
         metadata_version: {type: integer, format: int64}
+        events_per_second: {type: integer, description: The live events of a recent 10 s. This and the next two are sampled.}
+        busiest_partitions: {type: array, items: {$ref: "#/components/schemas/Load"}}
+        busiest_keys: {type: array, items: {$ref: "#/components/schemas/Load"}}
+        scans: {type: object, additionalProperties: {type: integer}, description: The open scans of history by job.}
         feature_level: {type: integer, description: Which formats the nodes use. 0 if this node has no metadata.}
         restored_at: {type: [string, "null"], format: date-time, description: The last restore from a backup.}
         metadata_leader: {type: [integer, "null"]}

@@ -37,6 +37,11 @@ final class FakeGateway implements NodeGateway {
   volatile AdminResult adminResult = AdminResult.of(AdminResult.Status.OK, "done");
 
   @Override
+  public int getNodeId() {
+    return 1;
+  }
+
+  @Override
   public CompletableFuture<AdminResult> submitCommand(AdminCommand command) {
     received.add(command);
     return CompletableFuture.completedFuture(adminResult);

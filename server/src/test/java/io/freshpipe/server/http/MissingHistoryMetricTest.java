@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.control.NodeActivity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.NodeHealth;
@@ -18,7 +19,7 @@ class MissingHistoryMetricTest {
   @CsvSource({"the node has not yet heard from the cluster, NaN", ", 0"})
   void isZeroOnlyOnceTheNodeHasBeenReady(String startingReason, double expectedValue) {
     NodeHealth health =
-        new NodeHealth(startingReason, List.of(), Map.of(), null, false, List.of(), List.of());
+        new NodeHealth(startingReason, List.of(), Map.of(), null, false, List.of(), List.of(), NodeActivity.NONE);
     NodeMetrics sample =
         new NodeMetrics(
             List.of(),

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.control.NodeActivity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.ClusterStatus;
@@ -45,7 +46,7 @@ class StatusProblemsTest {
             describeState(
                 NodeState.UP,
                 new NodeHealth(
-                    "catching up", List.of(), Map.of(), null, false, List.of(), List.of())))
+                    "catching up", List.of(), Map.of(), null, false, List.of(), List.of(), NodeActivity.NONE)))
         .isEqualTo("STARTING");
     assertThat(describeState(NodeState.UP, NodeHealth.HEALTHY)).isEqualTo("UP");
   }

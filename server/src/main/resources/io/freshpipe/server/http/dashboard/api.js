@@ -1,7 +1,7 @@
 import { getElement } from "./dom.js";
 
 const TOKEN_KEY = "freshpipe-token";
-const TIMEOUT_MS = 8000;
+const TIMEOUTS_MS = { GET: 8000, POST: 30000 };
 let pendingPrompt = null;
 
 /** Resolves when the dialog closes. Concurrent requests share one prompt. */
@@ -21,16 +21,16 @@ function promptForToken(message) {
 }
 
 /** Sends a request, and repeats it with a new token for as long as the token is refused. */
-async function sendRequest(path, options) {
+async function sendRequest(path, options, roles = "read role") {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
-    const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch((cause) => {
+    const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(TIMEOUTS_MS[options?.method ?? "GET"]) }).catch((cause) => {
       throw new Error(`The node at ${location.host} does not answer. Open another node's URL.`, { cause });
     });
     if (response.status !== 401 && !(response.status === 403 && token)) return response;
     if (token === sessionStorage.getItem(TOKEN_KEY)) {
-      await promptForToken(token ? "That token was refused. Enter one with the read role." : "Enter a token with the read role.");
+      await promptForToken(token ? `That token was refused. Enter one with the ${roles}.` : `Enter a token with the ${roles}.`);
     }
   }
 }
@@ -44,9 +44,8 @@ export async function fetchText(path) {
 export const fetchJson = async (path) => JSON.parse(await fetchText(path));
 
 /** Returns the answer whatever its status. An integer above 2^53 keeps its digits, or is marked if the browser cannot keep them. */
-export async function readContext(read) {
-  const body = JSON.stringify({ reads: [read], on_stale: "mark" });
-  const response = await sendRequest("v1/context", { method: "POST", body });
+export async function postJson(path, body, roles) {
+  const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body) }, roles);
   return JSON.parse(await response.text(), (_, value, context) => {
     if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
     return JSON.rawJSON?.(context.source) ?? `${value} (rounded by this browser)`;

@@ -1,13 +1,16 @@
 // Context age over time, on a logarithmic axis.
+import { fetchJson } from "./api.js";
 import { getElement, updateChildren } from "./dom.js";
 import { BUDGET_MS, formatDuration } from "./format.js";
 
-const WINDOWS_MS = [60e3, 120e3, 300e3, 600e3];
+const WINDOWS_MS = [60e3, 120e3, 300e3, 600e3, 1800e3, 3600e3];
 const MAX_AGES_MS = [5000, 100e3, 600e3];
 const MAX_GAP_MS = 5000;
 const MIN_AGE_MS = 5;
 const MARGIN = { left: 50, right: 8, top: 8, bottom: 22 };
 const samples = [];
+let pointerX = null;
+let historyNote = "";
 
 function createShape(tag, attributes, text = "") {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -19,8 +22,32 @@ function createShape(tag, attributes, text = "") {
 /** Adds {worst, median, source, isReplaying}. An age is Infinity if unknown, and null if absent. */
 export function addSample(sample) {
   const time = performance.now();
-  samples.push({ ...sample, time });
+  samples.push({ ...sample, time, maxGapMs: MAX_GAP_MS });
   while (samples[0].time < time - WINDOWS_MS.at(-1)) samples.shift();
+}
+
+/** Adds the node's samples from before the page was opened, or while it was in the background. */
+export async function loadMissedSamples() {
+  const lastTime = samples.at(-1)?.time ?? -Infinity;
+  if (performance.now() - lastTime <= MAX_GAP_MS) return;
+  const history = await fetchJson("v1/ages");
+  historyNote = history.samples.length ? "" : ` Nodes ${history.sampling_nodes.join(", ")} keep the last hour.`;
+  for (const sample of history.samples) {
+    const time = performance.now() - sample.elapsed_ms;
+    const [worst, median, source] = ["oldest_ms", "median_ms", "source_ms"].map((name) => (name in sample ? (sample[name] ?? Infinity) : null));
+    if (time > lastTime) samples.push({ worst, median, source, isReplaying: sample.replaying, time, maxGapMs: history.interval_ms + MAX_GAP_MS });
+  }
+}
+
+const formatTime = (time) => new Date(Date.now() - performance.now() + time).toLocaleTimeString();
+
+/** Describes the sample under the pointer, or else the one with the highest age. */
+function describeSample({ scaleX }) {
+  const computeScore = (sample) => (pointerX == null ? Math.max(sample.worst, sample.source) : -Math.abs(scaleX(sample.time) - pointerX));
+  const sample = samples.reduce((best, other) => (computeScore(other) > computeScore(best) ? other : best), samples[0]);
+  if (!sample) return "";
+  const source = sample.source == null ? "" : `, source ${formatDuration(sample.source)}`;
+  return `${pointerX == null ? "Peak at" : "At"} ${formatTime(sample.time)}: oldest ${formatDuration(sample.worst)}, median ${formatDuration(sample.median)}${source}.`;
 }
 
 function createScales(svg) {
@@ -46,29 +73,29 @@ function createAxes({ now, windowMs, maxAge, right, bottom, scaleX, scaleY }) {
     shapes.push(createLine(scaleY(age), ""), createLabel(MARGIN.left - 8, scaleY(age) + 4, formatDuration(age)));
   }
   for (const offset of [0, 1, 2, 3, 4].map((step) => (step * windowMs) / 5)) {
-    shapes.push(createLabel(scaleX(now - offset), bottom + 17, offset ? `−${offset / 1000} s` : "now"));
+    shapes.push(createLabel(scaleX(now - offset), bottom + 17, formatTime(now - offset)));
   }
   shapes.push(createLine(scaleY(BUDGET_MS), "budget"));
   shapes.push(createLabel(MARGIN.left + 4, scaleY(BUDGET_MS) - 5, `budget ${formatDuration(BUDGET_MS)}`, "budget"));
   return shapes;
 }
 
-const followsGap = (index) => index === 0 || samples[index].time - samples[index - 1].time > MAX_GAP_MS;
+const followsGap = (index) => index === 0 || samples[index].time - samples[index - 1].time > samples[index].maxGapMs;
 
 function createSeries(name, { scaleX, scaleY }) {
   const commands = samples.map((sample, index) => {
-    if (sample[name] == null) return "";
+    if (!Number.isFinite(sample[name])) return "";
     const point = `${scaleX(sample.time).toFixed(1)},${scaleY(sample[name]).toFixed(1)}`;
-    return followsGap(index) || samples[index - 1][name] == null ? `M${point}h0` : `L${point}`;
+    return followsGap(index) || !Number.isFinite(samples[index - 1][name]) ? `M${point}h0` : `L${point}`;
   });
   return createShape("path", { d: commands.join(""), class: name });
 }
 
-function createReplayBands({ bottom, scaleX }) {
+function createBands(className, isIncluded, { bottom, scaleX }) {
   return samples.flatMap((sample, index) => {
-    if (!sample.isReplaying || followsGap(index)) return [];
+    if (!isIncluded(sample) || followsGap(index)) return [];
     const x = scaleX(samples[index - 1].time);
-    return createShape("rect", { x, y: MARGIN.top, width: scaleX(sample.time) - x, height: bottom - MARGIN.top, class: "replay" });
+    return createShape("rect", { x, y: MARGIN.top, width: scaleX(sample.time) - x, height: bottom - MARGIN.top, class: className });
   });
 }
 
@@ -76,5 +103,15 @@ export function renderChart() {
   const svg = getElement("age-chart");
   const scales = createScales(svg);
   const series = ["source", "median", "worst"].map((name) => createSeries(name, scales));
-  updateChildren(svg, ...createReplayBands(scales), ...createAxes(scales), ...series);
+  const replays = createBands("replay", (sample) => sample.isReplaying, scales);
+  const outages = createBands("unknown", (sample) => Math.max(sample.worst, sample.source) === Infinity, scales);
+  updateChildren(svg, ...replays, ...outages, ...createAxes(scales), ...series);
+  updateChildren(getElement("chart-detail"), describeSample(scales) + historyNote);
+}
+
+for (const type of ["pointermove", "pointerleave"]) {
+  getElement("age-chart").addEventListener(type, ({ clientX, currentTarget }) => {
+    pointerX = type === "pointermove" ? clientX - currentTarget.getBoundingClientRect().left : null;
+    updateChildren(getElement("chart-detail"), describeSample(createScales(currentTarget)) + historyNote);
+  });
 }

@@ -1,8 +1,9 @@
-import { readContext } from "./api.js";
+import { postJson } from "./api.js";
 import { createBadge, createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
 import { BUDGET_MS, formatDuration } from "./format.js";
 
 const AGE_INTERVAL_MS = 250;
+const RETRY_DELAY_MS = 2000;
 const PLACEHOLDER = getElement("lookup-result").textContent.trim();
 let currentLookup = null;
 
@@ -38,7 +39,7 @@ function describeLookup({ read, sentTime, sentDate, answer }) {
   const key = createElement("code", {}, JSON.stringify(read.key));
   if (!answer) return [createElement("p", {}, createBadge("Reading", ""), key)];
   const result = answer.results?.[0] ?? { status: "FAILED", error: answer.error };
-  if (!result.features) return [createElement("p", {}, createBadge(result.status, "bad"), key), createNote(result.error)];
+  if (!result.features) return [createElement("p", {}, createBadge(result.status, "bad"), key), createNote(`At ${sentDate.toLocaleTimeString()}: ${result.error}`)];
   const bound = formatDuration(result.staleness_bound_ms);
   const rows = Object.entries(result.features).map(([name, value]) => [
     result.incomplete_features?.includes(name) ? `${name} (incomplete)` : name,
@@ -56,14 +57,21 @@ function renderLookup() {
   if (currentLookup) updateChildren(getElement("lookup-result"), ...describeLookup(currentLookup));
 }
 
-getElement("lookup-form").addEventListener("submit", async (event) => {
+/** Repeats a read that an outage has failed, for as long as it is displayed. */
+async function sendLookup(lookup) {
+  const sent = { sentTime: performance.now(), sentDate: new Date() };
+  const answer = await postJson("v1/context", { reads: [lookup.read], on_stale: "mark" }).catch((error) => ({ results: [{ status: "FAILED", error: error.message }] }));
+  Object.assign(lookup, sent, { answer });
+  renderLookup();
+  if (answer.results && !answer.results[0].features) setTimeout(() => lookup === currentLookup && sendLookup(lookup), RETRY_DELAY_MS);
+}
+
+getElement("lookup-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  const read = { view: getElement("lookup-view").value, key: getElement("lookup-key").value };
-  const lookup = { read, sentTime: performance.now(), sentDate: new Date(), answer: null };
-  currentLookup = lookup;
+  const [view, version, key, group] = ["view", "version", "key", "group"].map((name) => getElement(`lookup-${name}`).value);
+  currentLookup = { read: { view, version: version ? Number(version) : undefined, key: group ? [key, ...group.split("|")] : key }, answer: null };
   renderLookup();
-  lookup.answer = await readContext(read).catch((error) => ({ error: error.message }));
-  renderLookup();
+  sendLookup(currentLookup);
 });
 getElement("lookup-view").addEventListener("change", clearLookup);
 setInterval(renderLookup, AGE_INTERVAL_MS);

@@ -1,10 +1,11 @@
 import { fetchJson, fetchText } from "./api.js";
-import { addSample, renderChart } from "./chart.js";
+import { addSample, loadMissedSamples, renderChart } from "./chart.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { BUDGET_MS, formatCount, formatDuration, selectTone } from "./format.js";
 import { renderViewChoices } from "./lookup.js";
 import { getAge, renderHeatMap, renderStages, sortOldestFirst } from "./partitions.js";
-import { getSourceAge, isSourceStale, renderNodes, renderSources, renderTopics, renderViews } from "./tables.js";
+import { getSourceAge, isSourceStale, renderActivity, renderNodes, renderSources, renderTopics, renderViews } from "./tables.js";
+import { renderVersionChoices } from "./versions.js";
 
 const POLL_INTERVAL_MS = 1000;
 const OUTDATED_AFTER_MS = 3000;
@@ -33,7 +34,7 @@ function showOutdated(reason) {
 function applySourceAge(partition, sources) {
   return sources.reduce((result, source) => {
     if (!isSourceStale(source, partition.id) || getSourceAge(source) <= getAge(result)) return result;
-    return { ...result, watermark_age_ms: source.age_ms, slowest_stage: null, blocked_reason: partition.blocked_reason ?? `source ${source.stream}/${source.source} is behind` };
+    return { ...result, watermark_age_ms: source.age_ms, slowest_stage: null, staleSource: `${source.stream}/${source.source}`, blocked_reason: partition.blocked_reason ?? `source ${source.stream}/${source.source} is behind` };
   }, partition);
 }
 
@@ -59,6 +60,7 @@ function renderSummary(status, sources, metrics) {
     getElement("summary"),
     createTile("Oldest context", formatDuration(oldest), oldestDetail, selectTone(oldest)),
     createTile("Partitions within budget", formatCount(partitions.length - staleCount), `of ${formatCount(partitions.length)}, on every serving replica`, staleCount ? "bad" : ""),
+    createTile("Live events", formatCount(status.events_per_second), "a second"),
     createTile("Slack on this node", formatDuration(Math.max(0, 1000 * getGauge("slack_seconds"))), permits),
     createTile("Replays", formatCount(replays.length), `${formatCount(replayRate)} events a second`),
     createTile("Nodes up", formatCount(upCount), `of ${formatCount(nodeCount)}${unknownDetail}`, upCount < nodeCount ? "bad" : ""),
@@ -76,10 +78,14 @@ async function refreshPage() {
   try {
     const [status, { sources }, metrics] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/sources"), fetchText("metrics")]);
     if (status.partitions.length === 0) throw new Error(`This node has no metadata: ${status.warning}`);
-    renderSummary(status, sources, metrics);
-    renderHeatMap(status.partitions.map((partition) => applySourceAge(partition, sources)));
+    const usedSources = sources.filter((source) => source.has_view);
+    await loadMissedSamples();
+    renderSummary(status, usedSources, metrics);
+    renderHeatMap(status.partitions.map((partition) => applySourceAge(partition, usedSources)));
     renderViews(status.views);
     renderViewChoices(status.views);
+    renderVersionChoices(status.views);
+    renderActivity(status);
     renderNodes(status.nodes);
     renderSources(sources);
     renderTopics(status.topics ?? []);

@@ -88,7 +88,7 @@ function moveFocus(event) {
   renderHeatMap(partitions);
 }
 
-function createReplica(replica, leaderId) {
+function createReplica(replica, leaderId, sourceAgeMs) {
   const name = `Node ${replica.node}${replica.node === leaderId ? " · leader" : ""}`;
   const totalMs = replica.index?.age_ms;
   const heading = createElement("p", {}, name, createElement("strong", {}, formatDuration(totalMs)));
@@ -104,22 +104,29 @@ function createReplica(replica, leaderId) {
   });
   const bar = createBar(shares.map(([stage, shareMs]) => [stage, shareMs / Math.max(BUDGET_MS, totalMs)]));
   const detail = shares.map(([stage, shareMs]) => `${stage} ${formatDuration(shareMs)}`).join(" · ");
-  const rest = totalMs > BUDGET_MS ? "over budget" : `${formatDuration(BUDGET_MS - totalMs)} left`;
+  const rest = Math.max(totalMs, sourceAgeMs) > BUDGET_MS ? "over budget" : `${formatDuration(BUDGET_MS - totalMs)} left`;
   const footer = createElement("p", {}, createElement("small", {}, detail), createElement("small", {}, rest));
   return createElement("div", { className: "replica" }, heading, bar, footer);
+}
+
+function createSource(name, ageMs) {
+  const heading = createElement("p", {}, `Source ${name}`, createElement("strong", {}, formatDuration(ageMs)));
+  return createElement("div", { className: "replica" }, heading, createBar([["source", 1]]));
 }
 
 /** Shows the selected partition's replicas, or else the oldest partition's. */
 export async function renderStages() {
   const requestedId = selectedId;
   const id = requestedId ?? sortOldestFirst(partitions)[0].id;
+  const source = partitions[id].staleSource;
+  const sourceAgeMs = source ? getAge(partitions[id]) : 0;
   const content = await fetchJson(`v1/watermarks?partition=${id}`).then(
-    ({ replicas, leader }) => replicas.map((replica) => createReplica(replica, leader)),
+    ({ replicas, leader }) => replicas.map((replica) => createReplica(replica, leader, sourceAgeMs)),
     (error) => [createNote(error.message)],
   );
   if (requestedId !== selectedId) return;
   getElement("stage-subject").textContent = `partition ${id}, ${requestedId === null ? "the oldest" : "selected"}`;
-  updateChildren(getElement("stages"), ...content);
+  updateChildren(getElement("stages"), ...(source ? [createSource(source, sourceAgeMs)] : []), ...content);
 }
 
 getElement("heat-map").addEventListener("keydown", moveFocus);

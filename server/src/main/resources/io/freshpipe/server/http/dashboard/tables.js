@@ -75,3 +75,12 @@ export function renderTopics(topics) {
   ]);
   updateChildren(getElement("topics"), createTable(["Stream", "Topic", "Initial load", "Records loaded", "Lag", "Past retention"], rows));
 }
+
+export function renderActivity({ busiest_keys, busiest_partitions, scans }) {
+  const tables = [
+    [["Busiest keys", "Records/s"], busiest_keys.map((load) => [createElement("span", {}, createElement("bdi", {}, load.key), createElement("small", {}, `#${load.partition}`)), formatCount(load.records_per_second)])],
+    [["Busiest partitions", "Records/s"], busiest_partitions.map((load) => [`#${load.partition}`, formatCount(load.records_per_second)])],
+    [["Running jobs", "Partitions"], Object.entries(scans)],
+  ].filter(([, rows]) => rows.length);
+  updateChildren(getElement("activity"), ...(tables.length ? tables.map((table) => createTable(...table)) : [createNote("No live events, and no job.")]));
+}

@@ -1,4 +1,4 @@
-package io.freshpipe.cli.export;
+package io.freshpipe.server.scan;
 
 import io.freshpipe.protocol.scan.ScanQuery;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.freshpipe.cli.export;
+package io.freshpipe.server.scan;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;

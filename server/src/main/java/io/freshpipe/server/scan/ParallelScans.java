@@ -1,4 +1,4 @@
-package io.freshpipe.cli.export;
+package io.freshpipe.server.scan;
 
 import io.freshpipe.client.FreshpipeClient;
 import java.sql.SQLException;
@@ -9,13 +9,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Runs scans on a few threads for each node. The first failure ends all of them. */
-final class ParallelScans implements AutoCloseable {
+public final class ParallelScans implements AutoCloseable {
   private static final int THREADS_PER_NODE = 4;
   private static final int MAX_THREAD_COUNT = 128;
 
   /** Reads one scan to its end. */
-  interface Task {
-    void runScan() throws InterruptedException, SQLException;
+  public interface Task {
+    void runScan() throws Exception;
   }
 
   private final int threadCount;
@@ -23,7 +23,7 @@ final class ParallelScans implements AutoCloseable {
   private final CompletionService<Boolean> results;
   private int runningCount;
 
-  ParallelScans(FreshpipeClient client) {
+  public ParallelScans(FreshpipeClient client) {
     threadCount =
         Math.min(MAX_THREAD_COUNT, THREADS_PER_NODE * client.getRoutingTable().nodes().size());
     threads = Executors.newFixedThreadPool(threadCount);
@@ -31,7 +31,7 @@ final class ParallelScans implements AutoCloseable {
   }
 
   /** Blocks until a thread is free. */
-  void submitScan(Task task) throws InterruptedException, ExecutionException {
+  public void submitScan(Task task) throws InterruptedException, ExecutionException {
     if (runningCount == threadCount) {
       awaitOneScan();
     }
@@ -44,7 +44,7 @@ final class ParallelScans implements AutoCloseable {
             });
   }
 
-  void awaitAllScans() throws InterruptedException, ExecutionException {
+  public void awaitAllScans() throws InterruptedException, ExecutionException {
     while (runningCount > 0) {
       awaitOneScan();
     }
