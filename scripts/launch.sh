@@ -32,7 +32,7 @@ launch_freshpipe() {
         export FRESHPIPE_NODE_JAVA_OPTIONS="-Xms256m -XX:SoftMaxHeapSize=256m -XX:TieredStopAtLevel=1 ${FRESHPIPE_NODE_JAVA_OPTIONS:-}"
         ;;
       # On a virtual machine, the page faults of a growing heap would take half of an import's time.
-      "backfill "*) java_options+=(-XX:+UseParallelGC -XX:MaxNewSize=1g -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders) ;;
+      "backfill "* | "training-set "* | "export "*) java_options+=(-XX:+UseParallelGC -XX:MaxNewSize=1g -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders) ;;
       *) java_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
     esac
   fi

@@ -16,12 +16,13 @@ import resources
 import scale
 import sources
 import topics
+import training
 import upgrade
 from harness import Drill
 
 DRILLS = {
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
-    **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS,
+    **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS, **training.DRILLS,
 }
 
 

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.export;
 
+import tools.jackson.databind.json.JsonMapper;
 import io.freshpipe.client.Features;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -28,24 +29,25 @@ final class ContextTable {
   private final List<View> views;
   private final String name;
 
-  /** A view version, and the output column of each value of its answers. */
-  record View(ViewDefinition definition, List<OutputFile.Column> columns) {
+  /** A view version, with the output column and the table's column of each value of its answers. */
+  record View(ViewDefinition definition, List<OutputFile.Column> columns, List<String> storedColumns) {
     static View create(ViewDefinition view, String prefix, Catalog catalog) {
       List<FieldType> types = new ArrayList<>(ViewScopes.analyzeResultTypes(view, catalog));
       ViewScopes.compileDerived(view, List.copyOf(types))
           .forEach(derived -> types.add(derived.getType()));
       List<OutputFile.Column> columns = new ArrayList<>();
+      List<String> storedColumns = new ArrayList<>();
       for (String feature : view.listAnswerNames()) {
         int index = columns.size();
         boolean isList =
             index < view.features().size() && view.features().get(index).function().returnsList();
-        columns.add(
-            new OutputFile.Column(
-                prefix + "__" + feature,
-                "feature_" + view.id() + "_" + index,
-                WorkDatabase.getSqlType(types.get(index)) + (isList ? "[]" : "")));
+        String stored = "feature_" + view.id() + "_" + index;
+        String type = WorkDatabase.getSqlType(types.get(index)) + (isList ? "[]" : "");
+        // Appending a list takes several native calls, and appending its JSON text takes one.
+        storedColumns.add(stored + " " + (isList ? "VARCHAR" : type));
+        columns.add(new OutputFile.Column(prefix + "__" + feature, isList ? stored + "::JSON::" + type : stored, type));
       }
-      return new View(view, columns);
+      return new View(view, columns, storedColumns);
     }
   }
 
@@ -59,13 +61,10 @@ final class ContextTable {
   /** Starts the scans. With {@code isLabelled}, they select only the events of the table. */
   void submitScans(ScanJob job, ScanQuery.Kind kind, EventSelection selection, boolean isLabelled)
       throws SQLException, InterruptedException, ExecutionException {
-    String columns =
-        streamColumns()
-            .map(column -> column.expression() + " " + column.sqlType())
-            .collect(Collectors.joining(", "));
+    String columns = views.stream().flatMap(view -> view.storedColumns().stream()).collect(Collectors.joining(", "));
     job.getDatabase()
         .executeSql(
-            "CREATE TABLE IF NOT EXISTS %s (key VARCHAR, id VARCHAR, time BIGINT, %s, incomplete VARCHAR[])"
+            "CREATE TABLE IF NOT EXISTS %s (key VARCHAR, id VARCHAR, time BIGINT, %s, incomplete VARCHAR)"
                 .formatted(name, columns));
     List<Integer> viewIds = views.stream().map(view -> view.definition().id()).toList();
     ScanQuery query = new ScanQuery(kind, key.entityId(), viewIds, selection, List.of());
@@ -83,17 +82,15 @@ final class ContextTable {
         .formatted(name, getKeyExpression());
   }
 
-  /**
-   * Returns the incomplete columns. That is all of them if the event is stored only for other keys.
-   */
-  String getIncompleteExpression() {
-    return "coalesce(%s.incomplete, if(%s IS NULL, [], [%s]))"
-        .formatted(
-            name,
-            getKeyExpression(),
-            streamColumns()
-                .map(column -> WorkDatabase.quoteText(column.name()))
-                .collect(Collectors.joining(", ")));
+  /** Returns the list of the incomplete columns of {@code tables}. */
+  static String listIncompleteColumns(List<ContextTable> tables) {
+    return tables.stream().map(ContextTable::getIncompleteExpression).collect(Collectors.joining(" || ", "string_split(", ", ' ')[2:]"));
+  }
+
+  /** Each name follows a space. All columns are incomplete if the event is stored only for other keys. */
+  private String getIncompleteExpression() {
+    String allNames = streamColumns().map(column -> " " + column.name()).collect(Collectors.joining());
+    return "coalesce(%s.incomplete, if(%s IS NULL, '', %s))".formatted(name, getKeyExpression(), WorkDatabase.quoteText(allNames));
   }
 
   private String getKeyExpression() {
@@ -111,35 +108,36 @@ final class ContextTable {
         .append(event.decodeKey())
         .append(event.decodeEventId())
         .append(event.getTimeMillis());
-    List<String> incompleteColumns = new ArrayList<>();
+    StringBuilder incompleteColumns = new StringBuilder();
     for (int index = 0; index < views.size(); index++) {
       appendAnswer(views.get(index), row.answers().get(index), appender, incompleteColumns);
     }
-    appender.append(incompleteColumns).endRow();
+    appender.append(incompleteColumns.toString()).endRow();
   }
 
   private static void appendAnswer(
-      View view, ScanRow.Answer answer, DuckDBAppender appender, List<String> incompleteColumns)
+      View view, ScanRow.Answer answer, DuckDBAppender appender, StringBuilder incompleteColumns)
       throws SQLException {
     if (answer.features().length == 0) {
       for (OutputFile.Column column : view.columns()) {
         appender.appendNull();
         if (answer.isOversized()) {
-          incompleteColumns.add(column.name());
+          incompleteColumns.append(' ').append(column.name());
         }
       }
       return;
     }
     Features features = new Features(view.definition(), answer.features());
+    Set<String> incompleteFeatures = new HashSet<>(features.getIncompleteFeatures());
+    incompleteFeatures.addAll(features.getErrors().keySet());
     Iterator<OutputFile.Column> columns = view.columns().iterator();
     for (Map.Entry<String, @Nullable Object> feature : features.getValues().entrySet()) {
       String column = columns.next().name();
-      boolean exceedsLong = feature.getValue() instanceof BigInteger;
-      WorkDatabase.appendValue(appender, exceedsLong ? null : feature.getValue());
-      if (exceedsLong
-          || features.getErrors().containsKey(feature.getKey())
-          || features.getIncompleteFeatures().contains(feature.getKey())) {
-        incompleteColumns.add(column);
+      Object value = feature.getValue() instanceof List<?> list ? JsonMapper.shared().writeValueAsString(list) : feature.getValue();
+      boolean exceedsLong = value instanceof BigInteger;
+      WorkDatabase.appendValue(appender, exceedsLong ? null : value);
+      if (exceedsLong || incompleteFeatures.contains(feature.getKey())) {
+        incompleteColumns.append(' ').append(column);
       }
     }
   }

@@ -16,6 +16,9 @@ import org.apache.commons.io.FilenameUtils;
 
 /** A Parquet, JSON Lines or CSV file, which appears only once it is complete. */
 final class OutputFile {
+  /** Each takes a share of the memory limit. */
+  private static final int MAX_THREAD_COUNT = 4;
+
   /** Matches the text that a spreadsheet would evaluate, apart from numbers. */
   private static final String FORMULA_PATTERN = "(?s)^\\s*(=.|[-+@].*[(|!*])";
 
@@ -79,6 +82,7 @@ final class OutputFile {
   void writeRows(ScanJob job, List<Column> columns, String source, String order)
       throws IOException, SQLException {
     WorkDatabase database = job.getDatabase();
+    database.executeSql("SET threads = " + Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
     if (format == Format.CSV) {
       checkFormulas(database, columns, source);
     }

@@ -44,6 +44,8 @@ final class ScanJob implements AutoCloseable {
   private final ProgressLine progress;
   private final ParallelScans scans;
   private final AtomicLong rowCount = new AtomicLong();
+  // By scan, the last page that an earlier run has committed, without its rows.
+  private final Map<String, HistoryScan.Page> storedPages = new HashMap<>();
   private final long startTime;
   private boolean isComplete;
 
@@ -63,6 +65,11 @@ final class ScanJob implements AutoCloseable {
       resetDatabase(description);
     }
     startTime = Long.parseLong(database.queryStrings("SELECT start_time FROM job").getFirst());
+    try (ResultSet rows = database.openQuery("SELECT scan, position, is_last FROM positions ORDER BY rowid")) {
+      while (rows.next()) {
+        storedPages.put(rows.getString(1), new HistoryScan.Page(new byte[0], rows.getBytes(2), rows.getBoolean(3)));
+      }
+    }
     scans = new ParallelScans(client);
   }
 
@@ -135,7 +142,7 @@ final class ScanJob implements AutoCloseable {
     client.getRoutingTable().history().getCurrentId().writeTo(historyId);
     database.executeSql(
         """
-        CREATE TABLE positions (scan VARCHAR, commit_number INTEGER, position BLOB, is_last BOOLEAN);
+        CREATE TABLE positions (scan VARCHAR, position BLOB, is_last BOOLEAN);
         INSERT INTO job VALUES (%s, unhex('%s'), %d);
         COMMIT
         """
@@ -146,34 +153,17 @@ final class ScanJob implements AutoCloseable {
   }
 
   private void runScan(String stage, Scan scan) throws InterruptedException, SQLException {
-    String name =
-        WorkDatabase.quoteText(scan.table() + "/" + scan.query().entityId() + "/" + scan.number());
+    String name = scan.table() + "/" + scan.query().entityId() + "/" + scan.number();
+    HistoryScan.Page page = storedPages.getOrDefault(name, new HistoryScan.Page(new byte[0], new byte[0], false));
+    HistoryScan pages = client.openScan(scan.partition(), scan.query(), page.position());
     try (WorkDatabase connection = database.openConnection()) {
-      HistoryScan.Page page = new HistoryScan.Page(new byte[0], new byte[0], false);
-      int commitNumber = 0;
-      try (ResultSet stored =
-          connection.openQuery(
-              "SELECT * FROM positions WHERE scan = "
-                  + name
-                  + " ORDER BY commit_number DESC LIMIT 1")) {
-        if (stored.next()) {
-          commitNumber = stored.getInt("commit_number");
-          page =
-              new HistoryScan.Page(
-                  new byte[0], stored.getBytes("position"), stored.getBoolean("is_last"));
-        }
-      }
-      HistoryScan pages = client.openScan(scan.partition(), scan.query(), page.position());
       while (!page.isLast()) {
         connection.executeSql("BEGIN");
         page = appendPages(stage, scan, pages, connection);
-        connection.executeSql(
-            "INSERT INTO positions VALUES (%s, %d, unhex('%s'), %b); COMMIT"
-                .formatted(
-                    name,
-                    ++commitNumber,
-                    HexFormat.of().formatHex(page.position()),
-                    page.isLast()));
+        try (DuckDBAppender positions = connection.createAppender("positions")) {
+          positions.beginRow().append(name).append(page.position()).append(page.isLast()).endRow();
+        }
+        connection.executeSql("COMMIT");
       }
     }
   }

@@ -186,10 +186,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
     List<OutputFile.Column> columns = new ArrayList<>(events.listColumns("event_id", "event_time"));
     columns.addAll(labels == null ? List.of() : labels.listOtherColumns());
     views.forEach(view -> columns.addAll(view.columns()));
-    String incompleteFeatures =
-        contexts.stream()
-            .map(ContextTable::getIncompleteExpression)
-            .collect(Collectors.joining(" || ", "(", ")"));
+    String incompleteFeatures = ContextTable.listIncompleteColumns(contexts);
     columns.add(new OutputFile.Column("incomplete_features", incompleteFeatures, "VARCHAR[]"));
     OutputFile.checkNames(columns);
     ObjectNode types = summary.putObject("columns");

@@ -26,9 +26,10 @@ final class WorkDatabase implements AutoCloseable {
   static WorkDatabase openFile(Path file) throws SQLException {
     Properties settings = new Properties();
     settings.put("memory_limit", "2GB");
-    settings.put(
-        "threads", String.valueOf(Math.min(4, Runtime.getRuntime().availableProcessors())));
+    // With more, a scan's thread spins while another thread runs its COMMIT.
+    settings.put("threads", "1");
     settings.put("checkpoint_threshold", "256MB");
+    settings.put("force_compression", "uncompressed");
     settings.put("autoinstall_known_extensions", "false");
     settings.put("jdbc_stream_results", "true");
     return new WorkDatabase(
@@ -53,15 +54,14 @@ final class WorkDatabase implements AutoCloseable {
     };
   }
 
-  /** Appends a null, String, Long, Double, Boolean or List. */
+  /** Appends a null, String, Long, Double or Boolean. */
   static void appendValue(DuckDBAppender appender, @Nullable Object value) throws SQLException {
     switch (value) {
       case null -> appender.appendNull();
       case Long number -> appender.append(number);
       case Double number -> appender.append(number);
       case Boolean flag -> appender.append(flag);
-      case String text -> appender.append(text);
-      default -> appender.append((List<?>) value);
+      default -> appender.append((String) value);
     }
   }
 

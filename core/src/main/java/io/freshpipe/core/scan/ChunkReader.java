@@ -193,9 +193,9 @@ final class ChunkReader implements Closeable {
   private boolean selectKey(byte[] array, int start, int length) {
     if (!Arrays.equals(key, 0, key.length, array, start, start + length)) {
       key = Arrays.copyOfRange(array, start, start + length);
-      isKeySelected = selectedKeys.isEmpty() || selectedKeys.contains(key);
+      isKeySelected = chunk.overlapsKeys(key, key) && (selectedKeys.isEmpty() || selectedKeys.contains(key));
     }
-    return isKeySelected && chunk.overlapsKeys(key, key);
+    return isKeySelected;
   }
 
   private void addRecord(
@@ -222,10 +222,12 @@ final class ChunkReader implements Closeable {
       // An order cap is relative to the records at lower offsets.
       long orderCap = pass.isByEventTime() ? RecordTimes.NO_ORDER_CAP : record.getOrderCapMillis();
       byte[] bytes = encodeRecord(input, record, eventId);
+      byte[] endKey = chunk.getEndKey();
       chunk.addEntry(
           key,
           new Chunk.Entry(bytes, rank, sourceTime, orderCap, isBackfill, isSelected),
           source.minRank());
+      isKeySelected = Arrays.equals(endKey, chunk.getEndKey()) || chunk.overlapsKeys(key, key);
     }
   }
 

@@ -1,0 +1,37 @@
+# Training sets
+
+## Problem
+
+Nothing could leave the cluster. An offline reimplementation differed from the served context in 71% of decisions. Segments are sorted by key and offset,
+so folding a key's records and answering on the way gives the served values. Three things stood in the way:
+
+- A partition has hundreds of segments on day 35, and an open one takes about 1 MB, so they cannot all be merged at once.
+- Imported events need the order of event time, which no segment has.
+- One event has a record in a different partition for each key.
+
+## Decisions
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| How is a key's history read? | In chunks: all records of a range of keys and a range of ranks, copied into a bounded buffer. A rank is an offset or an event time, so one reader serves both orders. The range's rows stay encoded between chunks. | A merge of all segments takes gigabytes. An external sort writes to the nodes' disks. Replay's block fold is several times faster for each record, but cannot reorder. |
+| How does a job resume? | A position maps ranges of keys to ranks. It names no segment, so any replica continues from it, by folding the unfinished range again. | A row count differs between replicas, whose segments differ. A stateless page would fold a busy key again for each page. |
+| Where do jobs live? | In the command, which commits rows and positions together. Nodes keep only a cursor. | A job in the metadata needs storage for its output, and a second way to fetch it. |
+| Who joins, sorts and writes? | DuckDB, in the command. It also reads the labels with their types. It adds 77 MB to the package. | A join, a sort with spill files, three writers and a typed reader of our own. Not built; it would be faster. |
+| How does a client wait? | It polls, and the node computes one page ahead. | A held request looks like a dead node while there is no slack. |
+| A formula in a CSV cell? | The output is refused. | A leading quote changes the value that is trained on or imported again. |
+
+## Wrong guesses
+
+- A section's `purgedBeforeTime` seemed to say that retention had removed records. Every merge set it, so each empty windowless `last` would have been incomplete. It is now set only if a record had expired.
+- The client's catalog seemed to have each feature's function. It sent the three newest as `count`, so their columns got the wrong type.
+- A chunk that lowered its end key left later keys' rows in memory, and evicting those raised the end again. The property test, with buffers from 500 bytes, found it at once.
+
+## Cost
+
+One million imported payments of `kestrel.yaml`, with all three views. Each figure is one profiled run on a busy machine, in µs of CPU for each row.
+
+| step | nodes' scans | command |
+| --- | --- | --- |
+| First version, with the command on C1 | | 87 |
+| The command on C2 | 30 | 83, of which lists took 11, commits 21 and the JIT compiler 10 |
+| Lists stored as JSON text, and no compression in the job's file | 32 | 86, on twice the CPUs: threads spun for 14 while another ran their `COMMIT` |
