@@ -77,7 +77,7 @@ public record Explanation(
       long evaluatedAt,
       Map<String, @Nullable Object> request)
       throws InterruptedException {
-    RoutingTable table = client.getRoutingTable();
+    RoutingTable table = client.refreshRouting().join();
     ViewDefinition view = table.catalog().requireReadyView(read.view(), read.version());
     String key =
         read.key() == null ? null : StoredKeys.findStoredKey(table.catalog(), view, read.key());

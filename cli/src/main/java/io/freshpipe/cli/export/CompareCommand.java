@@ -1,32 +1,15 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.server.scan.VersionComparison;
-import java.util.function.IntConsumer;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.cli.admin.TextFormats;
-import io.freshpipe.client.Features;
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.client.HistoryScan;
-import io.freshpipe.protocol.Partitioner;
-import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.ViewDefinition;
-import io.freshpipe.protocol.scan.EventSelection;
-import io.freshpipe.protocol.scan.ScanQuery;
-import io.freshpipe.protocol.scan.ScanRow;
+import io.freshpipe.server.scan.VersionComparison;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -36,8 +19,6 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Compares two versions of a view on a sample of keys. */
 @Command(
@@ -78,8 +59,13 @@ public final class CompareCommand implements Callable<Integer> {
     JsonNode result;
     try (FreshpipeClient client = options.connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
-      IntConsumer showProgress = count -> progress.showProgress((double) count / sampleSize, () -> "compared %,d keys".formatted(count));
-      result = new VersionComparison(showProgress).compareVersions(client, view, versionNumbers, sampleSize);
+      IntConsumer showProgress =
+          count ->
+              progress.showProgress(
+                  (double) count / sampleSize, () -> "compared %,d keys".formatted(count));
+      result =
+          new VersionComparison(showProgress)
+              .compareVersions(client, view, versionNumbers, sampleSize);
     }
     options.printResult(result, () -> formatResult(result));
     return ExitCode.OK;
@@ -117,7 +103,7 @@ public final class CompareCommand implements Callable<Integer> {
     return text
         + (result.path("oversized_keys").asInt() == 0
             ? ""
-            : "\nkeys left out for an oversized row: " + oversizedCount);
+            : "\nkeys left out for an oversized row: " + result.path("oversized_keys"));
   }
 
   private static String formatNumber(JsonNode number) {

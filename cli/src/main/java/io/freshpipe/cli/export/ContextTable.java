@@ -1,6 +1,5 @@
 package io.freshpipe.cli.export;
 
-import tools.jackson.databind.json.JsonMapper;
 import io.freshpipe.client.Features;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -14,14 +13,17 @@ import io.freshpipe.protocol.scan.ScanRow;
 import java.math.BigInteger;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBAppender;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The table of a job that has one entity's answers for each event of its {@link EventTable}. */
 final class ContextTable {
@@ -30,7 +32,8 @@ final class ContextTable {
   private final String name;
 
   /** A view version, with the output column and the table's column of each value of its answers. */
-  record View(ViewDefinition definition, List<OutputFile.Column> columns, List<String> storedColumns) {
+  record View(
+      ViewDefinition definition, List<OutputFile.Column> columns, List<String> storedColumns) {
     static View create(ViewDefinition view, String prefix, Catalog catalog) {
       List<FieldType> types = new ArrayList<>(ViewScopes.analyzeResultTypes(view, catalog));
       ViewScopes.compileDerived(view, List.copyOf(types))
@@ -45,7 +48,9 @@ final class ContextTable {
         String type = WorkDatabase.getSqlType(types.get(index)) + (isList ? "[]" : "");
         // Appending a list takes several native calls, and appending its JSON text takes one.
         storedColumns.add(stored + " " + (isList ? "VARCHAR" : type));
-        columns.add(new OutputFile.Column(prefix + "__" + feature, isList ? stored + "::JSON::" + type : stored, type));
+        columns.add(
+            new OutputFile.Column(
+                prefix + "__" + feature, isList ? stored + "::JSON::" + type : stored, type));
       }
       return new View(view, columns, storedColumns);
     }
@@ -61,7 +66,10 @@ final class ContextTable {
   /** Starts the scans. With {@code isLabelled}, they select only the events of the table. */
   void submitScans(ScanJob job, ScanQuery.Kind kind, EventSelection selection, boolean isLabelled)
       throws SQLException, InterruptedException, ExecutionException {
-    String columns = views.stream().flatMap(view -> view.storedColumns().stream()).collect(Collectors.joining(", "));
+    String columns =
+        views.stream()
+            .flatMap(view -> view.storedColumns().stream())
+            .collect(Collectors.joining(", "));
     job.getDatabase()
         .executeSql(
             "CREATE TABLE IF NOT EXISTS %s (key VARCHAR, id VARCHAR, time BIGINT, %s, incomplete VARCHAR)"
@@ -84,13 +92,20 @@ final class ContextTable {
 
   /** Returns the list of the incomplete columns of {@code tables}. */
   static String listIncompleteColumns(List<ContextTable> tables) {
-    return tables.stream().map(ContextTable::getIncompleteExpression).collect(Collectors.joining(" || ", "string_split(", ", ' ')[2:]"));
+    return tables.stream()
+        .map(ContextTable::getIncompleteExpression)
+        .collect(Collectors.joining(" || ", "string_split(", ", ' ')[2:]"));
   }
 
-  /** Each name follows a space. All columns are incomplete if the event is stored only for other keys. */
+  /**
+   * Each name follows a space. All columns are incomplete if the event is stored only for other
+   * keys.
+   */
   private String getIncompleteExpression() {
-    String allNames = streamColumns().map(column -> " " + column.name()).collect(Collectors.joining());
-    return "coalesce(%s.incomplete, if(%s IS NULL, '', %s))".formatted(name, getKeyExpression(), WorkDatabase.quoteText(allNames));
+    String allNames =
+        streamColumns().map(column -> " " + column.name()).collect(Collectors.joining());
+    return "coalesce(%s.incomplete, if(%s IS NULL, '', %s))"
+        .formatted(name, getKeyExpression(), WorkDatabase.quoteText(allNames));
   }
 
   private String getKeyExpression() {
@@ -133,7 +148,10 @@ final class ContextTable {
     Iterator<OutputFile.Column> columns = view.columns().iterator();
     for (Map.Entry<String, @Nullable Object> feature : features.getValues().entrySet()) {
       String column = columns.next().name();
-      Object value = feature.getValue() instanceof List<?> list ? JsonMapper.shared().writeValueAsString(list) : feature.getValue();
+      Object value =
+          feature.getValue() instanceof List<?> list
+              ? JsonMapper.shared().writeValueAsString(list)
+              : feature.getValue();
       boolean exceedsLong = value instanceof BigInteger;
       WorkDatabase.appendValue(appender, exceedsLong ? null : value);
       if (exceedsLong || incompleteFeatures.contains(feature.getKey())) {

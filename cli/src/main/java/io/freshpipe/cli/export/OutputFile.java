@@ -82,7 +82,8 @@ final class OutputFile {
   void writeRows(ScanJob job, List<Column> columns, String source, String order)
       throws IOException, SQLException {
     WorkDatabase database = job.getDatabase();
-    database.executeSql("SET threads = " + Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+    database.executeSql(
+        "SET threads = " + Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
     if (format == Format.CSV) {
       checkFormulas(database, columns, source);
     }

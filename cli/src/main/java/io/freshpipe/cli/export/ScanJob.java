@@ -8,14 +8,17 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
+import io.freshpipe.server.scan.ParallelScans;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -65,9 +68,12 @@ final class ScanJob implements AutoCloseable {
       resetDatabase(description);
     }
     startTime = Long.parseLong(database.queryStrings("SELECT start_time FROM job").getFirst());
-    try (ResultSet rows = database.openQuery("SELECT scan, position, is_last FROM positions ORDER BY rowid")) {
+    try (ResultSet rows =
+        database.openQuery("SELECT scan, position, is_last FROM positions ORDER BY rowid")) {
       while (rows.next()) {
-        storedPages.put(rows.getString(1), new HistoryScan.Page(new byte[0], rows.getBytes(2), rows.getBoolean(3)));
+        storedPages.put(
+            rows.getString(1),
+            new HistoryScan.Page(new byte[0], rows.getBytes(2), rows.getBoolean(3)));
       }
     }
     scans = new ParallelScans(client);
@@ -154,7 +160,8 @@ final class ScanJob implements AutoCloseable {
 
   private void runScan(String stage, Scan scan) throws InterruptedException, SQLException {
     String name = scan.table() + "/" + scan.query().entityId() + "/" + scan.number();
-    HistoryScan.Page page = storedPages.getOrDefault(name, new HistoryScan.Page(new byte[0], new byte[0], false));
+    HistoryScan.Page page =
+        storedPages.getOrDefault(name, new HistoryScan.Page(new byte[0], new byte[0], false));
     HistoryScan pages = client.openScan(scan.partition(), scan.query(), page.position());
     try (WorkDatabase connection = database.openConnection()) {
       while (!page.isLast()) {

@@ -1,13 +1,13 @@
 package io.freshpipe.cli.api;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,7 +63,8 @@ class DashboardDisplayIntegrationTest {
 
   @Test
   void silentSourceWithoutAViewAffectsNoPartition() throws Exception {
-    String pipeline = "streams: {unused: {retention: 1d, fields: {a: string}, keys: {card: a}, sources: [west]}}";
+    String pipeline =
+        "streams: {unused: {retention: 1d, fields: {a: string}, keys: {card: a}, sources: [west]}}";
     fixture.runSuccessfully("apply", fixture.writeFile("unused.yaml", pipeline));
     waitForText("sources", "no report");
     waitForText("summary", "Partitions within budget\n6\n");
@@ -71,23 +72,32 @@ class DashboardDisplayIntegrationTest {
 
   @Test
   void chartHasTheSamplesFromBeforeThePageWasOpened() throws Exception {
-    fixture.callRoute(2, "POST", "/v1/faults", "{\"stage\": \"index\", \"delay_ms\": 8000, \"duration_ms\": 8000}");
+    fixture.callRoute(
+        2,
+        "POST",
+        "/v1/faults",
+        "{\"stage\": \"index\", \"delay_ms\": 8000, \"duration_ms\": 8000}");
     await()
         .atMost(Duration.ofSeconds(60))
         .untilAsserted(
             () ->
-                assertThat(fixture.callRoute(1, "GET", "/v1/ages", "").json().findValues("oldest_ms"))
+                assertThat(
+                        fixture.callRoute(1, "GET", "/v1/ages", "").json().findValues("oldest_ms"))
                     .anyMatch(age -> age.asLong(0) > 2000)
                     .last()
                     .matches(age -> age.asLong(0) < 1000));
     openDashboard();
     await()
-        .untilAsserted(() -> assertThat(browser.findElement(By.id("chart-detail")).getText()).containsPattern("Peak at .*: oldest ([\\d.]+ s|unknown)"));
+        .untilAsserted(
+            () ->
+                assertThat(browser.findElement(By.id("chart-detail")).getText())
+                    .containsPattern("Peak at .*: oldest ([\\d.]+ s|unknown)"));
   }
 
   @Test
   void unknownAgeIsNoPartOfTheLine() {
-    editResponses("v1/status", "body.partitions.forEach((partition) => (partition.watermark_age_ms = null))");
+    editResponses(
+        "v1/status", "body.partitions.forEach((partition) => (partition.watermark_age_ms = null))");
     waitForText("chart-detail", "oldest unknown");
     await().until(() -> !browser.findElements(By.cssSelector("#age-chart .unknown")).isEmpty());
   }
@@ -100,16 +110,27 @@ class DashboardDisplayIntegrationTest {
         .untilAsserted(
             () -> {
               fixture.writePayments(
-                  Stream.generate(() -> ClusterFixture.createPayment("e-" + eventCount.incrementAndGet(), System.currentTimeMillis(), "<b>hot")).limit(100).toArray());
-              assertThat(browser.findElement(By.id("activity")).getText()).contains("card=<b>hot", "Busiest partitions");
+                  Stream.generate(
+                          () ->
+                              ClusterFixture.createPayment(
+                                  "e-" + eventCount.incrementAndGet(),
+                                  System.currentTimeMillis(),
+                                  "<b>hot"))
+                      .limit(100)
+                      .toArray());
+              assertThat(browser.findElement(By.id("activity")).getText())
+                  .contains("card=<b>hot", "Busiest partitions");
             });
-    assertThat(browser.findElement(By.id("summary")).getText()).containsPattern("Live events\n[1-9]");
+    assertThat(browser.findElement(By.id("summary")).getText())
+        .containsPattern("Live events\n[1-9]");
   }
 
   @Test
   void inactiveVersionIsShownComparedAndRead() throws Exception {
-    fixture.writePayments(ClusterFixture.createPayment("compared", System.currentTimeMillis(), "c-9"));
-    String pipeline = "views: {cards: {version: 2, entity: card, features: {count_1d: {stream: payments, function: sum, value: 4711, window: 1d}}}}";
+    fixture.writePayments(
+        ClusterFixture.createPayment("compared", System.currentTimeMillis(), "c-9"));
+    String pipeline =
+        "views: {cards: {version: 2, entity: card, features: {count_1d: {stream: payments, function: sum, value: 4711, window: 1d}}}}";
     fixture.runSuccessfully("apply", fixture.writeFile("v2.yaml", pipeline), "--wait");
     openDashboard();
     browser.findElement(By.cssSelector("#version-choice [value='cards:2']")).click();
@@ -137,7 +158,8 @@ class DashboardDisplayIntegrationTest {
 
   @Test
   void failedLookupIsRepeated() {
-    editResponses("v1/context", "if (!window.hasFailed) { window.hasFailed = true; throw new Error() }");
+    editResponses(
+        "v1/context", "if (!window.hasFailed) { window.hasFailed = true; throw new Error() }");
     browser.findElement(By.id("lookup-key")).sendKeys("c-1", Keys.ENTER);
     waitForText("lookup-result", "Read at");
     assertThat(browser.executeScript("return window.hasFailed")).isEqualTo(true);

@@ -5,12 +5,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The sampled live writes of the partitions that a node leads, and its open scans of history.
  *
  * @param scanCounts by a description of the job
  */
-public record NodeActivity(double eventsPerSecond, List<Load> busiestPartitions, List<Load> busiestKeys, Map<String, Integer> scanCounts) {
+public record NodeActivity(
+    double eventsPerSecond,
+    List<Load> busiestPartitions,
+    List<Load> busiestKeys,
+    Map<String, Integer> scanCounts) {
   public static final NodeActivity NONE = new NodeActivity(0, List.of(), List.of(), Map.of());
   private static final int MAX_LISTED_COUNT = 5;
 
@@ -25,7 +30,9 @@ public record NodeActivity(double eventsPerSecond, List<Load> busiestPartitions,
   /** Adds the activities of several shards or nodes. */
   public static NodeActivity merge(List<NodeActivity> parts) {
     Map<String, Integer> scanCounts = new TreeMap<>();
-    parts.forEach(part -> part.scanCounts.forEach((job, count) -> scanCounts.merge(job, count, Integer::sum)));
+    parts.forEach(
+        part ->
+            part.scanCounts.forEach((job, count) -> scanCounts.merge(job, count, Integer::sum)));
     return new NodeActivity(
         parts.stream().mapToDouble(NodeActivity::eventsPerSecond).sum(),
         parts.stream().flatMap(part -> part.busiestPartitions.stream()).toList(),
@@ -34,6 +41,9 @@ public record NodeActivity(double eventsPerSecond, List<Load> busiestPartitions,
   }
 
   private static List<Load> selectBusiest(List<Load> loads) {
-    return loads.stream().sorted(Comparator.comparingDouble(Load::recordsPerSecond).reversed()).limit(MAX_LISTED_COUNT).toList();
+    return loads.stream()
+        .sorted(Comparator.comparingDouble(Load::recordsPerSecond).reversed())
+        .limit(MAX_LISTED_COUNT)
+        .toList();
   }
 }

@@ -21,7 +21,9 @@ public record NodeHealth(
     @Nullable String clockProblem,
     boolean hasWrongClock,
     List<Integer> oversizedGroupIds,
-    List<TopicReaderStatus> topicReaders, NodeActivity activity) {
+    List<TopicReaderStatus> topicReaders,
+    NodeActivity activity) {
   public static final NodeHealth HEALTHY =
-      new NodeHealth(null, List.of(), Map.of(), null, false, List.of(), List.of(), NodeActivity.NONE);
+      new NodeHealth(
+          null, List.of(), Map.of(), null, false, List.of(), List.of(), NodeActivity.NONE);
 }

@@ -1,11 +1,9 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.NodeActivity;
-import io.freshpipe.core.partition.HotKeyTracker;
-import io.freshpipe.core.scan.ScanService;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeReport;
@@ -15,6 +13,7 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.indexnode.IndexService;
+import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.pipeline.PromotionCheck;
@@ -22,6 +21,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.scan.ScanService;
 import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.core.view.ViewManager;
@@ -64,7 +64,8 @@ final class NodeMonitor {
       ReplicaSet replicaSet,
       ViewManager views,
       IndexService indexes,
-      AdmissionController admission, ScanService scans,
+      AdmissionController admission,
+      ScanService scans,
       Supplier<List<RejectedStore.Usage>> rejectedUsages) {
     this.context = context;
     this.self = self;
@@ -72,7 +73,7 @@ final class NodeMonitor {
     this.views = views;
     this.indexes = indexes;
     this.admission = admission;
- this.scans = scans;
+    this.scans = scans;
     this.rejectedUsages = rejectedUsages;
     producers = new ProducerMonitor(context.getRuntime().clock());
   }
@@ -273,7 +274,8 @@ final class NodeMonitor {
         findClockProblem(),
         !context.getClusterClock().isOwnClockRight(),
         listOversizedGroupIds(),
-        topicReaders, describeActivity());
+        topicReaders,
+        describeActivity());
   }
 
   private NodeActivity describeActivity() {
@@ -282,7 +284,9 @@ final class NodeMonitor {
     HotKeyTracker.Rates rates = tracker.getRates(nowMillis);
     return new NodeActivity(
         rates.eventsPerSecond(),
-        rates.partitionRates().entrySet().stream().map(rate -> new NodeActivity.Load(rate.getKey(), null, rate.getValue())).toList(),
+        rates.partitionRates().entrySet().stream()
+            .map(rate -> new NodeActivity.Load(rate.getKey(), null, rate.getValue()))
+            .toList(),
         Stream.ofNullable(tracker.findEstimate(nowMillis))
             .filter(key -> key.recordsPerSecond() >= MIN_REPORTED_KEY_RATE)
             .map(key -> new NodeActivity.Load(key.partition(), key.key(), key.recordsPerSecond()))

@@ -103,7 +103,8 @@ public final class Shard {
             replicaSet,
             views,
             indexes,
-            admission, scans,
+            admission,
+            scans,
             this::listRejectedUsages);
     control = new ControlLink(controlService, context, this::applyMetadata);
     routing = new RoutingService(context, control, replicaSet);

@@ -82,7 +82,8 @@ final class ShardReports {
         findFirstReason(parts, NodeHealth::clockProblem),
         parts.stream().anyMatch(NodeHealth::hasWrongClock),
         concatLists(parts, NodeHealth::oversizedGroupIds).stream().distinct().toList(),
-        concatLists(parts, NodeHealth::topicReaders), NodeActivity.merge(parts.stream().map(NodeHealth::activity).toList()));
+        concatLists(parts, NodeHealth::topicReaders),
+        NodeActivity.merge(parts.stream().map(NodeHealth::activity).toList()));
   }
 
   private static IngestStatistics.Sample mergeStreams(

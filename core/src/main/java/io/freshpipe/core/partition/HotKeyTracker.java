@@ -1,21 +1,21 @@
 package io.freshpipe.core.partition;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordCursor;
-import java.util.Map;
-import java.util.TreeMap;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates the busiest key among the live records that this node leads. A
- * sample of the records is counted in hash buckets, so the estimate exceeds the true share by about
- * 1 / {@value #BUCKET_COUNT}, apart from sampling error.
+ * Estimates the busiest key among the live records that this node leads. A sample of the records is
+ * counted in hash buckets, so the estimate exceeds the true share by about 1 / {@value
+ * #BUCKET_COUNT}, apart from sampling error.
  */
 public final class HotKeyTracker {
   static final long WINDOW_MILLIS = 10_000;
@@ -50,7 +50,8 @@ public final class HotKeyTracker {
         .map(
             busiest ->
                 new Estimate(
-                    busiest.partition(), busiest.key(),
+                    busiest.partition(),
+                    busiest.key(),
                     busiest.recordsPerSecond() / totalRate,
                     busiest.recordsPerSecond()))
         .orElse(null);
@@ -78,14 +79,19 @@ public final class HotKeyTracker {
     }
     eventCount += stream.findFirstEntityId(record::isNull) == record.getEntityId() ? 1 : 0;
     partitionRates.merge(partition, RATE_PER_SAMPLE, Double::sum);
-    long hash = Hashing.komihash5_0().hashBytesToLong(record.getArray(), record.getKeyStart(), record.getKeyLength());
+    long hash =
+        Hashing.komihash5_0()
+            .hashBytesToLong(record.getArray(), record.getKeyStart(), record.getKeyLength());
     int count = ++counts[(int) (hash + partition) & (BUCKET_COUNT - 1)];
     sampleCount++;
     if (count > maxCount) {
       maxCount = count;
       hottestPartition = partition;
       for (StreamSchema.KeyBinding key : stream.keys()) {
-        hottestKey = key.entityId() == record.getEntityId() ? key.entity() + "=" + record.decodeKey() : hottestKey;
+        hottestKey =
+            key.entityId() == record.getEntityId()
+                ? key.entity() + "=" + record.decodeKey()
+                : hottestKey;
       }
     }
   }
@@ -98,11 +104,15 @@ public final class HotKeyTracker {
     lastEstimate =
         newWindow == window + 1 && sampleCount > 0
             ? new Estimate(
-                hottestPartition, hottestKey,
+                hottestPartition,
+                hottestKey,
                 (double) maxCount / sampleCount,
                 RATE_PER_SAMPLE * maxCount)
             : null;
-    lastRates = newWindow == window + 1 ? new Rates(RATE_PER_SAMPLE * eventCount, partitionRates) : new Rates(0, Map.of());
+    lastRates =
+        newWindow == window + 1
+            ? new Rates(RATE_PER_SAMPLE * eventCount, partitionRates)
+            : new Rates(0, Map.of());
     partitionRates = new TreeMap<>();
     eventCount = 0;
     window = newWindow;

@@ -62,8 +62,7 @@ public final class IngestStatistics {
     if (record.getEntityId() == RejectedFormat.ENTITY_ID) {
       return;
     }
-    hotKeys.addRecord(
-        partition, record, catalog, sourceTime);
+    hotKeys.addRecord(partition, record, catalog, sourceTime);
     Totals totals = totalsByStreamId.computeIfAbsent(record.getStreamId(), _ -> new Totals());
     totals.recordCount++;
     totals.delaySumMillis +=

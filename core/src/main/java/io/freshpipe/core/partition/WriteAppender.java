@@ -85,7 +85,8 @@ final class WriteAppender {
       recentIds.addRecord(
           cursor.getTimeMillis(), isLive, sourceTime, entry.computeBatchIdOrTag(write));
       if (isLive) {
-        host.getIngestStatistics().addRecord(write.request.partition(), cursor, host.getCatalog(), nowMillis);
+        host.getIngestStatistics()
+            .addRecord(write.request.partition(), cursor, host.getCatalog(), nowMillis);
       }
       entry.addRecord(cursor, write);
     }

@@ -193,7 +193,8 @@ final class ChunkReader implements Closeable {
   private boolean selectKey(byte[] array, int start, int length) {
     if (!Arrays.equals(key, 0, key.length, array, start, start + length)) {
       key = Arrays.copyOfRange(array, start, start + length);
-      isKeySelected = chunk.overlapsKeys(key, key) && (selectedKeys.isEmpty() || selectedKeys.contains(key));
+      isKeySelected =
+          chunk.overlapsKeys(key, key) && (selectedKeys.isEmpty() || selectedKeys.contains(key));
     }
     return isKeySelected;
   }

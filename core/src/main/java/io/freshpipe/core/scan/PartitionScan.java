@@ -1,11 +1,10 @@
 package io.freshpipe.core.scan;
 
-import io.freshpipe.protocol.catalog.StreamSchema;
-import java.util.stream.Collectors;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.WireCodec;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,7 +141,9 @@ public final class PartitionScan implements Closeable {
     if (stream == null) {
       return (query.kind() == ScanQuery.Kind.EXPLANATION ? "explaining " : "comparing ") + views;
     }
-    return views.isEmpty() ? "reading the events of " + stream.name() : "computing " + views + " for " + stream.name();
+    return views.isEmpty()
+        ? "reading the events of " + stream.name()
+        : "computing " + views + " for " + stream.name();
   }
 
   /** Returns the heap that one key with many groups takes beyond the limits. */

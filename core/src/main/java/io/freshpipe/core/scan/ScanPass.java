@@ -112,7 +112,8 @@ final class ScanPass {
         || !input.selection().containsEvent(eventId, record.getTimeMillis())) {
       return false;
     }
-    return query.kind() != ScanQuery.Kind.FIRST_KEY_EVENTS || input.schema().findFirstEntityId(record::isNull) == query.entityId();
+    return query.kind() != ScanQuery.Kind.FIRST_KEY_EVENTS
+        || input.schema().findFirstEntityId(record::isNull) == query.entityId();
   }
 
   /** Groups and request fields come from the selected event. */

@@ -1,6 +1,5 @@
 package io.freshpipe.core.scan;
 
-import java.util.TreeMap;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.partition.PartitionHost;
@@ -19,6 +18,7 @@ import io.freshpipe.protocol.scan.ScanQuery;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

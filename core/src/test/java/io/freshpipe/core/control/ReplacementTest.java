@@ -49,7 +49,8 @@ class ReplacementTest {
               null,
               false,
               List.of(),
-              List.of(), NodeActivity.NONE);
+              List.of(),
+              NodeActivity.NONE);
       cluster.runFor(2000);
     }
 

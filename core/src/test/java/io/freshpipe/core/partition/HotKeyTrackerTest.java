@@ -1,19 +1,24 @@
 package io.freshpipe.core.partition;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordWriter;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 
 class HotKeyTrackerTest {
   @Test
   void estimatesPeriodicHotKeyAndForgetsIt() {
-    Catalog catalog = PipelineCompiler.apply(Catalog.EMPTY, "streams: {s: {retention: 1d, fields: {a: string, b: string}, keys: {card: a, shop: b}}}", 0).catalog();
+    Catalog catalog =
+        PipelineCompiler.apply(
+                Catalog.EMPTY,
+                "streams: {s: {retention: 1d, fields: {a: string, b: string}, keys: {card: a, shop: b}}}",
+                0)
+            .catalog();
     HotKeyTracker tracker = new HotKeyTracker();
     for (int index = 0; index < 80_000; index++) {
       boolean isHot = index % 8 == 3;
@@ -23,7 +28,11 @@ class HotKeyTrackerTest {
       writer.addString(key);
       ByteWriter record = new ByteWriter();
       writer.writeRecord(1, 1 + index % 2, key.getBytes(StandardCharsets.UTF_8), record);
-      tracker.addRecord(isHot ? 70 : index % 50, RecordCursor.openRecord(record.toByteArray()), catalog, index / 8);
+      tracker.addRecord(
+          isHot ? 70 : index % 50,
+          RecordCursor.openRecord(record.toByteArray()),
+          catalog,
+          index / 8);
     }
 
     HotKeyTracker.Estimate estimate = tracker.findEstimate(HotKeyTracker.WINDOW_MILLIS);

@@ -1,8 +1,8 @@
 package io.freshpipe.protocol.catalog;
 
-import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JsonGenerator;
+
 /**
  * The cluster's context ages in the last hour. A status costs the metadata leader time for each
  * partition, so only a few nodes sample it, at an interval that grows with the partition count.
@@ -28,12 +29,18 @@ final class AgeHistory implements AutoCloseable {
   private static final long RETENTION_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final long UNKNOWN_AGE = Long.MAX_VALUE;
 
-  private record Sample(long nanos, long oldestMillis, long medianMillis, OptionalLong sourceMillis, boolean isReplaying) {}
+  private record Sample(
+      long nanos,
+      long oldestMillis,
+      long medianMillis,
+      OptionalLong sourceMillis,
+      boolean isReplaying) {}
 
   private final NodeGateway node;
   private final FreshpipeClient client;
   private final Deque<Sample> samples = new ConcurrentLinkedDeque<>();
-  private final Thread sampler = Thread.ofVirtual().name("age-history").unstarted(this::takeSamples);
+  private final Thread sampler =
+      Thread.ofVirtual().name("age-history").unstarted(this::takeSamples);
 
   AgeHistory(NodeGateway node, FreshpipeClient client) {
     this.node = node;
@@ -41,7 +48,12 @@ final class AgeHistory implements AutoCloseable {
   }
 
   void addRoutes(Router router, Executor workers) {
-    router.addRoute(HttpMethod.GET, "/v1/ages", _ -> CompletableFuture.supplyAsync(() -> ApiResponse.createJson(this::writeSamples), workers));
+    router.addRoute(
+        HttpMethod.GET,
+        "/v1/ages",
+        _ ->
+            CompletableFuture.supplyAsync(
+                () -> ApiResponse.createJson(this::writeSamples), workers));
   }
 
   void startSampling() {
@@ -55,12 +67,19 @@ final class AgeHistory implements AutoCloseable {
 
   private List<NodeAddress> listSamplingNodes() {
     RoutingTable table = ClusterRouting.findCachedTable(client);
-    return table == null ? List.of() : table.nodes().stream().sorted(Comparator.comparingInt(NodeAddress::id)).limit(SAMPLING_NODE_COUNT).toList();
+    return table == null
+        ? List.of()
+        : table.nodes().stream()
+            .sorted(Comparator.comparingInt(NodeAddress::id))
+            .limit(SAMPLING_NODE_COUNT)
+            .toList();
   }
 
   private long computeIntervalMillis() {
     RoutingTable table = ClusterRouting.findCachedTable(client);
-    return Math.max(MIN_INTERVAL_MILLIS, table == null ? 0 : INTERVAL_PER_PARTITION_MILLIS * table.replicas().size());
+    return Math.max(
+        MIN_INTERVAL_MILLIS,
+        table == null ? 0 : INTERVAL_PER_PARTITION_MILLIS * table.replicas().size());
   }
 
   private void takeSamples() {
@@ -69,7 +88,8 @@ final class AgeHistory implements AutoCloseable {
         Thread.sleep(computeIntervalMillis());
         samples.removeIf(sample -> System.nanoTime() - sample.nanos() > RETENTION_NANOS);
         if (listSamplingNodes().stream().anyMatch(address -> address.id() == node.getNodeId())) {
-          var _ = node.getClusterStatus(true).thenAcceptBothAsync(node.listSources(), this::addSample);
+          var _ =
+              node.getClusterStatus(true).thenAcceptBothAsync(node.listSources(), this::addSample);
         }
       }
     } catch (InterruptedException _) {
@@ -89,19 +109,28 @@ final class AgeHistory implements AutoCloseable {
             .filter(source -> SourceRoutes.hasView(node.getCatalog(), source))
             .mapToLong(source -> Objects.requireNonNullElse(source.ageMillis(), UNKNOWN_AGE))
             .max();
-    boolean isReplaying = status.views().stream().anyMatch(view -> view.state() == ViewState.REPLAYING);
+    boolean isReplaying =
+        status.views().stream().anyMatch(view -> view.state() == ViewState.REPLAYING);
     if (ages.length > 0) {
-      samples.add(new Sample(System.nanoTime(), ages[ages.length - 1], ages[ages.length / 2], sourceMillis, isReplaying));
+      samples.add(
+          new Sample(
+              System.nanoTime(),
+              ages[ages.length - 1],
+              ages[ages.length / 2],
+              sourceMillis,
+              isReplaying));
     }
   }
 
   private void writeSamples(JsonGenerator json) {
-    json.writePOJOProperty("sampling_nodes", listSamplingNodes().stream().map(NodeAddress::id).toList());
+    json.writePOJOProperty(
+        "sampling_nodes", listSamplingNodes().stream().map(NodeAddress::id).toList());
     json.writeNumberProperty("interval_ms", computeIntervalMillis());
     json.writeArrayPropertyStart("samples");
     for (Sample sample : samples) {
       json.writeStartObject();
-      json.writeNumberProperty("elapsed_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sample.nanos()));
+      json.writeNumberProperty(
+          "elapsed_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sample.nanos()));
       writeAge(json, "oldest_ms", sample.oldestMillis());
       writeAge(json, "median_ms", sample.medianMillis());
       sample.sourceMillis().ifPresent(age -> writeAge(json, "source_ms", age));
@@ -112,6 +141,7 @@ final class AgeHistory implements AutoCloseable {
   }
 
   private static void writeAge(JsonGenerator json, String name, long ageMillis) {
-    StatusEncoder.writeQuantity(json, name, ageMillis == UNKNOWN_AGE ? ClusterStatus.UNKNOWN : ageMillis);
+    StatusEncoder.writeQuantity(
+        json, name, ageMillis == UNKNOWN_AGE ? ClusterStatus.UNKNOWN : ageMillis);
   }
 }

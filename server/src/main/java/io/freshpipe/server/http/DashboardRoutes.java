@@ -11,7 +11,8 @@ final class DashboardRoutes {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
   private static final List<String> MODULE_NAMES =
-      List.of("api", "chart", "dom", "format", "lookup", "main", "partitions", "tables", "versions");
+      List.of(
+          "api", "chart", "dom", "format", "lookup", "main", "partitions", "tables", "versions");
 
   private final Map<String, ApiResponse> files = new HashMap<>();
 

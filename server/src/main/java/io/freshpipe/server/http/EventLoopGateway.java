@@ -54,7 +54,7 @@ public final class EventLoopGateway implements NodeGateway {
 
   @Override
   public int getNodeId() {
-    return config.nodeId();
+    return config.getNodeId();
   }
 
   @Override

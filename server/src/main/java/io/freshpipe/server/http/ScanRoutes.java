@@ -1,22 +1,21 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.server.scan.VersionComparison;
-import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import tools.jackson.databind.node.ObjectNode;
-import io.freshpipe.client.Explanation;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.server.scan.VersionComparison;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The routes that scan history: for a past answer, and for a comparison of versions. */
 final class ScanRoutes {
@@ -51,22 +50,29 @@ final class ScanRoutes {
         body.hasProperty("request") ? body.getMap("request") : Collections.emptyMap();
     return startJob(
         () -> {
-          Map<String, Object> properties = client.explain(read, offset, evaluatedAt, fields).toProperties();
+          Map<String, Object> properties =
+              client.explain(read, offset, evaluatedAt, fields).toProperties();
           return ApiResponse.createJson(json -> properties.forEach(json::writePOJOProperty));
         });
   }
 
   private CompletableFuture<ApiResponse> compareVersions(ApiRequest request) {
-    JsonObjectReader body = JsonObjectReader.parseBody(request.body(), List.of("view", "versions", "sample"));
+    JsonObjectReader body =
+        JsonObjectReader.parseBody(request.body(), List.of("view", "versions", "sample"));
     String view = body.getString("view");
     List<Integer> versions = body.getInts("versions", 2, 1, Integer.MAX_VALUE);
-    int sampleSize = body.hasProperty("sample") ? body.getInt("sample", 1, MAX_SAMPLE_SIZE) : VersionComparison.DEFAULT_SAMPLE_SIZE;
+    int sampleSize =
+        body.hasProperty("sample")
+            ? body.getInt("sample", 1, MAX_SAMPLE_SIZE)
+            : VersionComparison.DEFAULT_SAMPLE_SIZE;
     if (versions.size() < 2) {
-      throw ApiException.badRequest("property 'versions' is " + versions + "; expected two numbers");
+      throw ApiException.badRequest(
+          "property 'versions' is " + versions + "; expected two numbers");
     }
     return startJob(
         () -> {
-          ObjectNode result = new VersionComparison(_ -> {}).compareVersions(client, view, versions, sampleSize);
+          ObjectNode result =
+              new VersionComparison(_ -> {}).compareVersions(client, view, versions, sampleSize);
           return ApiResponse.createJson(json -> result.forEachEntry(json::writePOJOProperty));
         });
   }
@@ -74,7 +80,9 @@ final class ScanRoutes {
   private CompletableFuture<ApiResponse> startJob(Job job) {
     return CompletableFuture.supplyAsync(
         () -> runJob(job),
-        task -> CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS).execute(Thread.startVirtualThread(task)::interrupt));
+        task ->
+            CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .execute(Thread.startVirtualThread(task)::interrupt));
   }
 
   private ApiResponse runJob(Job job) {
@@ -90,14 +98,18 @@ final class ScanRoutes {
     } catch (ExecutionException e) {
       throw convertFailure(Objects.requireNonNull(e.getCause()));
     } catch (InterruptedException e) {
-      throw ApiException.unavailable("the history was not read within " + TIMEOUT_SECONDS + " s; the command line has no time limit");
+      throw ApiException.unavailable(
+          "the history was not read within "
+              + TIMEOUT_SECONDS
+              + " s; the command line has no time limit");
     }
   }
 
   private static ApiException convertFailure(Throwable failure) {
     boolean isInvalid =
         failure instanceof IllegalArgumentException
-            || (failure instanceof HistoryScan.ScanException scan && scan.getCode() == ErrorCode.INVALID_REQUEST);
+            || (failure instanceof HistoryScan.ScanException scan
+                && scan.getCode() == ErrorCode.INVALID_REQUEST);
     String message = String.valueOf(failure.getMessage());
     return isInvalid ? ApiException.badRequest(message) : ApiException.unavailable(message);
   }

@@ -1,9 +1,9 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.PartitionedWatermark;
@@ -126,7 +126,10 @@ final class SourceRoutes {
   /** Returns whether the source's age is part of any view's bound. */
   static boolean hasView(Catalog catalog, SourceWatermarks.Status source) {
     StreamSchema stream = catalog.findStream(source.stream());
-    return stream != null && catalog.views().stream().flatMap(view -> view.definition().features().stream()).anyMatch(feature -> feature.streamId() == stream.id());
+    return stream != null
+        && catalog.views().stream()
+            .flatMap(view -> view.definition().features().stream())
+            .anyMatch(feature -> feature.streamId() == stream.id());
   }
 
   private CompletableFuture<ApiResponse> listSources() {
@@ -143,7 +146,7 @@ final class SourceRoutes {
                         json.writePOJOProperty("event_time", source.eventTime());
                         json.writePOJOProperty("age_ms", source.ageMillis());
                         json.writePOJOProperty("lagging_partitions", source.laggingPartitions());
- json.writeBooleanProperty("has_view", hasView(node.getCatalog(), source));
+                        json.writeBooleanProperty("has_view", hasView(node.getCatalog(), source));
                         json.writeEndObject();
                       }
                       json.writeEndArray();

@@ -1,8 +1,8 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.protocol.message.MetadataVersions;
@@ -58,7 +58,12 @@ final class StatusEncoder {
 
   private static void writeActivity(JsonGenerator json, List<ClusterStatus.Node> nodes) {
     NodeActivity activity =
-        NodeActivity.merge(nodes.stream().map(ClusterStatus.Node::health).filter(Objects::nonNull).map(NodeHealth::activity).toList());
+        NodeActivity.merge(
+            nodes.stream()
+                .map(ClusterStatus.Node::health)
+                .filter(Objects::nonNull)
+                .map(NodeHealth::activity)
+                .toList());
     json.writeNumberProperty("events_per_second", Math.round(activity.eventsPerSecond()));
     writeLoads(json, "busiest_partitions", activity.busiestPartitions());
     writeLoads(json, "busiest_keys", activity.busiestKeys());

@@ -1,7 +1,6 @@
 package io.freshpipe.server.scan;
 
 import io.freshpipe.client.FreshpipeClient;
-import java.sql.SQLException;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;

@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
+
 /** Compares two versions of a view on a {@link KeySample}, at equal offsets and times. */
 public final class VersionComparison {
   public static final int DEFAULT_SAMPLE_SIZE = 1000;
@@ -42,26 +43,31 @@ public final class VersionComparison {
   }
 
   /** Blocks, and returns the JSON form. Call it once. */
-  public ObjectNode compareVersions(FreshpipeClient client, String view, List<Integer> versionNumbers, int sampleSize)
+  public ObjectNode compareVersions(
+      FreshpipeClient client, String view, List<Integer> versionNumbers, int sampleSize)
       throws InterruptedException, ExecutionException {
     ObjectNode result = JsonMapper.shared().createObjectNode().put("view", view);
-      Catalog catalog = client.getRoutingTable().catalog();
-      List<ViewDefinition> versions =
-          versionNumbers.stream().map(number -> catalog.requireReadyView(view, number)).toList();
-      List<String> firstNames = versions.getFirst().listAnswerNames();
-      List<String> secondNames = versions.getLast().listAnswerNames();
-      versions.stream().mapToInt(ViewDefinition::version).forEach(result.putArray("versions")::add);
-      firstNames.stream()
-          .filter(name -> !secondNames.contains(name))
-          .forEach(result.putArray("removed_features")::add);
-      secondNames.stream()
-          .filter(name -> !firstNames.contains(name))
-          .forEach(result.putArray("added_features")::add);
-      firstNames.stream()
-          .filter(secondNames::contains)
-          .forEach(name -> differences.put(name, new FeatureDifference()));
+    Catalog catalog = client.refreshRouting().get().catalog();
+    List<ViewDefinition> versions =
+        versionNumbers.stream().map(number -> catalog.requireReadyView(view, number)).toList();
+    List<String> firstNames = versions.getFirst().listAnswerNames();
+    List<String> secondNames = versions.getLast().listAnswerNames();
+    versions.stream().mapToInt(ViewDefinition::version).forEach(result.putArray("versions")::add);
+    firstNames.stream()
+        .filter(name -> !secondNames.contains(name))
+        .forEach(result.putArray("removed_features")::add);
+    secondNames.stream()
+        .filter(name -> !firstNames.contains(name))
+        .forEach(result.putArray("added_features")::add);
+    firstNames.stream()
+        .filter(secondNames::contains)
+        .forEach(name -> differences.put(name, new FeatureDifference()));
     try (ParallelScans scans = new ParallelScans(client)) {
-      compareKeys(client, scans, versions, new KeySample(client, catalog, versions, sampleSize).drawKeys(scans));
+      compareKeys(
+          client,
+          scans,
+          versions,
+          new KeySample(client, catalog, versions, sampleSize).drawKeys(scans));
     }
     ObjectNode features =
         result
@@ -129,5 +135,4 @@ public final class VersionComparison {
     String error = features.getErrors().get(name);
     return error == null ? features.getValues().get(name) : Map.of("error", error);
   }
-
 }

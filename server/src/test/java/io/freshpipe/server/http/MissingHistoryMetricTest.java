@@ -1,8 +1,8 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.NodeActivity;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.node.NodeMetrics;
@@ -19,7 +19,15 @@ class MissingHistoryMetricTest {
   @CsvSource({"the node has not yet heard from the cluster, NaN", ", 0"})
   void isZeroOnlyOnceTheNodeHasBeenReady(String startingReason, double expectedValue) {
     NodeHealth health =
-        new NodeHealth(startingReason, List.of(), Map.of(), null, false, List.of(), List.of(), NodeActivity.NONE);
+        new NodeHealth(
+            startingReason,
+            List.of(),
+            Map.of(),
+            null,
+            false,
+            List.of(),
+            List.of(),
+            NodeActivity.NONE);
     NodeMetrics sample =
         new NodeMetrics(
             List.of(),

@@ -1,9 +1,9 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.control.NodeActivity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeState;
@@ -46,7 +46,14 @@ class StatusProblemsTest {
             describeState(
                 NodeState.UP,
                 new NodeHealth(
-                    "catching up", List.of(), Map.of(), null, false, List.of(), List.of(), NodeActivity.NONE)))
+                    "catching up",
+                    List.of(),
+                    Map.of(),
+                    null,
+                    false,
+                    List.of(),
+                    List.of(),
+                    NodeActivity.NONE)))
         .isEqualTo("STARTING");
     assertThat(describeState(NodeState.UP, NodeHealth.HEALTHY)).isEqualTo("UP");
   }
