@@ -26,6 +26,9 @@ final class ClockReadings {
   /** A client with less frequent reads asks all replicas, since its frames cost little. */
   private static final long MAX_BUSY_INTERVAL_NANOS = 10 * MILLISECOND;
 
+  /** From this age, a third clock keeps a bound under 100 ms for a third longer. */
+  static final long OLD_PROOF_NANOS = 35 * MILLISECOND;
+
   /** Limits the work for each answer of a decision with many keys. */
   private static final int MAX_SHARED_CLOCKS = 4;
 
@@ -71,13 +74,13 @@ final class ClockReadings {
   void requestExpectedReadings(int partition, RemoteClock node) {
     long proofAt = estimateProofAt(node);
     boolean hasContact = hasReadingJustBefore(node, proofAt);
-    boolean needsOneClock = node.getMachineId() != UNKNOWN_MACHINE;
+    boolean needsThirdClock = hasContact && sentAt - clocks.getLastOldProofAt() < OLD_PROOF_NANOS;
+boolean isMachineKnown = node.getMachineId() != UNKNOWN_MACHINE;
     List<Integer> replicaIds = context.routing().getReplicas(partition);
     for (RemoteClock other : sharedClocks) {
-      if (needsOneClock
+      if (isMachineKnown
           && other.isOnOtherMachineThan(node.getMachineId())
-          && (replicaIds.contains(other.nodeId)
-              || (hasContact && hasReadingJustBefore(other, proofAt)))) {
+          && (replicaIds.contains(other.nodeId) ? !needsThirdClock : hasContact && hasReadingJustBefore(other, proofAt))) {
         return;
       }
     }
@@ -85,7 +88,7 @@ final class ClockReadings {
     List<RemoteClock> peers = new ArrayList<>(replicaIds.size());
     for (int peerId : replicaIds) {
       RemoteClock peer = clocks.getClock(peerId);
-      boolean isColocated = needsOneClock && peer.getMachineId() == node.getMachineId();
+      boolean isColocated = isMachineKnown && peer.getMachineId() == node.getMachineId();
       if (peerId != node.nodeId && !isColocated && isResponsive(peerId)) {
         // The preferred leader has the most recent baseline. A busy client needs none and
         // alternates,
@@ -102,7 +105,7 @@ final class ClockReadings {
         clocks.requestReading(peer, sentAt);
       }
       addClock(peer);
-      if (needsOneClock && isBusy && isFast && peer.isOnOtherMachineThan(node.getMachineId())) {
+      if (isMachineKnown && !needsThirdClock && isBusy && isFast && peer.isOnOtherMachineThan(node.getMachineId())) {
         return;
       }
     }

@@ -135,8 +135,7 @@ final class ReadAttempt {
     long now = scheduler.getNow();
     roundTripNanos = now - sentAt;
     if (response instanceof Response.Context answer && answer.clockBaselines().hasReading()) {
-      clocks.addReading(node, answer.clockBaselines().arrival(), readings.getSentAt(), now);
-      node.setProofAgeNanos(answer.clockBaselines().getUncoveredNanos());
+      clocks.recordAnswer(node, answer.clockBaselines(), readings.getSentAt(), now);
     }
     if (!isAbandoned && response instanceof Response.Context answer) {
       unverifiedAnswer = answer;
@@ -182,15 +181,14 @@ final class ReadAttempt {
             : limitNanos - Math.min(baselines.getUncoveredNanos(), answer.boundNanos());
     long waitedNanos = scheduler.getNow() - sentAt;
     boolean needsEvidence = needsEvidence(answer.boundNanos(), waitedNanos);
-    if (needsEvidence || (!areReadingsLate && isBoundLoose(answer, waitedNanos))) {
-      if (!hasAskedAllPeers && (areReadingsLate || !readings.hasPendingReading(age.clocks()))) {
-        hasAskedAllPeers = needsEvidence || hasAskedPeer;
-        hasAskedPeer = true;
-        readings.requestMissingReadings(baselines, hasAskedAllPeers);
-      }
-      if (readings.hasPendingReading(age.clocks())) {
-        return true;
-      }
+    boolean needsReading = needsEvidence || (!areReadingsLate && isBoundLoose(answer, waitedNanos));
+    if (needsReading && !hasAskedAllPeers && (areReadingsLate || !readings.hasPendingReading(age.clocks()))) {
+      hasAskedAllPeers = needsEvidence || hasAskedPeer;
+      hasAskedPeer = true;
+      readings.requestMissingReadings(baselines, hasAskedAllPeers);
+    }
+    if ((needsReading || isThirdClockWorthWaiting(baselines)) && readings.hasPendingReading(age.clocks())) {
+      return true;
     }
     if (needsEvidence && !isResent && canFallBack(answer)) {
       startFallback();
@@ -204,6 +202,12 @@ final class ReadAttempt {
   private boolean isBoundLoose(Response.Context answer, long waitedNanos) {
     long gapNanos = peerElapsedNanos - answer.clockBaselines().getUncoveredNanos() - waitedNanos;
     return gapNanos > ClockReadings.MAX_GAP_NANOS || isStaleBySum(answer.boundNanos(), waitedNanos);
+  }
+
+  /** It saves half of the proof's age, and the wait takes up to one more round trip. */
+  private boolean isThirdClockWorthWaiting(ClockBaselines baselines) {
+    return !areReadingsLate
+        && baselines.getUncoveredNanos() > Math.max(ClockReadings.OLD_PROOF_NANOS, 4 * roundTripNanos);
   }
 
   private boolean isStaleBySum(long nodeBoundNanos, long waitedNanos) {

@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.ClockReading;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -23,6 +24,7 @@ final class RemoteClocks {
   private final List<ReadAttempt> newAttempts = new ArrayList<>();
   private final List<ReadAttempt> waitingAttempts = new ArrayList<>();
   private long lastInstant;
+private long lastOldProofAt = Scheduler.DISTANT_PAST;
   private long lastAttemptAt = Scheduler.DISTANT_PAST;
 
   RemoteClocks(Scheduler scheduler, ConnectionPool pool) {
@@ -65,7 +67,18 @@ final class RemoteClocks {
     scheduleWork();
   }
 
-  void addReading(RemoteClock clock, ClockReading reading, long sentAt, long now) {
+  /** Returns when an answer last had a proof older than {@link ClockReadings#OLD_PROOF_NANOS}. */
+  long getLastOldProofAt() { return lastOldProofAt; }
+
+  void recordAnswer(RemoteClock clock, ClockBaselines baselines, long sentAt, long now) {
+    clock.setProofAgeNanos(baselines.getUncoveredNanos());
+    if (baselines.getUncoveredNanos() > ClockReadings.OLD_PROOF_NANOS) {
+      lastOldProofAt = now;
+    }
+    addReading(clock, baselines.arrival(), sentAt, now);
+  }
+
+  private void addReading(RemoteClock clock, ClockReading reading, long sentAt, long now) {
     clock.addReading(reading, sentAt, now);
     wakeWaitingAttempts();
   }

@@ -20,6 +20,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -64,6 +65,25 @@ class ClockEvidenceTest {
 
     assertThat(frameCount / boundsMillis.size()).isLessThan(maxFrameCount);
     assertThat(Collections.max(boundsMillis)).isLessThan(120);
+  }
+
+  @Test
+  void thirdClockKeepsAPartitionWithNoLeaderFreshForOverASecond() {
+    startCluster(1, 3, 0, IntUnaryOperator.identity());
+    nodes.timeline.runFor(SECOND);
+    long cutNanos = nodes.timeline.getNowNanos() + 200 * MILLISECOND;
+    List<Long> excessesMillis = new ArrayList<>();
+    readRepeatedly(
+        (decision, sentNanos) ->
+            excessesMillis.add(
+                decision.getStalenessBoundMillis().orElseThrow()
+                    - Math.max(0, sentNanos - cutNanos) / MILLISECOND * 3 / 2));
+    nodes.timeline.runFor(200 * MILLISECOND);
+
+    nodes.cutLinks(List.of(1, 2, 3), List.of(1, 2, 3));
+    nodes.timeline.runFor(1250 * MILLISECOND);
+
+    assertThat(Collections.max(excessesMillis)).isLessThan(100);
   }
 
   /** A node that is cut off from its peers gets no later proof. */
