@@ -75,12 +75,14 @@ final class ClockReadings {
     long proofAt = estimateProofAt(node);
     boolean hasContact = hasReadingJustBefore(node, proofAt);
     boolean needsThirdClock = hasContact && sentAt - clocks.getLastOldProofAt() < OLD_PROOF_NANOS;
-boolean isMachineKnown = node.getMachineId() != UNKNOWN_MACHINE;
+    boolean isMachineKnown = node.getMachineId() != UNKNOWN_MACHINE;
     List<Integer> replicaIds = context.routing().getReplicas(partition);
     for (RemoteClock other : sharedClocks) {
       if (isMachineKnown
           && other.isOnOtherMachineThan(node.getMachineId())
-          && (replicaIds.contains(other.nodeId) ? !needsThirdClock : hasContact && hasReadingJustBefore(other, proofAt))) {
+          && (replicaIds.contains(other.nodeId)
+              ? !needsThirdClock
+              : hasContact && hasReadingJustBefore(other, proofAt))) {
         return;
       }
     }
@@ -105,7 +107,11 @@ boolean isMachineKnown = node.getMachineId() != UNKNOWN_MACHINE;
         clocks.requestReading(peer, sentAt);
       }
       addClock(peer);
-      if (isMachineKnown && !needsThirdClock && isBusy && isFast && peer.isOnOtherMachineThan(node.getMachineId())) {
+      if (isMachineKnown
+          && !needsThirdClock
+          && isBusy
+          && isFast
+          && peer.isOnOtherMachineThan(node.getMachineId())) {
         return;
       }
     }

@@ -182,12 +182,15 @@ final class ReadAttempt {
     long waitedNanos = scheduler.getNow() - sentAt;
     boolean needsEvidence = needsEvidence(answer.boundNanos(), waitedNanos);
     boolean needsReading = needsEvidence || (!areReadingsLate && isBoundLoose(answer, waitedNanos));
-    if (needsReading && !hasAskedAllPeers && (areReadingsLate || !readings.hasPendingReading(age.clocks()))) {
+    if (needsReading
+        && !hasAskedAllPeers
+        && (areReadingsLate || !readings.hasPendingReading(age.clocks()))) {
       hasAskedAllPeers = needsEvidence || hasAskedPeer;
       hasAskedPeer = true;
       readings.requestMissingReadings(baselines, hasAskedAllPeers);
     }
-    if ((needsReading || isThirdClockWorthWaiting(baselines)) && readings.hasPendingReading(age.clocks())) {
+    if ((needsReading || isThirdClockWorthWaiting(baselines))
+        && readings.hasPendingReading(age.clocks())) {
       return true;
     }
     if (needsEvidence && !isResent && canFallBack(answer)) {
@@ -207,7 +210,8 @@ final class ReadAttempt {
   /** It saves half of the proof's age, and the wait takes up to one more round trip. */
   private boolean isThirdClockWorthWaiting(ClockBaselines baselines) {
     return !areReadingsLate
-        && baselines.getUncoveredNanos() > Math.max(ClockReadings.OLD_PROOF_NANOS, 4 * roundTripNanos);
+        && baselines.getUncoveredNanos()
+            > Math.max(ClockReadings.OLD_PROOF_NANOS, 4 * roundTripNanos);
   }
 
   private boolean isStaleBySum(long nodeBoundNanos, long waitedNanos) {

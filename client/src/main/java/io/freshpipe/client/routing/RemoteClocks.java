@@ -24,7 +24,7 @@ final class RemoteClocks {
   private final List<ReadAttempt> newAttempts = new ArrayList<>();
   private final List<ReadAttempt> waitingAttempts = new ArrayList<>();
   private long lastInstant;
-private long lastOldProofAt = Scheduler.DISTANT_PAST;
+  private long lastOldProofAt = Scheduler.DISTANT_PAST;
   private long lastAttemptAt = Scheduler.DISTANT_PAST;
 
   RemoteClocks(Scheduler scheduler, ConnectionPool pool) {
@@ -68,7 +68,9 @@ private long lastOldProofAt = Scheduler.DISTANT_PAST;
   }
 
   /** Returns when an answer last had a proof older than {@link ClockReadings#OLD_PROOF_NANOS}. */
-  long getLastOldProofAt() { return lastOldProofAt; }
+  long getLastOldProofAt() {
+    return lastOldProofAt;
+  }
 
   void recordAnswer(RemoteClock clock, ClockBaselines baselines, long sentAt, long now) {
     clock.setProofAgeNanos(baselines.getUncoveredNanos());

@@ -5,6 +5,8 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.raft.CommitReport;
@@ -19,6 +21,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code latest} read takes one round trip, and includes all that any replica has served. */
 class LatestReadTest {
@@ -70,6 +74,32 @@ class LatestReadTest {
       long startNanos = nodes.timeline.getNowNanos();
       assertThat(readOffset(index % 2 == 0 ? firstId : secondId, true)).isEqualTo(1);
       assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(10 * MILLISECOND);
+      nodes.timeline.runFor(20 * MILLISECOND);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void readsBesideABusyLeaderThatIsCutOffWaitForNoElection(int cutDelayMillis) {
+    SimulatedClient writer = nodes.connectClient();
+    SimulatedClient reader = new SimulatedClient(nodes.cluster, 200, firstId);
+    for (int index = 0; index < 400; index++) {
+      Map<String, ?> event =
+          Map.of("event_id", index, "event_time", nodes.timeline.getWallMillis(), "card", "c-1");
+      nodes.timeline.schedule(
+          index * MILLISECOND,
+          () -> nodes.startWrite(writer, SimulatedPipeline.PAYMENTS, List.of(event)));
+    }
+    nodes.timeline.runFor((200 + cutDelayMillis) * MILLISECOND);
+    nodes.cutLinks(List.of(leaderId), List.of(firstId, secondId, reader.getId()));
+
+    for (int index = 0; index < 20; index++) {
+      long startNanos = nodes.timeline.getNowNanos();
+      assertThat(nodes.readKey(reader, new KeyRead("card", "c-1")).status())
+          .isEqualTo(ReadStatus.FRESH);
+      assertThat(nodes.timeline.getNowNanos() - startNanos)
+          .as("read %d", index)
+          .isLessThan(100 * MILLISECOND);
       nodes.timeline.runFor(20 * MILLISECOND);
     }
   }
