@@ -10,7 +10,6 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.runtime.ParallelRunner;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -43,7 +42,6 @@ import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.HeapSizer;
 import io.freshpipe.server.process.JvmThreads;
 import io.freshpipe.server.process.NativeLibraries;
-import io.freshpipe.server.process.StageThreads;
 import io.freshpipe.server.process.SystemClock;
 import io.freshpipe.server.process.ThreadPriority;
 import io.freshpipe.server.process.WorkerPool;
@@ -76,7 +74,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
   private static final int MIN_WORKER_COUNT = 2;
-  private static final int MAX_STAGE_THREAD_COUNT = 3;
+
   private static final int TRANSFER_THREAD_COUNT = 4;
   private static final long MAX_CLIENT_BUFFER_BYTES = 256L << 20;
   private static final long TOKEN_RELOAD_SECONDS = 2;
@@ -146,12 +144,7 @@ public final class NodeServer {
                 /* keepsRestartInput= */ true);
     DiskWal wal = new DiskWal(directory.getWalDirectory(), Runnable::run, FatalErrors::haltProcess);
     SocketRemoteFiles remoteFiles = new SocketRemoteFiles(peers, isPeerBlocked);
-    ParallelRunner stageRunner =
-        config.shardCount() > 1
-            ? ParallelRunner.SEQUENTIAL
-            : new StageThreads(
-                Math.min(settings.workerCount() - 1, MAX_STAGE_THREAD_COUNT),
-                FatalErrors::haltProcess);
+
     node =
         new Node(
             settings,
@@ -166,7 +159,6 @@ public final class NodeServer {
                     files,
                     remoteFiles,
                     workers::wakeWorkers,
-                    stageRunner,
                     objectStorage));
     faults.set(node.getFaults()::isPeerBlocked);
     peers.setAdmission(node.getPeerAdmission(), FatalErrors::haltRetiredProcess);

@@ -27,7 +27,6 @@ public final class IoMeter {
         new MeteredStore(runtime.files()),
         new MeteredRemoteFiles(runtime.remoteFiles()),
         runtime.workerWakeup(),
-        runtime.stageRunner(),
         storage == null ? null : storage.withStore(new MeteredObjectStore(storage.store())));
   }
 

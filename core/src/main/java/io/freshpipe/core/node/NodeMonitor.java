@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeActivity;
@@ -208,14 +207,7 @@ final class NodeMonitor {
     }
     long hash = views.computeBuildStateHash() + streamCompilingVersions().count();
     for (Replica replica : replicaSet.getReplicas()) {
-      RaftGroup group = replica.getGroup();
-      long leaderState = group.isLeader() ? 1 + group.getSettledEpoch() : 0;
-      hash =
-          Hashing.komihash5_0()
-              .hashLongLongLongToLong(
-                  hash,
-                  group.getGroupId(),
-                  2 * leaderState + (replica.findBlockedReason() == null ? 1 : 0));
+      hash += replica.getStateHash();
     }
     return hash;
   }

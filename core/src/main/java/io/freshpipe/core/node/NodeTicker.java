@@ -5,11 +5,12 @@ import io.freshpipe.core.admission.WatermarkAggregator;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.indexnode.FeedService;
 import io.freshpipe.core.indexnode.IndexService;
+import io.freshpipe.core.node.LoopScheduler.Priority;
+import io.freshpipe.core.raft.Heartbeats;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.scan.ScanService;
 import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.catalog.ViewState;
-import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
@@ -19,14 +20,12 @@ import java.util.function.LongConsumer;
 final class NodeTicker {
 
   private static final int TICKS_PER_HOUSEKEEPING = 10;
-  private static final long SLICE_NANOS = 150_000;
 
   private final Components node;
   private final ShardContext context;
   private final CyclePacer pacer;
-  private final StepQueue steps;
+  private final LoopScheduler scheduler;
   private long housekeepingDeadlineNanos;
-  private int nextHousekeepingIndex;
 
   /** The parts of a node that have periodic work. */
   record Components(
@@ -34,74 +33,89 @@ final class NodeTicker {
       ViewManager views,
       FeedService feeds,
       IndexService indexes,
-      DeferredScheduler deferredScheduler,
       AdmissionController admission,
       ControlLink control,
       RoutingService routing,
       ScanService scans,
       SourceGossip sources) {}
 
-  NodeTicker(ShardContext context, CyclePacer pacer, Components node) {
+  NodeTicker(ShardContext context, CyclePacer pacer, LoopScheduler scheduler, Components node) {
     this.context = context;
     this.pacer = pacer;
     this.node = node;
-    steps = new StepQueue(context::getNowNanos);
+    this.scheduler = scheduler;
   }
 
-  /** Starts a tick if one is due, runs a slice of its steps, and returns whether more are left. */
-  boolean runSlice(long nowNanos) {
-    if (pacer.isTickDue(nowNanos)) {
-      // A busy loop has too few slices, and must not postpone the timers.
-      steps.runSteps(Long.MAX_VALUE);
-      startTick(context.getNowNanos());
+  /** Schedules the steps of a tick, if one is due and the previous one has ended. */
+  void startDueTick(long nowNanos) {
+    if (pacer.isTickDue(nowNanos) && !scheduler.hasTimerSteps()) {
+      startTick(nowNanos);
     }
-    steps.runSteps(SLICE_NANOS);
-    return steps.hasSteps();
   }
 
   private void startTick(long nowNanos) {
-    List<Replica> replicas = node.replicaSet().getReplicas();
-    CyclePacer.Tick tick = pacer.startTick(replicas.size(), nowNanos);
+    ReplicaTimers timers = node.replicaSet().getTimers();
+    CyclePacer.Tick tick = pacer.startTick(timers.countAwakePartitions(), nowNanos);
     context.getReplication().getHeartbeats().startTick(nowNanos, tick.latenessNanos());
     context
         .getReplication()
         .getHeartbeats()
         .compareWalLatency(context.getReplication().getWal(), nowNanos);
     WatermarkAggregator watermarks = new WatermarkAggregator();
-    List<Replica> tickReplicas =
-        node.replicaSet().selectTickReplicas(tick.intervalNanos() + tick.latenessNanos());
-    watermarks.addQuiescentReplicas(replicas.size() - tickReplicas.size());
-    for (Replica replica : tickReplicas) {
-      addReplicaStep(replica, stepNanos -> tickReplica(replica, watermarks, stepNanos));
-    }
-    steps.addStep(stepNanos -> updateAdmission(tick, watermarks, stepNanos));
-    for (long count = Math.ceilDiv(replicas.size(), TICKS_PER_HOUSEKEEPING); count > 0; count--) {
-      nextHousekeepingIndex = (nextHousekeepingIndex + 1) % replicas.size();
-      Replica replica = replicas.get(nextHousekeepingIndex);
-      addReplicaStep(replica, replica::runHousekeeping);
-    }
+    wakeReplicasOnFault(timers, nowNanos);
+    int dueCount =
+        timers.takeDuePartitions(
+            tick.intervalNanos() + tick.latenessNanos(),
+            partition -> addTimerStep(stepNanos -> tickReplica(partition, watermarks, stepNanos)),
+            partition ->
+                addHousekeepingStep(stepNanos -> runReplicaHousekeeping(partition, stepNanos)));
+    watermarks.addQuiescentReplicas(node.replicaSet().getReplicas().size() - dueCount);
+    addTimerStep(stepNanos -> updateAdmission(tick, watermarks, stepNanos));
     if (nowNanos >= housekeepingDeadlineNanos) {
       housekeepingDeadlineNanos = nowNanos + TICKS_PER_HOUSEKEEPING * tick.intervalNanos();
       addHousekeepingSteps();
     }
-    steps.addStep(stepNanos -> tickLinks(tick, stepNanos));
-    steps.addStep(this::tickControlPlane);
+    addTimerStep(stepNanos -> tickLinks(tick, stepNanos));
+    addTimerStep(this::tickControlPlane);
   }
 
-  private void addStep(Runnable step) {
-    steps.addStep(_ -> step.run());
+  /** Checks once for all idle replicas what each would find in its own tick. */
+  private void wakeReplicasOnFault(ReplicaTimers timers, long nowNanos) {
+    Heartbeats heartbeats = context.getReplication().getHeartbeats();
+    if (heartbeats.takeLossFlag()) {
+      timers.requestAllTicks();
+    } else if (heartbeats.hasLateLink(nowNanos)
+        || context.findImpairment() != null
+        || context.getReplication().getWal().isLowOnSpace()
+        || context.getLimits().findExceededLiveLimit() != null) {
+      timers.wakeAll();
+    }
   }
 
-  private void addReplicaStep(Replica replica, LongConsumer step) {
-    steps.addStep(
-        nowNanos -> {
-          if (!replica.isDeleted()) {
-            step.accept(nowNanos);
-          }
-        });
+  private void addTimerStep(LongConsumer step) {
+    scheduler.scheduleAction(Priority.TIMER, step);
   }
 
-  private void tickReplica(Replica replica, WatermarkAggregator watermarks, long nowNanos) {
+  private void addHousekeepingStep(LongConsumer step) {
+    scheduler.scheduleAction(Priority.HOUSEKEEPING, step);
+  }
+
+  private void addViewStep(Runnable step) {
+    addHousekeepingStep(_ -> step.run());
+  }
+
+  private void runReplicaHousekeeping(int partition, long nowNanos) {
+    Replica replica = node.replicaSet().findReplica(partition);
+    if (replica != null) {
+      replica.runHousekeeping(nowNanos);
+    }
+  }
+
+  private void tickReplica(int partition, WatermarkAggregator watermarks, long nowNanos) {
+    Replica replica = node.replicaSet().findReplica(partition);
+    if (replica == null) {
+      return;
+    }
     replica.onTick(nowNanos);
     // A new learner has no watermark yet, and serves nobody.
     if (replica.getGroup().getMembership().isVoter(context.getNodeId())) {
@@ -129,22 +143,22 @@ final class NodeTicker {
             tick.latenessNanos(),
             context.getReplication().getWal().getLatency().takeMaxNanos(nowNanos)),
         nowNanos);
-    node.deferredScheduler().setAllowedWorkers(admission.getAllowedWorkers(), nowNanos);
+    scheduler.setAllowedWorkers(admission.getAllowedWorkers(), nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
     context.getBacklogScheduler().onTick(tick.latenessNanos(), nowNanos);
   }
 
   private void addHousekeepingSteps() {
-    steps.addStep(_ -> context.getNetwork().updateClusterClock());
-    steps.addStep(_ -> context.getReplication().getWal().releaseOldFiles());
-    steps.addStep(
+    addHousekeepingStep(_ -> context.getNetwork().updateClusterClock());
+    addHousekeepingStep(_ -> context.getReplication().getWal().releaseOldFiles());
+    addHousekeepingStep(
         _ -> {
           node.views().divideRateCaps(node.control().getReplayTotals());
-          node.views().runHousekeeping(node.admission().getAllowedWorkers() > 0, this::addStep);
+          node.views().runHousekeeping(node.admission().getAllowedWorkers() > 0, this::addViewStep);
         });
-    steps.addStep(node.scans()::closeIdleScans);
-    steps.addStep(node.feeds()::runHousekeeping);
-    steps.addStep(_ -> context.getRowStores().runHousekeeping());
+    addHousekeepingStep(node.scans()::closeIdleScans);
+    addHousekeepingStep(node.feeds()::runHousekeeping);
+    addHousekeepingStep(_ -> context.getRowStores().runHousekeeping());
   }
 
   private void tickLinks(CyclePacer.Tick tick, long nowNanos) {
@@ -165,7 +179,7 @@ final class NodeTicker {
   private void tickControlPlane(long nowNanos) {
     node.control().onTick();
     node.routing().onTick(nowNanos);
-    node.views().onTick(this::addStep);
+    node.views().onTick(this::addViewStep);
     if (node.control().isSynchronized()) {
       node.replicaSet().confirmMetadata();
     }

@@ -1,11 +1,15 @@
 package io.freshpipe.core.node;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.indexnode.FeedService;
+import io.freshpipe.core.node.LoopScheduler.Priority;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.processor.LiveGroups;
 import io.freshpipe.core.processor.Processor;
@@ -24,8 +28,10 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +40,18 @@ import org.jspecify.annotations.Nullable;
  * One partition on one node: its log, processor and index, and the reads that wait on them.
  *
  * <p>A few committed records stay pending until a read or a tick calls {@link #refreshWatermarks},
- * so that several entries share one batch. The {@link LiveScheduler} runs larger backlogs.
+ * so that several entries share one batch. The {@link LoopScheduler} runs larger backlogs.
  */
 final class Replica implements PartitionLog.Downstream {
+  /** A read applies up to this many pending records first, in about 100 µs. */
+  private static final int MAX_INLINE_RECORDS = 64;
+
   private final ShardContext context;
   private final ViewManager views;
   private final FeedService feeds;
-  private final LiveScheduler liveScheduler;
+  private final LoopScheduler scheduler;
+  private final ReplicaTimers timers;
+  private final int maxInlineRecordCount;
   private final int partition;
   private final PartitionLog log;
   private final Processor processor;
@@ -50,14 +61,13 @@ final class Replica implements PartitionLog.Downstream {
   private final RateMeter readRate;
   private final RejectedRecordReader rejectedRecords;
   private final PositionFinder positions;
-  private @Nullable IndexBatch processed;
-  private @Nullable IndexBatch committed;
+  private final Set<Priority> scheduledGroupSteps = EnumSet.noneOf(Priority.class);
   private boolean isScheduled;
   private boolean hasPendingWork;
   // Whether the index was behind the log after the last batch or tick.
   private boolean hasBacklog;
   private boolean isDeleted;
-  private boolean needsTicks = true;
+  private long stateHash;
   private long scheduledOffset;
   private long caughtUpNanos;
 
@@ -66,11 +76,17 @@ final class Replica implements PartitionLog.Downstream {
       GroupStorage storage,
       ViewManager views,
       FeedService feeds,
-      LiveScheduler liveScheduler) {
+      LoopScheduler scheduler,
+      ReplicaTimers timers) {
     this.feeds = feeds;
     this.context = context;
     this.views = views;
-    this.liveScheduler = liveScheduler;
+    this.scheduler = scheduler;
+    this.timers = timers;
+    maxInlineRecordCount =
+        context.getServices().getSettings().admissionPolicy() == AdmissionPolicy.NONE
+            ? 0
+            : MAX_INLINE_RECORDS;
     partition = storage.getGroupId();
     log = new PartitionLog(context, storage, this);
     processor = new Processor(log, context.getUpdatePool());
@@ -88,10 +104,7 @@ final class Replica implements PartitionLog.Downstream {
                 index,
                 context.getUpdatePool(),
                 context.getProjectionWorkers(),
-                () ->
-                    liveScheduler
-                        .getDeferredScheduler()
-                        .scheduleReplica(this, context.getNowNanos())));
+                () -> scheduleDeferredGroups(context.getNowNanos())));
     readRate = new RateMeter(context.getNowNanos());
     reads = new ReadQueue(context, stages);
     rejectedRecords = new RejectedRecordReader(context, log);
@@ -144,26 +157,46 @@ final class Replica implements PartitionLog.Downstream {
         || reads.hasWaitingReads()
         || positions.hasSearches()
         || context.hasIndexNodes()
-        || !liveScheduler.allowsInlineBatch(log.getMark().getOffset() - scheduledOffset)) {
+        || log.getMark().getOffset() - scheduledOffset > maxInlineRecordCount) {
       scheduleStages();
     }
   }
 
   private void onPositionFound() {
-    needsTicks = true;
+    requestTicks();
     scheduleStages();
   }
 
   private void scheduleStages() {
     long logOffset = log.getMark().getOffset();
-    needsTicks |= logOffset != scheduledOffset;
-    liveScheduler.addCommittedRecords(Math.max(0, logOffset - scheduledOffset));
+    if (logOffset != scheduledOffset) {
+      requestTicks();
+    }
     scheduledOffset = logOffset;
     hasPendingWork = false;
     if (!isScheduled) {
       isScheduled = true;
-      liveScheduler.scheduleReplica(this);
+      boolean isLate =
+          getIndexWatermark().computeBoundNanos(context.getNowNanos()) > FreshnessBudget.NANOS;
+      scheduler.scheduleStep(isLate ? Priority.CATCH_UP : Priority.STAGE, this::runStages);
     }
+  }
+
+  private void scheduleDeferredGroups(long nowNanos) {
+    if (getLiveGroups().updateGroups(nowNanos)) {
+      Priority priority =
+          getLiveGroups().hasActiveWork() ? Priority.CATCH_UP : Priority.INACTIVE_GROUP;
+      if (scheduledGroupSteps.add(priority)) {
+        scheduler.scheduleAction(priority, stepNanos -> runDeferredGroups(priority, stepNanos));
+      }
+    }
+  }
+
+  private void runDeferredGroups(Priority priority, long nowNanos) {
+    scheduledGroupSteps.remove(priority);
+    getLiveGroups().advanceGroups(priority == Priority.CATCH_UP, scheduler::hasTimeLeft, nowNanos);
+    reads.answerWaitingReads(nowNanos);
+    scheduleDeferredGroups(nowNanos);
   }
 
   @Override
@@ -216,71 +249,52 @@ final class Replica implements PartitionLog.Downstream {
     return views.getMinBaseOffset(partition);
   }
 
-  /** Returns about how many records the next {@link #advanceStages} takes. */
-  int estimateBatchRecordCount() {
-    long recordCount = log.getMark().getOffset() - index.getMark().getOffset();
-    return Math.clamp(recordCount, 0, Processor.TARGET_BATCH_RECORDS);
-  }
+  private void skipCompactedEntries() {
+    if (processor.getMark().index() < getGroup().getSnapshot().index()) {
 
-  /** Must precede {@link #advanceStages}. */
-  void prepareStages() {
-    if (!isDeleted && processor.getMark().index() < getGroup().getSnapshot().index()) {
       views.detachViews(partition);
       processor.skipTo(log.getSnapshotWatermark());
       index.skipTo(log.getSnapshotWatermark());
     }
   }
 
-  /**
-   * Moves one batch through the processor and one through the index. It changes only those two, so
-   * another thread may run it while the event loop waits.
-   */
-  void advanceStages(long nowNanos) {
-    processed = !isDeleted && index.hasQueueSpace() ? processor.processNextBatch(nowNanos) : null;
-    if (processed != null) {
-      index.enqueueBatch(processed);
+  /** Moves one batch from the processor to the index's queue, and returns whether it had one. */
+  private boolean processBatch(long nowNanos) {
+    skipCompactedEntries();
+    IndexBatch batch = index.hasQueueSpace() ? processor.processNextBatch(nowNanos) : null;
+    if (batch != null) {
+      index.enqueueBatch(batch);
     }
-    committed = isDeleted ? null : index.commitNextBatch(nowNanos);
+    return batch != null;
   }
 
-  /**
-   * Passes the result of {@link #advanceStages} on to reads and index nodes.
-   *
-   * @return the work done, in records; 0 if there was none, which ends the replica's scheduling
-   */
-  int finishStages(long nowNanos) {
+  /** Moves one batch through each stage, to reads and index nodes. Returns whether any had one. */
+  private boolean runStages(long nowNanos) {
     if (isDeleted) {
-      return 0;
+      return false;
     }
+    boolean hasProcessed = processBatch(nowNanos);
+    boolean hasCommitted = index.commitNextBatch(nowNanos) != null;
     positions.searchStoredCopies(nowNanos);
-    if (committed != null) {
+    if (hasCommitted) {
       updateBacklog(nowNanos);
       reads.answerWaitingReads(nowNanos);
     } else {
       reads.answerPositionReads();
     }
     int fedCount = feeds.sendBatches(partition, nowNanos);
-    isScheduled = processed != null || committed != null || fedCount > 0;
-    return isScheduled
-        ? 1
-            + fedCount
-            + Math.max(
-                processed == null ? 0 : processed.recordCount(),
-                committed == null ? 0 : committed.recordCount())
-        : 0;
+    isScheduled = hasProcessed || hasCommitted || fedCount > 0;
+    return isScheduled;
   }
 
-  boolean isDeleted() {
-    return isDeleted;
-  }
-
-  boolean needsTicks() {
-    return needsTicks;
+  @Override
+  public void leaveIdleState() {
+    timers.setIdle(partition, false);
   }
 
   @Override
   public void requestTicks() {
-    needsTicks = true;
+    timers.requestTick(partition);
   }
 
   /**
@@ -293,16 +307,16 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   private void runPendingWork(long nowNanos) {
-    if (!hasPendingWork) {
+    if (!hasPendingWork || isDeleted) {
       return;
     }
     hasPendingWork = false;
     scheduledOffset = log.getMark().getOffset();
     // A group that was promoted since the last batch must be part of this one.
     getLiveGroups().updateGroups(nowNanos);
-    prepareStages();
-    advanceStages(nowNanos);
-    liveScheduler.getDeferredScheduler().scheduleReplica(this, nowNanos);
+    processBatch(nowNanos);
+    index.commitNextBatch(nowNanos);
+    scheduleDeferredGroups(nowNanos);
     checkBacklog(nowNanos);
   }
 
@@ -330,7 +344,7 @@ final class Replica implements PartitionLog.Downstream {
     readRate.incrementCount();
     if (read.isBeforeEvent()) {
       positions.submitRead(read, reply);
-      needsTicks = true;
+      requestTicks();
       if (positions.hasSearches()) {
         scheduleStages();
       }
@@ -338,7 +352,9 @@ final class Replica implements PartitionLog.Downstream {
     }
     refreshWatermarks(context.getNowNanos());
     reads.submitRead(read, reply);
-    needsTicks |= reads.hasWaitingReads();
+    if (reads.hasWaitingReads()) {
+      requestTicks();
+    }
   }
 
   void onTick(long nowNanos) {
@@ -346,16 +362,33 @@ final class Replica implements PartitionLog.Downstream {
     rejectedRecords.onTick(nowNanos);
     positions.failOverdueReads(nowNanos);
     runPendingWork(nowNanos);
-    liveScheduler.getDeferredScheduler().scheduleReplica(this, nowNanos);
+    scheduleDeferredGroups(nowNanos);
     checkBacklog(nowNanos);
     // Index nodes get a watermark in every tick, since their reads cannot refresh it.
-    needsTicks =
-        isScheduled
-            || context.hasIndexNodes()
-            || reads.hasWaitingReads()
-            || rejectedRecords.hasPendingQueries()
-            || positions.needsTicks()
-            || !log.isQuiescent(nowNanos);
+    if (isScheduled
+        || context.hasIndexNodes()
+        || reads.hasWaitingReads()
+        || rejectedRecords.hasPendingQueries()
+        || positions.needsTicks()
+        || !log.isQuiescent(nowNanos)) {
+      requestTicks();
+    } else if (!hasBacklog && scheduledGroupSteps.isEmpty() && log.tryBecomeIdle()) {
+      stateHash = computeStateHash();
+      timers.setIdle(partition, true);
+    } else {
+      leaveIdleState();
+    }
+  }
+
+  /** Returns a hash of the facts whose change the node reports at once. */
+  long getStateHash() {
+    return timers.isIdle(partition) ? stateHash : computeStateHash();
+  }
+
+  private long computeStateHash() {
+    long leaderState = getGroup().isLeader() ? 1 + getGroup().getSettledEpoch() : 0;
+    return Hashing.komihash5_0()
+        .hashLongLongToLong(partition, 2 * leaderState + (findBlockedReason() == null ? 1 : 0));
   }
 
   void runHousekeeping(long nowNanos) {

@@ -35,7 +35,8 @@ final class ReplicaSet {
   private final ShardContext context;
   private final ViewManager views;
   private final FeedService feeds;
-  private final LiveScheduler liveScheduler;
+  private final LoopScheduler scheduler;
+  private final ReplicaTimers timers = new ReplicaTimers();
   private final Map<Integer, RaftGroup> groups = new HashMap<>();
   private final Map<Integer, Replica> replicasByPartition = new HashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
@@ -45,33 +46,22 @@ final class ReplicaSet {
   // Partitions that may have files but no group.
   private final Set<Integer> orphanPartitions = new TreeSet<>();
   private long nextDeletionNanos;
-  private int nextTickIndex;
+
   private boolean isMetadataCurrent;
 
-  ReplicaSet(
-      ShardContext context, ViewManager views, FeedService feeds, LiveScheduler liveScheduler) {
+  ReplicaSet(ShardContext context, ViewManager views, FeedService feeds, LoopScheduler scheduler) {
     this.feeds = feeds;
     this.context = context;
     this.views = views;
-    this.liveScheduler = liveScheduler;
+    this.scheduler = scheduler;
   }
 
   List<Replica> getReplicas() {
     return replicas;
   }
 
-  /** Returns the replicas that need a tick. Quiescent ones take turns, unless a frame was lost. */
-  List<Replica> selectTickReplicas(long elapsedNanos) {
-    int count = replicas.size();
-    long turnCount =
-        context.getReplication().getHeartbeats().takeLossFlag()
-            ? count
-            : Math.min(count, Math.ceilDiv(count * elapsedNanos, RaftGroup.QUIESCENT_TICK_NANOS));
-    for (long turn = 0; turn < turnCount; turn++) {
-      nextTickIndex = (nextTickIndex + 1) % count;
-      replicas.get(nextTickIndex).requestTicks();
-    }
-    return replicas.stream().filter(Replica::needsTicks).toList();
+  ReplicaTimers getTimers() {
+    return timers;
   }
 
   @Nullable Replica findReplica(int partition) {
@@ -115,10 +105,11 @@ final class ReplicaSet {
                 }
               }));
     } else {
-      Replica replica = new Replica(context, storage, views, feeds, liveScheduler);
+      Replica replica = new Replica(context, storage, views, feeds, scheduler, timers);
       groups.put(groupId, replica.getGroup());
       replicasByPartition.put(groupId, replica);
       replicas.add(replica);
+      timers.addPartition(groupId);
     }
   }
 
@@ -167,6 +158,7 @@ final class ReplicaSet {
     if (context.getServices().getSettings().self().role() == NodeRole.REPLICA) {
       context.getWeight().setPartitionCount(replicas.size());
     }
+    timers.wakeAll();
     NodeEntry self = metadata.findNode(nodeId);
     if (context.getShardId().hasPartitions()
         && (!metadata.hasIndexNodes()
@@ -218,6 +210,7 @@ final class ReplicaSet {
       return;
     }
     replicas.remove(replica);
+    timers.removePartition(groupId);
     deletingPartitions.add(groupId);
     replica.delete(
         () -> {

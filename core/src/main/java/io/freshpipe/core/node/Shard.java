@@ -12,6 +12,7 @@ import io.freshpipe.core.indexnode.IndexCopy;
 import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.Heartbeat;
+import io.freshpipe.core.raft.Heartbeats;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
@@ -49,7 +50,7 @@ public final class Shard {
   private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
 
   private final ShardContext context;
-  private final LiveScheduler liveScheduler;
+  private final LoopScheduler scheduler;
   private final ViewManager views;
   private final FeedService feeds;
   private final IndexService indexes;
@@ -76,17 +77,16 @@ public final class Shard {
     NodeSettings settings = context.getServices().getSettings();
     NodeRuntime runtime = context.getRuntime();
     sources = new SourceGossip(context);
-    liveScheduler =
-        new LiveScheduler(
+    scheduler =
+        new LoopScheduler(
             runtime.clock(),
-            runtime.stageRunner(),
             settings.admissionPolicy() == AdmissionPolicy.NONE ? context.getScheduler() : null);
     views = new ViewManager(context, this::sendBuildStatus, settings.computeMaxFoldCount());
     feeds = new FeedService(context, views);
     indexes =
         new IndexService(context, views.getPrograms(), source -> new ReadQueue(context, source));
     role = settings.self().role();
-    replicaSet = new ReplicaSet(context, views, feeds, liveScheduler);
+    replicaSet = new ReplicaSet(context, views, feeds, scheduler);
     admission =
         new AdmissionController(
             settings.admissionPolicy(), context.getScheduler(), settings.workerCount());
@@ -114,17 +114,10 @@ public final class Shard {
         new NodeTicker(
             context,
             pacer,
+            scheduler,
             new NodeTicker.Components(
-                replicaSet,
-                views,
-                feeds,
-                indexes,
-                liveScheduler.getDeferredScheduler(),
-                admission,
-                control,
-                routing,
-                scans,
-                sources));
+                replicaSet, views, feeds, indexes, admission, control, routing, scans, sources));
+
     commitPoller = new CommitPoller(context, replicaSet);
   }
 
@@ -226,11 +219,12 @@ public final class Shard {
     long nowNanos = context.getNowNanos();
     commitPoller.startDuePoll(nowNanos);
     routing.completeConfirmations(nowNanos);
-    boolean hasTickSteps = ticker.runSlice(nowNanos);
+    ticker.startDueTick(nowNanos);
+    long sliceDeadlineNanos = scheduler.runSlice();
     context.runFlush(nowNanos);
     boolean hasBackfill = context.getBackfillScheduler().runNextAppend();
-    if (liveScheduler.runCycle() || hasTickSteps || hasBackfill) {
-      return nowNanos;
+    if (sliceDeadlineNanos < Long.MAX_VALUE || hasBackfill) {
+      return Math.min(nowNanos, sliceDeadlineNanos);
     }
     return Math.min(
         commitPoller.getDeadlineNanos(),
@@ -279,6 +273,7 @@ public final class Shard {
     long endNanos = context.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(fault.durationMillis());
     gates.forEach(
         gate -> gate.injectDelay(TimeUnit.MILLISECONDS.toNanos(fault.delayMillis()), endNanos));
+    replicaSet.getTimers().requestAllTicks();
     return !gates.isEmpty();
   }
 
@@ -325,8 +320,8 @@ public final class Shard {
     return replicaSet;
   }
 
-  LiveScheduler getLiveScheduler() {
-    return liveScheduler;
+  LoopScheduler getScheduler() {
+    return scheduler;
   }
 
   ViewManager getViews() {
@@ -356,6 +351,14 @@ public final class Shard {
       }
     }
     sources.getReports().onReport(report, reply);
+  }
+
+  private void onHeartbeat(Heartbeat heartbeat, FrameStamp stamp) {
+    Heartbeats heartbeats = context.getReplication().getHeartbeats();
+    if (heartbeats.revealsLoss(heartbeat, stamp)) {
+      replicaSet.getGroups().forEach(RaftGroup::leaveIdleState);
+    }
+    heartbeats.onHeartbeat(heartbeat, stamp);
   }
 
   private void sendBuildStatus(int peerId, BuildStatus status) {
@@ -496,7 +499,7 @@ public final class Shard {
         case URGENT_FLUSH -> _ -> context.getReplication().getPacer().requestUrgentFlush();
         case HEARTBEAT -> {
           Heartbeat heartbeat = Heartbeat.readFrom(reader);
-          yield stamp -> context.getReplication().getHeartbeats().onHeartbeat(heartbeat, stamp);
+          yield stamp -> onHeartbeat(heartbeat, stamp);
         }
         case CLUSTER_TIME -> context.getClusterClock().decodeTime(reader);
         case COMMIT_POLL -> commitPoller.decodePoll(reader);

@@ -100,6 +100,17 @@ final class LogArchiver {
     }
   }
 
+  /**
+   * Returns whether no seal is running or needed for memory, and all sealed entries are dropped.
+   */
+  boolean isIdle() {
+    RaftGroup group = log.getGroup();
+    return sealingIndex == 0
+        && sealedMark.index() <= group.getSnapshot().index()
+        && !host.getLimits()
+            .isEarlySealDue(group.getBytesBetween(sealedMark.index(), group.getLastIndex()));
+  }
+
   /** Stops waiting for the seal in progress, if any. */
   void endSeal() {
     if (sealingIndex != 0) {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionLog implements RaftListener {
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_TAIL_SEALS = 8;
+  private static final long MAX_IDLE_UNACCOUNTED_BYTES = 2048;
   private static final long MIN_TAIL_LIMIT_BYTES = 32 << 20;
   private static final long MAX_BACKFILL_UNPROCESSED_BYTES = 1 << 20;
 
@@ -78,6 +79,9 @@ public final class PartitionLog implements RaftListener {
 
     /** Asks for every tick until the log {@link #isQuiescent}. */
     void requestTicks();
+
+    /** Asks for ticks until {@link #tryBecomeIdle} succeeds again. */
+    void leaveIdleState();
 
     long getProcessedIndex();
 
@@ -210,6 +214,7 @@ public final class PartitionLog implements RaftListener {
   }
 
   public void submitWrite(Request.Write request, Consumer<Response> reply) {
+    group.leaveIdleState();
     writes.submitWrite(request, reply);
   }
 
@@ -231,6 +236,25 @@ public final class PartitionLog implements RaftListener {
         && !isProofWithheld
         && !writes.hasWaitingWrites()
         && group.isQuiescent(nowNanos);
+  }
+
+  /** Returns whether a quiescent log needs only rare ticks, until its next write or message. */
+  public boolean tryBecomeIdle() {
+    boolean isIdle =
+        group.isSettled()
+            && findImpairment() == null
+            && offeredSnapshot == null
+            && archiver.isIdle()
+            && getTailBytes() - accountedTailBytes < MAX_IDLE_UNACCOUNTED_BYTES
+            && !host.getLimits().isIdSweepUrgent()
+            && starts.findWriteBlockedReason() == null;
+    group.setIdle(isIdle);
+    return isIdle;
+  }
+
+  @Override
+  public void onIdleStateLeft() {
+    downstream.leaveIdleState();
   }
 
   public void onTick(long nowNanos) {

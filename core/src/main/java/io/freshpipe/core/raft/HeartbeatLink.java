@@ -14,6 +14,9 @@ final class HeartbeatLink {
   /** Only an immediate answer measures the round trip. */
   private static final long ANSWER_INTERVAL_NANOS = RoundTripMonitor.WINDOW_NANOS / 3;
 
+  private static final long MAX_POLL_INTERVAL_NANOS =
+      Heartbeats.UNUSED_LINK_NANOS + RaftGroup.IDLE_TICK_NANOS;
+
   final int peerId;
   private final RoundTripMonitor roundTrips;
   boolean isDue;
@@ -42,6 +45,7 @@ final class HeartbeatLink {
     // The link's receivedCount at the last heartbeat, and at the last one that reported a loss.
     long lastCount;
     long firstLosslessCount;
+    long lastUsedNanos;
     @Nullable FrameStamp stamp;
   }
 
@@ -80,6 +84,7 @@ final class HeartbeatLink {
      */
     @Nullable FrameStamp pollStamp(long nowNanos) {
       lastUsedNanos = nowNanos;
+      sender.lastUsedNanos = nowNanos;
       if (!isAttached() || polledCount >= sender.lastCount) {
         return null;
       }
@@ -100,8 +105,7 @@ final class HeartbeatLink {
       boolean isRecovering,
       boolean isWarmingUp,
       long nowNanos) {
-    boolean requestsAnswer =
-        nowNanos >= answerDeadlineNanos && nowNanos - lastUsedNanos < Heartbeats.UNUSED_LINK_NANOS;
+    boolean requestsAnswer = nowNanos >= answerDeadlineNanos && isUsed(nowNanos);
     answerDeadlineNanos = requestsAnswer ? nowNanos + ANSWER_INTERVAL_NANOS : answerDeadlineNanos;
     return new Heartbeat(
         ++sentCount,
@@ -120,11 +124,8 @@ final class HeartbeatLink {
   boolean receiveHeartbeat(Heartbeat heartbeat, FrameStamp newStamp) {
     int ownRoundTripMillis = roundTrips.getMinMillis();
     PeerShard sender = getPeerShard(newStamp);
-    boolean hasGap =
-        heartbeat.sequence() != sender.sequence + 1
-            || (receivedCount > 0
-                && newStamp.senderShard().shardCount() != stamp.senderShard().shardCount());
-    boolean hasLoss = hasGap || heartbeat.gapCount() != sender.gapCount;
+    boolean hasGap = revealsGap(heartbeat, newStamp);
+    boolean hasLoss = revealsLoss(heartbeat, newStamp);
     gapCount += hasGap ? 1 : 0;
     receivedCount++;
     // All of the peer's shards see a new gapCount, so a gap detaches the groups of all.
@@ -181,5 +182,32 @@ final class HeartbeatLink {
   boolean isPeerFaster() {
     return roundTrips.isPersistentlySlow()
         && stamp.receivedNanos() - comparableLinkNanos > RoundTripMonitor.WINDOW_NANOS;
+  }
+
+  boolean revealsLoss(Heartbeat heartbeat, FrameStamp newStamp) {
+    return revealsGap(heartbeat, newStamp)
+        || heartbeat.gapCount() != getPeerShard(newStamp).gapCount;
+  }
+
+  private boolean revealsGap(Heartbeat heartbeat, FrameStamp newStamp) {
+    return heartbeat.sequence() != getPeerShard(newStamp).sequence + 1
+        || (receivedCount > 0
+            && newStamp.senderShard().shardCount() != stamp.senderShard().shardCount());
+  }
+
+  /** Returns whether a group still polls the link. An idle one does so rarely. */
+  boolean isUsed(long nowNanos) {
+    return nowNanos - lastUsedNanos < MAX_POLL_INTERVAL_NANOS;
+  }
+
+  /** Returns whether each of the peer's shards that a group polls has echoed {@code minNanos}. */
+  boolean hasEchoesSince(long minNanos, long nowNanos) {
+    for (PeerShard sender : peerShards.values()) {
+      if (nowNanos - sender.lastUsedNanos < MAX_POLL_INTERVAL_NANOS
+          && (sender.stamp == null || sender.stamp.echoNanos() < minNanos)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

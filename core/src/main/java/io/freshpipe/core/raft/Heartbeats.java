@@ -13,17 +13,21 @@ import org.jspecify.annotations.Nullable;
  * A node's {@link Heartbeat}s: one for each peer, whatever the number of groups that they share.
  */
 public final class Heartbeats {
-  /** A link that no group has polled for this long sends no more heartbeats. */
+  /** A link that no group has polled for this long, beyond an idle tick, sends no heartbeats. */
   static final long UNUSED_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Two of the longest ticks, in which a running peer sends a heartbeat. */
   private static final long MAX_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** With one more quiescent tick, this is below every timeout of a group. */
+  private static final long MAX_TIMELY_ECHO_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** A loss rate near the transport's threshold exceeds it only intermittently. */
   private static final long PACKET_LOSS_COOLDOWN_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final IntPredicate isLosingPackets;
   private final Map<Integer, HeartbeatLink> links = new HashMap<>();
+
   private final List<HeartbeatLink> dueLinks = new ArrayList<>();
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
   private long silenceEndNanos = Long.MAX_VALUE;
@@ -62,7 +66,7 @@ public final class Heartbeats {
     roundTrips.recordLoopLateness(latenessNanos);
     detectPacketLoss(nowNanos);
     for (HeartbeatLink link : links.values()) {
-      if (nowNanos - link.lastUsedNanos < UNUSED_LINK_NANOS) {
+      if (link.isUsed(nowNanos)) {
         scheduleHeartbeat(link.peerId);
       }
     }
@@ -183,5 +187,22 @@ public final class Heartbeats {
 
   HeartbeatLink getLink(int peerId) {
     return links.computeIfAbsent(peerId, id -> new HeartbeatLink(id, roundTrips));
+  }
+
+  /** Returns whether {@code heartbeat} will detach the groups, which must first apply the last. */
+  public boolean revealsLoss(Heartbeat heartbeat, FrameStamp stamp) {
+    return getLink(stamp.senderId()).revealsLoss(heartbeat, stamp);
+  }
+
+  /** Returns whether a link is silent or slow, so that its idle groups must run their timers. */
+  public boolean hasLateLink(long nowNanos) {
+    long minEchoNanos = computeSilenceEndNanos(nowNanos) - MAX_TIMELY_ECHO_NANOS;
+    for (HeartbeatLink link : links.values()) {
+      if (link.isUsed(nowNanos)
+          && (!link.hasEchoesSince(minEchoNanos, nowNanos) || link.isPeerFaster())) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -37,6 +37,9 @@ public final class RaftGroup {
   /** The longest interval between the ticks of a group that {@link #isQuiescent}. */
   public static final long QUIESCENT_TICK_NANOS = 50 * MILLISECOND;
 
+  /** The same for a group that is {@linkplain #setIdle idle}. */
+  public static final long IDLE_TICK_NANOS = 1000 * MILLISECOND;
+
   private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
   private static final long CHECK_QUORUM_NANOS = 500 * MILLISECOND;
   private static final int INELIGIBLE_RANK_PENALTY = 2;
@@ -63,6 +66,7 @@ public final class RaftGroup {
   private long previousTickIndex;
   private long followersReachedNanos;
   private boolean needsNextTick;
+  private boolean isIdle;
 
   public RaftGroup(RaftHost host, GroupStorage storage, RaftListener listener) {
     this.host = host;
@@ -341,6 +345,7 @@ public final class RaftGroup {
 
   /** Voids the votes and acknowledgments of a peer's earlier incarnation. */
   public void onPeerRestarted(int peerId) {
+    leaveIdleState();
     if (leadership != null) {
       leadership.resetFollower(peerId);
       transfer.onPeerRestarted(peerId);
@@ -354,11 +359,13 @@ public final class RaftGroup {
 
   /** Treats the replica as restarted, since another process of its node may have acted for it. */
   public void repeatRestartRule() {
+    leaveIdleState();
     enterTerm(getTerm(), nodeId);
     recovery.startRule();
   }
 
   public void onMessage(RaftMessage message, FrameStamp stamp) {
+    leaveIdleState();
     int peerId = stamp.senderId();
     boolean isRestartMessage = message instanceof ReportRequest || message instanceof Report;
     if (!isRestartMessage && recovery.isParticipating() && recovery.isInUnverifiedPair(peerId)) {
@@ -437,6 +444,35 @@ public final class RaftGroup {
     return followership != null
         && !followership.isThrottlingLeader()
         && nowNanos - followership.getContactNanos() < QUIESCENT_TICK_NANOS;
+  }
+
+  /** Returns whether all replicas have every entry, and the group is at its target placement. */
+  public boolean isSettled() {
+    List<Integer> targetVoters = planner.getTarget().voters();
+    return readableIndex == log.getLastIndex()
+        && !isFlushScheduled
+        && !isMoving()
+        && !targetVoters.isEmpty()
+        && getLeaderId() == targetVoters.getFirst()
+        && (leadership == null
+            ? !election.hasRecentPreVote(host.getNowNanos())
+            : leadership.getFollowers().stream()
+                    .allMatch(follower -> follower.matchIndex == readableIndex)
+                && planner.getTarget().isReachedBy(log.getMembership()));
+  }
+
+  /** An idle group applies its links' heartbeats only when it is read, or leaves that state. */
+  public void setIdle(boolean isIdle) {
+    this.isIdle = isIdle;
+  }
+
+  /** Brings the contact times of an idle group up to date, before anything depends on them. */
+  public void leaveIdleState() {
+    if (isIdle) {
+      isIdle = false;
+      listener.onIdleStateLeft();
+      applyHeartbeats(host.getNowNanos());
+    }
   }
 
   /** Runs the timers, and sends the messages that heartbeats cannot replace. */

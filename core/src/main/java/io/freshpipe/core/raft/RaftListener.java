@@ -15,6 +15,8 @@ public interface RaftListener {
 
   default void onLeadershipLost() {}
 
+  default void onIdleStateLeft() {}
+
   /**
    * Returns whether the log may be replaced by {@code base} now. If not, the leader offers it
    * again.

@@ -23,9 +23,8 @@ public record NodeRuntime(
     FileStore files,
     RemoteFiles remoteFiles,
     Consumer<WorkClass> workerWakeup,
-    ParallelRunner stageRunner,
     @Nullable ObjectStorage objectStorage) {
-  /** Creates a runtime whose event loop runs all stages by itself, with no object store. */
+  /** Creates a runtime with no object store. */
   public NodeRuntime(
       NodeClock clock,
       RandomGenerator random,
@@ -35,16 +34,6 @@ public record NodeRuntime(
       FileStore files,
       RemoteFiles remoteFiles,
       Consumer<WorkClass> workerWakeup) {
-    this(
-        clock,
-        random,
-        eventLoop,
-        transport,
-        wal,
-        files,
-        remoteFiles,
-        workerWakeup,
-        ParallelRunner.SEQUENTIAL,
-        null);
+    this(clock, random, eventLoop, transport, wal, files, remoteFiles, workerWakeup, null);
   }
 }

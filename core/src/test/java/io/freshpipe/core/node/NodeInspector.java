@@ -104,13 +104,7 @@ public final class NodeInspector {
   /** Charges the inactive groups for {@code nanos} of event loop time, as costly expressions do. */
   public static void chargeInactiveGroups(Node node, long nanos) {
     node.getShards()
-        .forEach(
-            shard ->
-                shard
-                    .getLiveScheduler()
-                    .getDeferredScheduler()
-                    .getPermits()
-                    .charge((double) nanos));
+        .forEach(shard -> shard.getScheduler().getInactivePermits().charge((double) nanos));
     chargeInactiveFeeds(node, nanos);
   }
 

@@ -4,7 +4,6 @@ import io.freshpipe.core.node.Node;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ForwardingReader;
 import io.freshpipe.core.runtime.NodeRuntime;
-import io.freshpipe.core.runtime.ParallelRunner;
 import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.core.runtime.RemoteFiles;
 import io.freshpipe.core.runtime.ShardId;
@@ -86,7 +85,6 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
         files,
         this,
         _ -> scheduleWorker(0),
-        ParallelRunner.SEQUENTIAL,
         cluster.getObjectStorage());
   }
 

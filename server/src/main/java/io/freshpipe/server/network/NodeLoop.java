@@ -4,7 +4,6 @@ import io.freshpipe.core.runtime.NodeClock;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -13,26 +12,23 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives a node on its event loop. Reads run at once. All other work runs in order of arrival, in
- * short slices between polls of the sockets, and is followed by a duty cycle. Connections are
+ * Drives a shard on its event loop. Reads run at once. Other callbacks and the duty cycle run in
+ * the order in which they became due, in short slices between polls of the sockets. Connections are
  * flushed before and after each slice, so that one frame carries all that it produced.
  */
 public final class NodeLoop implements Executor {
   private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+  private static final long MIN_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  /**
-   * Older work shows a saturated loop, which then empties its queue. A watermark passes the queue
-   * several times, and each further poll would add to its age.
-   */
-  private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /** A slice grows with the wait of its first work, so that a saturated loop polls less often. */
+  private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final EventLoop eventLoop;
   private final NodeClock clock;
   private final Consumer<Throwable> onFailure;
-  private final Runnable sliceTask = this::runSlice;
-  private final Runnable cycleTask = this::runCycle;
+  private final Runnable sliceTask = this::runGuardedSlice;
+
   private final Queue<QueuedCallback> queuedCallbacks = new ArrayDeque<>();
   private final Runnable timerTask = this::onTimer;
   private final Queue<Runnable> flushActions = new ArrayDeque<>();
@@ -40,7 +36,7 @@ public final class NodeLoop implements Executor {
   private @Nullable LongSupplier dutyCycle;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos;
-  private boolean isCycleQueued;
+
   private boolean isSliceRequested;
   private long cycleDeadlineNanos;
 
@@ -108,7 +104,7 @@ public final class NodeLoop implements Executor {
   }
 
   private void requestCycle() {
-    cycleDeadlineNanos = Long.MIN_VALUE;
+    cycleDeadlineNanos = Math.min(cycleDeadlineNanos, clock.getMonotonicNanos());
     requestSlice();
   }
 
@@ -116,7 +112,7 @@ public final class NodeLoop implements Executor {
     if (!isSliceRequested) {
       isSliceRequested = true;
       // Netty runs tasks after the I/O events of one poll.
-      eventLoop.execute(() -> runGuarded(sliceTask));
+      eventLoop.execute(sliceTask);
     }
   }
 
@@ -125,37 +121,41 @@ public final class NodeLoop implements Executor {
     requestSlice();
   }
 
+  private void runGuardedSlice() {
+    runGuarded(this::runSlice);
+  }
+
   private void runSlice() {
     runFlushActions();
     if (dutyCycle != null) {
-      runQueuedCallbacks();
+      runDueWork(dutyCycle);
       runFlushActions();
-      scheduleTimer(queuedCallbacks.isEmpty() ? cycleDeadlineNanos : Long.MIN_VALUE);
+      scheduleTimer(getNextDeadlineNanos());
     }
     isSliceRequested = false;
   }
 
-  private void runQueuedCallbacks() {
-    long startNanos = clock.getMonotonicNanos();
-    if (!isCycleQueued && (startNanos >= cycleDeadlineNanos || !queuedCallbacks.isEmpty())) {
-      isCycleQueued = true;
-      queuedCallbacks.add(new QueuedCallback(cycleTask, startNanos));
-    }
-    boolean isSaturated = false;
-    while (!queuedCallbacks.isEmpty()) {
-      long nowNanos = clock.getMonotonicNanos();
-      isSaturated |= nowNanos - queuedCallbacks.element().queuedNanos() > MAX_QUEUE_NANOS;
-      if (!isSaturated && nowNanos - startNanos >= SLICE_NANOS) {
-        return;
+  private void runDueWork(LongSupplier cycle) {
+    long nowNanos = clock.getMonotonicNanos();
+    long endNanos =
+        nowNanos
+            + Math.clamp((nowNanos - getNextDeadlineNanos()) / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+    for (;
+        getNextDeadlineNanos() <= nowNanos && nowNanos < endNanos;
+        nowNanos = clock.getMonotonicNanos()) {
+      QueuedCallback next = queuedCallbacks.peek();
+      if (next != null && next.queuedNanos() <= cycleDeadlineNanos) {
+        runGuarded(queuedCallbacks.remove().callback());
+        cycleDeadlineNanos = Math.min(cycleDeadlineNanos, nowNanos);
+      } else {
+        cycleDeadlineNanos = cycle.getAsLong();
       }
-      cycleDeadlineNanos = Long.MIN_VALUE;
-      runGuarded(queuedCallbacks.remove().callback());
     }
   }
 
-  private void runCycle() {
-    isCycleQueued = false;
-    cycleDeadlineNanos = Objects.requireNonNull(dutyCycle).getAsLong();
+  private long getNextDeadlineNanos() {
+    QueuedCallback next = queuedCallbacks.peek();
+    return next == null ? cycleDeadlineNanos : Math.min(next.queuedNanos(), cycleDeadlineNanos);
   }
 
   private void runFlushActions() {

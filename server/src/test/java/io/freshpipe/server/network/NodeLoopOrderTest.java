@@ -14,6 +14,7 @@ class NodeLoopOrderTest {
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<String> events = new ArrayList<>();
+  private final List<Long> cycleDeadlines = new ArrayList<>();
   private final ManualClock clock = new ManualClock();
   private final NodeLoop loop =
       new NodeLoop(channel.eventLoop(), clock, failure -> events.add(failure.toString()));
@@ -42,7 +43,7 @@ class NodeLoopOrderTest {
     loop.startNode(
         () -> {
           events.add("cycle");
-          return Long.MAX_VALUE;
+          return cycleDeadlines.isEmpty() ? Long.MAX_VALUE : cycleDeadlines.removeFirst();
         });
     runLoop();
     events.clear();
@@ -70,14 +71,26 @@ class NodeLoopOrderTest {
   }
 
   @Test
-  void oneOverdueCallbackEmptiesTheQueue() {
+  void slicesStayBoundedWhileCallbacksAreOverdue() {
     enqueueFrame("first", MILLISECOND);
     clock.nowNanos += 100 * MILLISECOND;
     enqueueFrame("second", MILLISECOND);
 
     runLoop();
 
-    assertThat(events).containsExactly("first", "second", "cycle", "flush", "flush");
+    assertThat(events).containsExactly("first", "flush", "second", "flush", "cycle");
+  }
+
+  @Test
+  void callbackWaitsForTheCycleWorkThatWasDueBeforeIt() {
+    cycleDeadlines.addAll(List.of(clock.nowNanos, clock.nowNanos));
+    loop.runCallback(() -> {});
+    clock.nowNanos++;
+    enqueueFrame("write", 0);
+
+    runLoop();
+
+    assertThat(events).containsExactly("cycle", "cycle", "cycle", "write", "cycle", "flush");
   }
 
   private void enqueueFrame(String name, long durationNanos) {
