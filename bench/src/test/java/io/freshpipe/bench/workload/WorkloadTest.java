@@ -31,6 +31,8 @@ class WorkloadTest {
         Map.of(
             "kestrel.yaml",
             List.of(20, 8, 6),
+            "hot-key.yaml",
+            List.of(6),
             "wide.yaml",
             List.of(100, 60, 40),
             "declared-sources.yaml",

@@ -6,156 +6,212 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshpipe.bench.workload.EventGenerator;
 import io.freshpipe.bench.workload.GeneratedEvent;
+import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.processor.ViewProjection;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.LayeredRows;
+import io.freshpipe.core.rowstore.LiveRows;
+import io.freshpipe.core.rowstore.MergeTuning;
 import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.core.rowstore.RowMemory;
+import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
- * Measures the CPU time that one replica of all 60 partitions of card-only.yaml takes to project,
- * apply, read, merge and seal live events, on one thread. See journal/live-path.md.
+ * Measures the CPU time that one replica of all 60 partitions of a workload takes to project,
+ * apply, read and merge live events, on one thread, in the small batches of a node. Creating the
+ * events between two rounds cools the CPU's caches, as a node's other work does. See
+ * journal/live-rows-cost.md.
  *
- * <p>The argument is an empty directory.
+ * <p>The arguments are an empty directory, and the name of a bundled workload without groups.
  */
-final class LivePathBenchmark {
+final class LivePathBenchmark implements LiveRows.Owner {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int PARTITION_COUNT = 60;
-  private static final int ROUND_EVENT_COUNT = 6000;
-  private static final int ROUNDS_PER_SEAL = 400;
-  private static final int SEAL_COUNT = 6;
+  private static final int HISTORY_ROUND_COUNT = 2000;
+  private static final int ROUNDS_PER_REPORT = 2500;
+  private static final int REPORT_COUNT = 4;
 
-  /** A fifth of the event rate, shared among three replicas. */
-  private static final int EVENTS_PER_READ = 15;
+  // Four times the nominal load of three nodes, whose decisions three replicas share.
+  private static final int ROUND_MILLIS = 8;
+  private static final int ROUND_EVENT_COUNT = 288;
+  private static final int ROUND_DECISION_COUNT = 19;
 
   private final BenchmarkHistory history;
   private final EventGenerator generator;
-  private final ViewProgram program;
-  private final ViewProjection projection;
-  private final List<LayeredRows> rows;
-  private final List<UpdateBatch> updates =
-      Stream.generate(UpdateBatch::new).limit(PARTITION_COUNT).toList();
+  private final RowStoreManager manager;
+  private final List<ViewProgram> programs;
+  private final List<List<Group>> partitions = new ArrayList<>();
   private final long[] offsets = new long[PARTITION_COUNT];
+  private final RecordCursor cursor = new RecordCursor();
   private final ByteWriter answer = new ByteWriter();
-  private long projectNanos;
+  private final long[] readNanos;
   private long applyNanos;
-  private long readNanos;
+  private long recordCount;
 
-  private LivePathBenchmark(Path directory, RowMemory memory) throws IOException {
-    history =
-        new BenchmarkHistory(
-            WorkloadFile.loadBundled("card-only.yaml"), directory, PARTITION_COUNT);
+  private record Group(ViewProjection projection, LayeredRows rows, UpdateBatch updates) {}
+
+  private LivePathBenchmark(Path directory, String workload, RowMemory memory) throws IOException {
+    history = new BenchmarkHistory(WorkloadFile.loadBundled(workload), directory, PARTITION_COUNT);
     generator = new EventGenerator(history.workload, "live");
-    program = ViewProgram.compile(history.catalog.views().getFirst().definition(), history.catalog);
-    projection = new ViewProjection(program);
-    rows =
-        IntStream.range(0, PARTITION_COUNT)
-            .mapToObj(partition -> BaseDirectory.forReplica(history.runtime.files(), partition))
-            .map(bases -> RowBase.createEmpty(bases, program.getDefinition().id(), memory))
-            .map(base -> new LayeredRows(program, base))
+    programs =
+        history.catalog.views().stream()
+            .map(view -> ViewProgram.compile(view.definition(), history.catalog))
             .toList();
+    readNanos = new long[programs.size()];
+    manager =
+        new RowStoreManager(
+            memory,
+            history,
+            history,
+            new SplittableRandom(1),
+            new MergeTuning(1L << 40, 1 << 28, 1 << 28, 1));
+    List<UpdateBatch> updates = programs.stream().map(_ -> new UpdateBatch()).toList();
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      BaseDirectory bases = BaseDirectory.forReplica(history.runtime.files(), partition);
+      List<Group> groups = new ArrayList<>();
+      for (ViewProgram program : programs) {
+        RowBase base = RowBase.createEmpty(bases, program.getDefinition().id(), memory);
+        LayeredRows rows = new LayeredRows(program, base);
+        manager.addStore(rows, 0, this);
+        groups.add(new Group(new ViewProjection(program), rows, updates.get(groups.size())));
+      }
+      partitions.add(groups);
+    }
   }
 
   public static void main(String[] arguments) throws IOException {
     try (RowMemory memory = new RowMemory(16L << 30, Runtime.getRuntime().maxMemory())) {
-      LivePathBenchmark benchmark = new LivePathBenchmark(Path.of(arguments[0]), memory);
-      benchmark.runRounds(
-          round -> END_MILLIS - SPAN_MILLIS + SPAN_MILLIS * round / ROUNDS_PER_SEAL);
-      for (int seal = 0; seal < SEAL_COUNT; seal++) {
-        long startMillis = END_MILLIS + 12L * ROUNDS_PER_SEAL * seal;
-        benchmark.runRounds(round -> startMillis + 12L * round);
+      LivePathBenchmark benchmark =
+          new LivePathBenchmark(Path.of(arguments[0]), arguments[1], memory);
+      for (int round = 0; round < HISTORY_ROUND_COUNT; round++) {
+        benchmark.applyEvents(END_MILLIS - SPAN_MILLIS + SPAN_MILLIS * round / HISTORY_ROUND_COUNT);
+      }
+      benchmark.mergeChains();
+      for (int round = 1; round <= REPORT_COUNT * ROUNDS_PER_REPORT; round++) {
+        long time = END_MILLIS + (long) round * ROUND_MILLIS;
+        benchmark.applyEvents(time);
+        benchmark.readKeys(time);
+        if (round % ROUNDS_PER_REPORT == 0) {
+          benchmark.printReport();
+        }
+      }
+      benchmark.mergeChains();
+    }
+  }
+
+  private void applyEvents(long time) {
+    List<GeneratedEvent> events =
+        Stream.generate(() -> generator.createLiveEvent(time, time - END_MILLIS))
+            .limit(ROUND_EVENT_COUNT)
+            .toList();
+    List<RecordBatch> batches = history.encodeBatches(events, offsets, time, false);
+    applyNanos -= THREADS.getCurrentThreadCpuTime();
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      applyBatch(partition, batches.get(partition), time);
+    }
+    applyNanos += THREADS.getCurrentThreadCpuTime();
+    manager.runHousekeeping();
+    history.runTasks();
+  }
+
+  private void applyBatch(int partition, RecordBatch batch, long time) {
+    List<Group> groups = partitions.get(partition);
+    for (batch.resetCursor(cursor); cursor.next(); recordCount++) {
+      offsets[partition]++;
+      for (Group group : groups) {
+        if (group.projection().isInput(cursor)) {
+          group.projection().projectRecord(cursor, offsets[partition], false, group.updates());
+        }
+      }
+    }
+    for (Group group : groups) {
+      group.rows().applyUpdates(group.updates(), time);
+      group.updates().clear();
+    }
+  }
+
+  private void readKeys(long time) {
+    for (int decision = 0; decision < ROUND_DECISION_COUNT; decision++) {
+      int[] keyIndexes = generator.sampleDecisionKeys(time - END_MILLIS);
+      for (int view = 0; view < programs.size(); view++) {
+        ViewDefinition definition = programs.get(view).getDefinition();
+        KeySpace keys =
+            history.workload.getKeySpaces().stream()
+                .filter(space -> space.getEntity().equals(definition.entity()))
+                .findFirst()
+                .orElseThrow();
+        byte[] key = keys.formatKey(keyIndexes[keys.getId()]).getBytes(UTF_8);
+        int partition = Partitioner.computePartition(definition.entityId(), key, PARTITION_COUNT);
+        LayeredRows rows = partitions.get(partition).get(view).rows();
+        answer.truncate(0);
+        readNanos[view] -= THREADS.getCurrentThreadCpuTime();
+        rows.prepareRow(key, RowStore.NEWEST_OFFSET, () -> {});
+        rows.writeFeatures(key, time, answer);
+        readNanos[view] += THREADS.getCurrentThreadCpuTime();
       }
     }
   }
 
-  private void runRounds(IntFunction<Long> computeTime) throws IOException {
-    projectNanos = 0;
-    applyNanos = 0;
-    readNanos = 0;
-    List<List<RecordBatch>> rounds = new ArrayList<>();
-    List<List<byte[]>> readKeys = new ArrayList<>();
-    for (int round = 0; round < ROUNDS_PER_SEAL; round++) {
-      long time = computeTime.apply(round);
-      List<GeneratedEvent> events =
-          Stream.generate(() -> generator.createLiveEvent(time, 0))
-              .limit(ROUND_EVENT_COUNT)
-              .toList();
-      rounds.add(history.encodeBatches(events, offsets, time, false));
-      IntStream.range(0, PARTITION_COUNT)
-          .forEach(i -> offsets[i] = rounds.getLast().get(i).getLastOffset());
-      readKeys.add(
-          Stream.generate(() -> generator.createLiveEvent(time, 0).values()[0])
-              .limit(ROUND_EVENT_COUNT / EVENTS_PER_READ)
-              .map(key -> String.valueOf(key).getBytes(UTF_8))
-              .toList());
+  private void mergeChains() throws IOException {
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      for (Group group : partitions.get(partition)) {
+        LayeredRows rows = group.rows();
+        rows.replaceBase(SlicedTask.runToCompletion(rows.startMerge(offsets[partition], false)));
+      }
     }
-    for (int round = 0; round < ROUNDS_PER_SEAL; round++) {
-      runRound(
-          rounds.get(round), readKeys.get(round), Math.max(END_MILLIS, computeTime.apply(round)));
-    }
-    long mergeStartNanos = getCpuNanos();
-    for (int i = 0; i < PARTITION_COUNT; i++) {
-      rows.get(i)
-          .replaceBase(SlicedTask.runToCompletion(rows.get(i).startMerge(offsets[i], false)));
-    }
-    long sealStartNanos = getCpuNanos();
-    for (int i = 0; i < PARTITION_COUNT; i++) {
-      int partition = i;
-      List<RecordBatch> batches = rounds.stream().map(round -> round.get(partition)).toList();
-      history.partitions.get(partition).sealBatches(batches, () -> {}, _ -> {});
-      history.runTasks();
-    }
-    long eventCount = (long) ROUNDS_PER_SEAL * ROUND_EVENT_COUNT;
     System.out.printf(
-        "ns an event: project %d, apply %d, read %d, merge %d, seal %d%n",
-        projectNanos / eventCount,
-        applyNanos / eventCount,
-        readNanos / eventCount,
-        (sealStartNanos - mergeStartNanos) / eventCount,
-        (getCpuNanos() - sealStartNanos) / eventCount);
+        "merge: %d ms%n", (THREADS.getCurrentThreadCpuTime() - startNanos) / 1_000_000);
   }
 
-  private void runRound(List<RecordBatch> batches, List<byte[]> readKeys, long time) {
-    long startNanos = getCpuNanos();
-    for (int i = 0; i < PARTITION_COUNT; i++) {
-      updates.get(i).clear();
-      RecordBatch batch = batches.get(i);
-      for (long offset = batch.firstOffset() - 1; offset < batch.getLastOffset(); ) {
-        offset = projection.projectRecords(batch, offset, updates.get(i));
-      }
+  private void printReport() {
+    System.out.printf("ns a record: %d; a read:", applyNanos / recordCount);
+    for (int view = 0; view < programs.size(); view++) {
+      System.out.printf(
+          " %s %d",
+          programs.get(view).getDefinition().name(),
+          readNanos[view] / ROUNDS_PER_REPORT / ROUND_DECISION_COUNT);
     }
-    long projectedNanos = getCpuNanos();
-    for (int i = 0; i < PARTITION_COUNT; i++) {
-      rows.get(i).applyUpdates(updates.get(i), time);
-    }
-    long appliedNanos = getCpuNanos();
-    for (byte[] key : readKeys) {
-      answer.truncate(0);
-      rows.get(
-              Partitioner.computePartition(
-                  program.getDefinition().entityId(), key, PARTITION_COUNT))
-          .writeFeatures(key, time, answer);
-    }
-    projectNanos += projectedNanos - startNanos;
-    applyNanos += appliedNanos - projectedNanos;
-    readNanos += getCpuNanos() - appliedNanos;
+    System.out.println();
+    Arrays.fill(readNanos, 0);
+    applyNanos = 0;
+    recordCount = 0;
   }
 
-  private static long getCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  @Override
+  public long getAppliedOffset() {
+    return 0;
+  }
+
+  @Override
+  public boolean isActive() {
+    return true;
+  }
+
+  @Override
+  public void onBaseWritten(long offset) {}
+
+  @Override
+  public void onRowsLost() {
+    throw new IllegalStateException("the rows were discarded");
   }
 }

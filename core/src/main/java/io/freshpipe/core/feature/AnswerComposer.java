@@ -15,6 +15,7 @@ import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -53,6 +54,9 @@ public final class AnswerComposer implements FieldValues {
   // The selected slots, and those that their expressions name.
   private final BitSet usedSlots = new BitSet();
   private final BitSet incompleteSlots = new BitSet();
+  // Whether a whole answer is the features of one group, as they are.
+  private final boolean isIdentity;
+  private boolean selectsAll;
   private long evaluatedAt;
 
   /** {@code derived} has the compiled derived features of {@code view}, in order. */
@@ -105,6 +109,9 @@ public final class AnswerComposer implements FieldValues {
     Arrays.setAll(values, _ -> new Value());
     encodedStarts = new int[storedCount];
     encodedLengths = new int[storedCount];
+    isIdentity =
+        groupIds.size() == 1
+            && Arrays.equals(answerSlots, IntStream.range(0, storedCount).toArray());
   }
 
   public List<Integer> getGroupIds() {
@@ -116,11 +123,22 @@ public final class AnswerComposer implements FieldValues {
    * ignored.
    */
   public void beginAnswer(ReadArguments arguments) {
+    if (!selectsAll || !arguments.features().isEmpty()) {
+      selectFeatures(arguments.features());
+    }
+    for (int slot = firstRequestSlot; slot < values.length; slot++) {
+      StreamSchema.Field field = definition.request().get(slot - firstRequestSlot);
+      loadRequestField(field, arguments.request().get(field.name()), values[slot]);
+    }
+  }
+
+  private void selectFeatures(Collection<String> names) {
+    selectsAll = names.isEmpty();
     selectedSlots.clear();
-    if (arguments.features().isEmpty()) {
+    if (selectsAll) {
       selectedSlots.or(allSlots);
     }
-    for (String name : arguments.features()) {
+    for (String name : names) {
       Integer slot = slotsByName.get(name);
       if (slot != null) {
         selectedSlots.set(slot);
@@ -128,16 +146,12 @@ public final class AnswerComposer implements FieldValues {
     }
     usedSlots.clear();
     usedSlots.or(selectedSlots);
-    for (int i = derived.size() - 1; i >= 0 && !arguments.features().isEmpty(); i--) {
+    for (int i = derived.size() - 1; i >= 0 && !selectsAll; i--) {
       if (usedSlots.get(encodedStarts.length + i)) {
         for (int inputSlot : derivedInputSlots[i]) {
           usedSlots.set(inputSlot);
         }
       }
-    }
-    for (int i = 0; i < definition.request().size(); i++) {
-      StreamSchema.Field field = definition.request().get(i);
-      loadRequestField(field, arguments.request().get(field.name()), values[firstRequestSlot + i]);
     }
   }
 
@@ -169,6 +183,10 @@ public final class AnswerComposer implements FieldValues {
    * @param maxBytes the size of {@code output} above which it is left incomplete
    */
   public void writeAnswer(ByteWriter groupFeatures, long time, int maxBytes, ByteWriter output) {
+    if (isIdentity && selectsAll) {
+      output.writeRaw(groupFeatures.getArray(), 0, groupFeatures.getSize());
+      return;
+    }
     evaluatedAt = time;
     readGroups(groupFeatures);
     for (int i = 0; i < answerSlots.length && output.getSize() <= maxBytes; i++) {

@@ -169,7 +169,8 @@ final class DistinctCounter extends RowSection {
   }
 
   long countFrom(long fromBucket) {
-    int exactCount = recent.countFrom(fromBucket);
+    int exactCount =
+        saturatedBucket >= fromBucket ? Integer.MAX_VALUE : recent.countFrom(fromBucket);
     return exactCount <= MAX_EXACT_COUNT
         ? exactCount
         : Math.max(MAX_EXACT_COUNT + 1, Objects.requireNonNull(sketch).estimateCount(fromBucket));

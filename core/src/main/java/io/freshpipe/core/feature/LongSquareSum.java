@@ -58,11 +58,18 @@ final class LongSquareSum extends Accumulator implements Accumulator.RunAdder {
 
   @Override
   void mergeBuckets(BucketPage total, BucketPage page, int start, int end, int countColumn) {
-    for (int base = start; base < end; base += page.stride) {
+    long[] cells = page.cells;
+    long smallSum = 0;
+    for (int index = start + column; index < end; index += page.stride) {
+      if ((smallSum | cells[index]) >= 0 && (cells[index + 1] | cells[index + 2]) == 0) {
+        smallSum += cells[index];
+        continue;
+      }
       for (int i = 0; i < WORD_COUNT; i++) {
-        addWord(total.cells, column, i, page.cells[base + column + i]);
+        addWord(total.cells, column, i, cells[index + i]);
       }
     }
+    addWord(total.cells, column, 0, smallSum);
   }
 
   @Override
@@ -117,6 +124,9 @@ final class LongSquareSum extends Accumulator implements Accumulator.RunAdder {
       return (double) (squareSum * count - total.cells[sum.column] * total.cells[sum.column]);
     }
 
+    if ((total.cells[column + 1] | total.cells[column + 2]) == 0 && !sum.exceedsLongRange(total)) {
+      return subtractProducts(squareSum, count, total.cells[sum.column]);
+    }
     ByteBuffer magnitude = ByteBuffer.allocate(WORD_COUNT * Long.BYTES);
     for (int i = WORD_COUNT - 1; i >= 0; i--) {
       magnitude.putLong(total.cells[column + i]);
@@ -126,6 +136,23 @@ final class LongSquareSum extends Accumulator implements Accumulator.RunAdder {
             .multiply(BigInteger.valueOf(count))
             .subtract(sum.toBigInteger(total).pow(2));
     return numerator.doubleValue();
+  }
+
+  /** Returns {@code squareSum * count - valueSum^2}, for an unsigned {@code squareSum}. */
+  private static double subtractProducts(long squareSum, long count, long valueSum) {
+    long low = squareSum * count - valueSum * valueSum;
+    long high =
+        Math.unsignedMultiplyHigh(squareSum, count)
+            - Math.multiplyHigh(valueSum, valueSum)
+            - (Long.compareUnsigned(squareSum * count, valueSum * valueSum) < 0 ? 1 : 0);
+    if (high == 0 && low >= 0) {
+      return (double) low;
+    }
+    // It keeps 63 bits. Any dropped bit sets the lowest one, so the rounding sees no false tie.
+    int shift = BitPacking.computeWidth(high) + 1;
+    long droppedBits = low << (Long.SIZE - shift);
+    long keptBits = high << (Long.SIZE - shift) | low >>> 1 >>> (shift - 1);
+    return Math.scalb((double) (keptBits | (droppedBits == 0 ? 0 : 1)), shift);
   }
 
   private static void addSquare(long[] cells, int index, long value) {

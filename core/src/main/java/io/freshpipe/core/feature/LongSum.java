@@ -37,17 +37,29 @@ final class LongSum extends Accumulator implements Accumulator.RunAdder {
       lowSum += Integer.toUnsignedLong((int) value);
       highSum += value >> Integer.SIZE;
     }
-    addTerm(cells, base + column, lowSum);
-    addTerm(cells, base + column, highSum << Integer.SIZE);
-    cells[base + column + 1] += (highSum - (int) highSum) >> Integer.SIZE;
+    addHalves(cells, base + column, lowSum, highSum);
+  }
+
+  /** Adds {@code lowSum + highSum * 2^32}. */
+  private static void addHalves(long[] cells, int index, long lowSum, long highSum) {
+    addTerm(cells, index, lowSum);
+    addTerm(cells, index, highSum << Integer.SIZE);
+    cells[index + 1] += (highSum - (int) highSum) >> Integer.SIZE;
   }
 
   @Override
   void mergeBuckets(BucketPage total, BucketPage page, int start, int end, int countColumn) {
-    for (int base = start; base < end; base += page.stride) {
-      addTerm(total.cells, column, page.cells[base + column]);
-      total.cells[column + 1] += page.cells[base + column + 1];
+    long[] cells = page.cells;
+    long lowSum = 0;
+    long highSum = 0;
+    long carrySum = 0;
+    for (int index = start + column; index < end; index += page.stride) {
+      lowSum += Integer.toUnsignedLong((int) cells[index]);
+      highSum += cells[index] >> Integer.SIZE;
+      carrySum += cells[index + 1];
     }
+    addHalves(total.cells, column, lowSum, highSum);
+    total.cells[column + 1] += carrySum;
   }
 
   @Override

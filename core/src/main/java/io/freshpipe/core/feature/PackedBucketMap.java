@@ -112,6 +112,12 @@ final class PackedBucketMap {
     int width = array[position];
     long current = blocks[2 * block];
     int index = 0;
+    if (BitPacking.isSingleLoad(array, position + 1, gapCount, width)) {
+      long mask = (1L << width) - 1;
+      for (int bitIndex = 0; index < gapCount && current < key; index++, bitIndex += width) {
+        current += (BitPacking.loadBits(array, position + 1, bitIndex) & mask) + 1;
+      }
+    }
     for (; index < gapCount && current < key; index++) {
       current += BitPacking.readValue(array, position + 1, index, width) + 1;
     }

@@ -1,20 +1,30 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordCursor;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The processor stage: turns events into row updates. Used by one thread at a time. */
 public final class Projector {
 
-  private final ViewProgram program;
-  private final StreamProjector[] streams;
+  private final StreamPlan[] plans;
+  // By the index of the plan. Each is created at its first use.
+  private final @Nullable RecordProjector[] recordProjectors;
+  private final @Nullable StreamProjector[] streamProjectors;
+  private final GroupEvaluator[] groups;
   private long evictionTime = Long.MIN_VALUE;
+  private long failedEventCount;
 
-  Projector(ViewProgram program) {
-    this.program = program;
-    streams = new StreamProjector[program.streams.length];
-    Arrays.setAll(streams, i -> new StreamProjector(program.streams[i], 1));
+  /** It must not refer to the program, whose thread-local variable would then never be freed. */
+  Projector(StreamPlan[] plans) {
+    this.plans = plans;
+    recordProjectors = new RecordProjector[plans.length];
+    streamProjectors = new StreamProjector[plans.length];
+    groups = new GroupEvaluator[plans.length];
+    Arrays.setAll(groups, i -> new GroupEvaluator(plans[i].groupParts));
   }
 
   /**
@@ -41,27 +51,78 @@ public final class Projector {
       long offset,
       boolean backfill,
       UpdateBatch output) {
-    StreamPlan plan = program.findStream(streamId);
-    if (plan != null) {
-      StreamProjector stream = streams[plan.index];
-      stream.projectEvent(event, backfill, evictionTime);
-      if (stream.updates.hasAnyInput(0)) {
-        if (plan.groupParts.isEmpty()) {
-          stream.updates.writeUpdate(0, output.beginUpdate(keyArray, keyStart, keyLength));
-        } else {
-          ByteWriter rowKey = stream.groups.findRowKey(keyArray, keyStart, keyLength, event);
-          if (rowKey != null) {
-            stream.updates.writeUpdate(
-                0, output.beginUpdate(rowKey.getArray(), 0, rowKey.getSize()));
-          }
-        }
-      }
-      stream.releaseStrings();
+    StreamPlan plan = StreamPlan.findPlan(plans, streamId);
+    if (plan == null
+        || (event instanceof RecordCursor record
+            && tryProjectRecord(plan, keyArray, keyStart, keyLength, record, backfill, output))) {
+      return;
     }
+    StreamProjector stream = streamProjectors[plan.index];
+    if (stream == null) {
+      stream = new StreamProjector(plan, 1);
+      streamProjectors[plan.index] = stream;
+    }
+    failedEventCount -= stream.getFailedEventCount();
+    stream.projectEvent(event, backfill, evictionTime);
+    failedEventCount += stream.getFailedEventCount();
+    ByteWriter update =
+        stream.updates.hasAnyInput(0)
+            ? beginUpdate(plan, keyArray, keyStart, keyLength, event, output)
+            : null;
+    if (update != null) {
+      stream.updates.writeUpdate(0, update);
+    }
+    stream.releaseStrings();
+  }
+
+  private boolean tryProjectRecord(
+      StreamPlan plan,
+      byte[] keyArray,
+      int keyStart,
+      int keyLength,
+      RecordCursor record,
+      boolean backfill,
+      UpdateBatch output) {
+    RecordProjector projector = recordProjectors[plan.index];
+    if (projector == null) {
+      if (!RecordProjector.canProject(plan)) {
+        return false;
+      }
+      projector = new RecordProjector(plan);
+      recordProjectors[plan.index] = projector;
+    }
+    boolean isProjected = projector.tryProjectRecord(record, backfill, evictionTime);
+    ByteWriter update =
+        isProjected && projector.hasAnyInput()
+            ? beginUpdate(plan, keyArray, keyStart, keyLength, record, output)
+            : null;
+    if (update != null) {
+      projector.writeUpdate(update);
+    }
+    projector.releaseStrings();
+    return isProjected;
+  }
+
+  /** Returns the writer of the event's update, or null if the event has no group. */
+  private @Nullable ByteWriter beginUpdate(
+      StreamPlan plan,
+      byte[] keyArray,
+      int keyStart,
+      int keyLength,
+      FieldValues event,
+      UpdateBatch output) {
+    if (plan.groupParts.isEmpty()) {
+      return output.beginUpdate(keyArray, keyStart, keyLength);
+    }
+    GroupEvaluator evaluator = groups[plan.index];
+    failedEventCount -= evaluator.getFailedEventCount();
+    ByteWriter rowKey = evaluator.findRowKey(keyArray, keyStart, keyLength, event);
+    failedEventCount += evaluator.getFailedEventCount();
+    return rowKey == null ? null : output.beginUpdate(rowKey.getArray(), 0, rowKey.getSize());
   }
 
   /** Returns the number of events that were left out of a feature because an evaluation failed. */
   public long getFailedEventCount() {
-    return Arrays.stream(streams).mapToLong(StreamProjector::getFailedEventCount).sum();
+    return failedEventCount;
   }
 }

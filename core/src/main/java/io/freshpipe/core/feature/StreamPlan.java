@@ -4,12 +4,15 @@ import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.CompiledExpression.InputUse;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LegacyOrder;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The expressions, inputs and sections that a view has for the events of one stream. Each kind is
@@ -25,6 +28,7 @@ final class StreamPlan {
 
   final int streamId;
   final LegacyOrder legacyOrder;
+  private final List<StreamSchema.Field> fields;
 
   /** The position among the view's streams. */
   final int index;
@@ -40,6 +44,9 @@ final class StreamPlan {
   /** For each operand, the inputs that need its value and not only its presence. */
   final int[][] consumerInputs;
 
+  /** For each operand, the bits of {@link #consumerInputs}, if the inputs fit in a mask. */
+  final long[] consumerMasks;
+
   /** The operands that have such inputs. */
   final int[] storedOperands;
 
@@ -50,7 +57,6 @@ final class StreamPlan {
   final int[][] patternFields;
 
   StreamPlan(
-      int streamId,
       int index,
       List<CompiledExpression> groupParts,
       List<Operand> operands,
@@ -58,9 +64,10 @@ final class StreamPlan {
       BitSet valueInputs,
       BitSet sectionIndexes,
       BitSet extensionSectionIndexes,
-      LegacyOrder legacyOrder) {
-    this.legacyOrder = legacyOrder;
-    this.streamId = streamId;
+      StreamSchema schema) {
+    legacyOrder = Objects.requireNonNull(schema.legacyOrder());
+    streamId = schema.id();
+    fields = schema.fields();
     this.index = index;
     this.operands = operands.toArray(Operand[]::new);
     this.groupParts = groupParts;
@@ -87,13 +94,34 @@ final class StreamPlan {
         consumerInputs,
         valueIndex ->
             valueInputs.stream().filter(i -> inputs.get(i).valueIndex() == valueIndex).toArray());
+    consumerMasks =
+        Arrays.stream(consumerInputs)
+            .mapToLong(indexes -> Arrays.stream(indexes).mapToLong(i -> 1L << i).sum())
+            .toArray();
     storedOperands =
         IntStream.range(0, operands.size()).filter(i -> consumerInputs[i].length > 0).toArray();
+  }
+
+  static @Nullable StreamPlan findPlan(StreamPlan[] plans, int streamId) {
+    for (StreamPlan plan : plans) {
+      if (plan.streamId == streamId) {
+        return plan;
+      }
+    }
+    return null;
   }
 
   /** Returns the heap of one update in a {@link StreamProjector} and its {@link Updates}. */
   long estimateUpdateBytes() {
     return 2L * Long.BYTES + (1L + Long.BYTES) * operands.length + inputs.length;
+  }
+
+  /** Returns whether no expression scans a string or computes one. */
+  boolean hasBoundedCost() {
+    return evaluatedFields.stream()
+            .noneMatch(use -> fields.get(use.index()).type() == FieldType.STRING)
+        && Arrays.stream(operands)
+            .noneMatch(operand -> operand.type() == FieldType.STRING && operand.fieldIndex() < 0);
   }
 
   /** Returns whether an operand is more than a field, so that it can fail or use the event time. */

@@ -247,19 +247,26 @@ final class Updates {
     // Bit 62 of a rank equals its sign bit.
     boolean isExtended = (encodedRank ^ (encodedRank << 1)) < 0;
     ranks[index] = isExtended ? encodedRank ^ EXTENSION_BIT : encodedRank;
-    extensions[index] = isExtended ? UpdateExtension.readFrom(input) : null;
     mayHaveExtensions |= isExtended;
-    int mask = 0;
+    if (mayHaveExtensions) {
+      extensions[index] = isExtended ? UpdateExtension.readFrom(input) : null;
+    }
+    byte[] array = input.getArray();
+    int maskStart = input.skipBytes(Math.ceilDiv(presence.length, Byte.SIZE));
+    long mask = 0;
     for (int i = 0; i < presence.length; i++) {
-      mask = i % Byte.SIZE == 0 ? input.readByte() : mask >>> 1;
-      presence[i][index] = (byte) (mask & 1);
+      int bit = (array[maskStart + (i >>> 3)] >>> (i & (Byte.SIZE - 1))) & 1;
+      presence[i][index] = (byte) bit;
+      mask |= (long) bit << i;
     }
     for (int operand : stream.storedOperands) {
-      if (isValueStored(operand, index)) {
+      if (presence.length <= Long.SIZE
+          ? (stream.consumerMasks[operand] & mask) != 0
+          : isValueStored(operand, index)) {
         FieldType type = stream.operands[operand].type();
         if (type == FieldType.STRING) {
           int length = input.readVarInt();
-          stringArrays[operand] = input.getArray();
+          stringArrays[operand] = array;
           values[operand][index] = packString(input.skipBytes(length), length);
         } else {
           values[operand][index] = ValueCodec.readBits(type, input);

@@ -133,7 +133,6 @@ final class ViewPlanner {
         .map(
             stream ->
                 new StreamPlan(
-                    stream.streamId,
                     stream.index,
                     compiler.compileGroupBy(stream.streamId),
                     stream.operands,
@@ -141,7 +140,7 @@ final class ViewPlanner {
                     stream.valueInputs,
                     stream.sectionIndexes,
                     stream.extensionSectionIndexes,
-                    stream.legacyOrder))
+                    compiler.getStream(stream.streamId)))
         .toArray(StreamPlan[]::new);
   }
 

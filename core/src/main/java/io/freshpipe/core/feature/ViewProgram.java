@@ -36,6 +36,9 @@ public final class ViewProgram {
   /** A sketch or a decayed sum takes about as long to update as this many other features. */
   private static final int SKETCH_COST = 4;
 
+  /** An expression of this length takes about as long to evaluate as a feature does to update. */
+  private static final int SQL_LENGTH_PER_COST = 16;
+
   final StreamPlan[] streams;
   final List<SectionPlan> sections;
   final List<FeaturePlan.TotalPlan> totals;
@@ -47,9 +50,15 @@ public final class ViewProgram {
   final int[] cappedSectionIndexes;
 
   private final ViewDefinition definition;
+  private final long maxRecordCost;
   // Holds as many workspaces as threads have used the program at once.
   // It has no lock, since the event loop must not wait for a descheduled worker.
   private final Deque<RowWorkspace> idleWorkspaces = new ConcurrentLinkedDeque<>();
+
+  @SuppressWarnings("ThreadLocalUsage") // A projector belongs to one program.
+  private final ThreadLocal<Projector> threadProjector =
+      ThreadLocal.withInitial(this::createProjector);
+
   private volatile boolean hasOversizedRow;
 
   ViewProgram(ViewDefinition definition, ViewPlanner planner) {
@@ -60,6 +69,7 @@ public final class ViewProgram {
     features = List.of(planner.features);
     extensions = List.copyOf(planner.extensions);
     resultTypes = List.of(planner.resultTypes);
+    maxRecordCost = computeMaxRecordCost();
     cappedSectionIndexes = new int[sections.size()];
     Arrays.fill(cappedSectionIndexes, FeaturePlan.ExtensionPlan.NO_SECTION);
     for (int i = 0; i < features.size(); i++) {
@@ -172,6 +182,30 @@ public final class ViewProgram {
         .sum();
   }
 
+  /**
+   * Returns the most that a live record can cost, in updates of a plain feature. That is {@link
+   * Long#MAX_VALUE} if the expressions' cost depends on the length of its strings.
+   */
+  public long getMaxRecordCost() {
+    return maxRecordCost;
+  }
+
+  private long computeMaxRecordCost() {
+    if (!Arrays.stream(streams).allMatch(StreamPlan::hasBoundedCost)) {
+      return Long.MAX_VALUE;
+    }
+    long sqlLength =
+        Stream.concat(
+                definition.features().stream()
+                    .flatMap(feature -> Stream.of(feature.where(), feature.value())),
+                definition.groupBy().stream().map(ViewDefinition.GroupPart::expression))
+            .filter(Objects::nonNull)
+            .distinct()
+            .mapToLong(String::length)
+            .sum();
+    return features.size() + sqlLength / SQL_LENGTH_PER_COST;
+  }
+
   /** Returns the heap that a fold needs for each record of one of the stream's blocks. */
   public long estimateUpdateBytes(int streamId) {
     return Objects.requireNonNull(findStream(streamId)).estimateUpdateBytes();
@@ -249,16 +283,20 @@ public final class ViewProgram {
   }
 
   public Projector createProjector() {
-    return new Projector(this);
+    return new Projector(streams);
+  }
+
+  /** Returns the calling thread's projector, which stays in the CPU's cache for all partitions. */
+  public Projector getThreadProjector() {
+    return threadProjector.get();
+  }
+
+  public boolean usesStream(int streamId) {
+    return findStream(streamId) != null;
   }
 
   @Nullable StreamPlan findStream(int streamId) {
-    for (StreamPlan stream : streams) {
-      if (stream.streamId == streamId) {
-        return stream;
-      }
-    }
-    return null;
+    return StreamPlan.findPlan(streams, streamId);
   }
 
   public RowWorkspace acquireWorkspace() {

@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.PrematureFeatures;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.freshness.FreshnessBudget;
@@ -9,6 +8,7 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.core.serving.EventArguments;
 import io.freshpipe.core.serving.ReadHandler;
+import io.freshpipe.core.serving.ReadPlan;
 import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -20,7 +20,6 @@ import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
-import io.freshpipe.protocol.message.ViewFingerprint;
 import io.freshpipe.protocol.message.WireCodec;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -259,8 +258,9 @@ final class ReadQueue implements ReadHandler {
   /** Returns whether the read got a response. */
   private boolean tryAnswer(PendingRead read, long nowNanos) {
     Read request = read.request();
-    ViewEntry view = context.getCatalog().findView(request.view(), request.version());
-    List<RowStore> groups = view == null ? null : findGroups(view);
+    ReadPlan plan = context.getComposers().findReadPlan(request.view(), request.version());
+    ViewEntry view = plan == null ? null : plan.getView();
+    RowStore[] groups = plan == null ? null : plan.findGroups(stages.index());
 
     if ((view == null || view.state() != ViewState.READY) && !isCatalogProven(read, nowNanos)) {
       if (nowNanos < read.deadlineNanos()) {
@@ -272,7 +272,7 @@ final class ReadQueue implements ReadHandler {
           "the node's catalog has no such READY version of view "
               + request.view()
               + ", but may be outdated");
-    } else if (view == null) {
+    } else if (plan == null || view == null) {
       fail(
           read,
           ErrorCode.UNKNOWN_VIEW,
@@ -319,15 +319,14 @@ final class ReadQueue implements ReadHandler {
           ErrorCode.UNAVAILABLE,
           Objects.requireNonNullElse(
               stages.getBlockedReason(), "the replica is still building view " + request.view()));
-    } else if (PrematureFeatures.hasPrematureFeature(
-        view.definition(), context.getCatalog(), context.getClusterClock().getUpperTimeMillis())) {
+    } else if (plan.hasPrematureFeature(context.getClusterClock().getUpperTimeMillis())) {
       fail(
           read,
           ErrorCode.UNAVAILABLE,
           "view %s lacks events until the metadata leader rebuilds it; most wall clocks are or were wrong"
               .formatted(request.view()));
     } else {
-      return tryAnswerFromGroups(read, view.definition(), groups, nowNanos);
+      return tryAnswerFromGroups(read, plan, groups, nowNanos);
     }
     return true;
   }
@@ -339,26 +338,12 @@ final class ReadQueue implements ReadHandler {
         && watermark.computeBoundNanos(nowNanos) <= FreshnessBudget.NANOS;
   }
 
-  /** Returns the rows of the view's groups by ascending id, or null if any is not attached. */
-  private @Nullable List<RowStore> findGroups(ViewEntry view) {
-    AnswerComposer composer = context.getComposers().findComposer(view.definition().id());
-    List<RowStore> groups = new ArrayList<>();
-    for (int groupId : composer == null ? view.listGroupIds() : composer.getGroupIds()) {
-      RowStore rows = stages.index().findRows(groupId);
-      if (rows == null) {
-        return null;
-      }
-      groups.add(rows);
-    }
-    return groups;
-  }
-
   private Watermark getWatermark(RowStore rows) {
     return stages.getGroupWatermark(rows.getProgram().getDefinition().id());
   }
 
   private boolean tryAnswerFromGroups(
-      PendingRead read, ViewDefinition view, List<RowStore> groups, long nowNanos) {
+      PendingRead read, ReadPlan plan, RowStore[] groups, long nowNanos) {
     String blockedReason =
         stages.hasRecordedStart()
             ? context.getLocalHistory().findReadBlockedReason()
@@ -369,29 +354,26 @@ final class ReadQueue implements ReadHandler {
     }
     Watermark position = read.position();
     if (position != null) {
-      return tryAnswerAtPosition(read, view, groups, position, nowNanos);
+      return tryAnswerAtPosition(read, plan, groups, position, nowNanos);
     }
-    Watermark watermark = getWatermark(groups.getFirst());
+    Watermark watermark = getWatermark(groups[0]);
     boolean hasOneOffset = true;
     for (RowStore rows : groups) {
       hasOneOffset &= getWatermark(rows).offset() == watermark.offset();
     }
     if (hasOneOffset && read.isSatisfiedBy(watermark)) {
-      return tryAnswerFromRows(read, view, groups, watermark, nowNanos);
+      return tryAnswerFromRows(read, plan, groups, watermark, nowNanos);
     }
     if (nowNanos < read.deadlineNanos()) {
       return false;
     }
-    fail(read, ErrorCode.BEHIND, describeLag(read, view, nowNanos));
+    fail(read, ErrorCode.BEHIND, describeLag(read, plan.getView().definition(), nowNanos));
     return true;
   }
 
   private boolean tryAnswerAtPosition(
-      PendingRead read,
-      ViewDefinition view,
-      List<RowStore> groups,
-      Watermark position,
-      long nowNanos) {
+      PendingRead read, ReadPlan plan, RowStore[] groups, Watermark position, long nowNanos) {
+    ViewDefinition view = plan.getView().definition();
     boolean isReached = true;
     for (RowStore rows : groups) {
       if (position.offset() < rows.getMinOffset()
@@ -408,7 +390,7 @@ final class ReadQueue implements ReadHandler {
       isReached &= getWatermark(rows).offset() >= position.offset();
     }
     if (isReached) {
-      return tryAnswerFromRows(read, view, groups, position, nowNanos);
+      return tryAnswerFromRows(read, plan, groups, position, nowNanos);
     }
     boolean isOverdue = nowNanos >= read.deadlineNanos();
     if (isOverdue) {
@@ -437,23 +419,20 @@ final class ReadQueue implements ReadHandler {
   }
 
   private boolean tryAnswerFromRows(
-      PendingRead read,
-      ViewDefinition view,
-      List<RowStore> groups,
-      Watermark watermark,
-      long nowNanos) {
+      PendingRead read, ReadPlan plan, RowStore[] groups, Watermark watermark, long nowNanos) {
+    ViewDefinition view = plan.getView().definition();
     ReadArguments arguments;
     try {
       arguments =
           EventArguments.completeArguments(
-              read.request(), view, groups.getFirst().getProgram(), context.getCatalog());
+              read.request(), view, groups[0].getProgram(), context.getCatalog());
     } catch (EventArguments.ArgumentException e) {
       fail(read, e.code, String.valueOf(e.getMessage()));
       return true;
     }
     Runnable listener = read.position() == null ? new RowListener(this, read) : positionListener;
     byte[] key = RowKeys.encode(read.request().key(), arguments.group());
-    AnswerComposer composer = context.getComposers().findComposer(view.id());
+    AnswerComposer composer = plan.findComposer();
     boolean isPrepared = true;
     long evaluatedAt =
         read.position() != null
@@ -499,15 +478,13 @@ final class ReadQueue implements ReadHandler {
     long startNanos = context.getNowNanos();
     ByteWriter groupFeatures = context.takeScratchBuffer();
     composer.beginAnswer(arguments);
-    for (int i = 0; i < groups.size(); i++) {
-      if (!groups
-          .get(i)
-          .writeFeatures(
-              key,
-              watermark.offset(),
-              evaluatedAt,
-              composer.getUsedFeatures(i).and(_ -> groupFeatures.getSize() <= maxBytes),
-              groupFeatures)) {
+    for (int i = 0; i < groups.length; i++) {
+      if (!groups[i].writeFeatures(
+          key,
+          watermark.offset(),
+          evaluatedAt,
+          composer.getUsedFeatures(i).and(_ -> groupFeatures.getSize() <= maxBytes),
+          groupFeatures)) {
         fail(
             read,
             ErrorCode.ROW_TOO_LARGE,
@@ -540,7 +517,7 @@ final class ReadQueue implements ReadHandler {
           read,
           createAnswer(
               read,
-              view,
+              plan,
               read.request().arguments().group().isEmpty() ? arguments.group() : List.of(),
               watermark,
               evaluatedAt,
@@ -573,12 +550,13 @@ final class ReadQueue implements ReadHandler {
 
   private Response createAnswer(
       PendingRead read,
-      ViewDefinition view,
+      ReadPlan plan,
       List<Object> eventGroup,
       Watermark watermark,
       long evaluatedAt,
       ByteWriter features,
       long nowNanos) {
+    ViewDefinition view = plan.getView().definition();
 
     SourceWatermarks.OldestSource oldestSource = findOldestSource(view, watermark.proofNanos());
 
@@ -606,7 +584,7 @@ final class ReadQueue implements ReadHandler {
         findSlowestStage(nowNanos),
         oldestSource != null && isSourceLimiting ? oldestSource.name() : null,
         features.toByteArray(),
-        ViewFingerprint.computeHash(view, context.getCatalog(), context.getPartitionCount()),
+        plan.getFingerprint(context.getPartitionCount()),
         read.clockCheck().createClockBaselines(coveredNanos),
         context.getLocalHistory().getId(),
         eventGroup);

@@ -1,6 +1,7 @@
 package io.freshpipe.core.processor;
 
 import io.freshpipe.core.feature.UpdateBatch;
+import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
@@ -18,11 +19,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The feature groups on one replica's live path. The {@link Processor} projects the active ones.
- * Any other is deferred: it follows the index at its own watermark, in steps as small as one
- * record, so that its cost delays no active group. An active group is deferred too until it has
- * caught up, while its updates are too large for a batch, and while a worker evaluates a costly
- * record. See journal/feature-groups.md.
+ * The feature groups on one replica's live path. The {@link Processor} projects the active ones,
+ * and inactive ones up to a small, bounded cost. Any other is deferred: it follows the index at its
+ * own watermark, in steps as small as one record, so that its cost delays no active group. An
+ * active group is deferred too until it has caught up, while its updates are too large for a batch,
+ * and while a worker evaluates a costly record. See journal/feature-groups.md.
  */
 public final class LiveGroups {
   /** Leaves the other half of the budget for the index's own age. */
@@ -30,6 +31,12 @@ public final class LiveGroups {
 
   /** One record cannot be interrupted, and evaluating this much can take tens of milliseconds. */
   public static final long MAX_EVALUATED_BYTES = 4 << 20;
+
+  /**
+   * The sum of {@link ViewProgram#getMaxRecordCost} over the inactive groups that the processor
+   * takes. Deferring them would cost more than projecting them does.
+   */
+  private static final long MAX_INACTIVE_COST = 128;
 
   private final PartitionLog log;
   private final Processor processor;
@@ -42,12 +49,15 @@ public final class LiveGroups {
   private final List<Group> deferredGroups = new ArrayList<>();
   private final List<ViewProjection> failedProjections = new ArrayList<>();
   private boolean hasDeactivation;
+  private long inactiveCost;
 
   private final class Group {
     final ViewProjection projection;
     final BooleanSupplier isActive;
     final Runnable onStalled;
     boolean isDeferred;
+    // Its part of inactiveCost, or 0.
+    long reservedCost;
     // While deferred: the last entry that is applied whole. The offset may be in the next one.
     IndexedWatermark mark;
     // The index's mark at targetNanos. Its proof applies only on arrival.
@@ -114,6 +124,7 @@ public final class LiveGroups {
     Group group = new Group(projection, isActive, onStalled, mark);
     group.deferFrom(mark, nowNanos);
     groups.put(projection.getViewId(), group);
+    reserveCostIfInactive(group);
     projection.setFailureListener(() -> failedProjections.add(projection));
     updateGroup(group, nowNanos);
   }
@@ -123,6 +134,7 @@ public final class LiveGroups {
     if (group != null) {
       deferredGroups.remove(group);
       group.projection.cancelWorker();
+      releaseCost(group);
     }
     failedProjections.removeIf(projection -> projection.getViewId() == groupId);
     processor.detachView(groupId);
@@ -130,7 +142,7 @@ public final class LiveGroups {
 
   /** Returns the watermark of an attached group's rows. */
   public Watermark getWatermark(int groupId) {
-    Group group = findGroup(groupId);
+    Group group = deferredGroups.isEmpty() ? null : findGroup(groupId);
     return (group != null && isBehindIndex(group) ? group.mark : index.getMark()).watermark();
   }
 
@@ -169,6 +181,14 @@ public final class LiveGroups {
 
   /** Defers or resumes each group as it now requires, and returns whether any has work. */
   public boolean updateGroups(long nowNanos) {
+    if (hasDeactivation) {
+      groups.values().stream()
+          .filter(group -> group.isActive.getAsBoolean())
+          .forEach(this::releaseCost);
+      groups.values().forEach(this::reserveCostIfInactive);
+    } else if (deferredGroups.isEmpty()) {
+      return false;
+    }
     boolean hasWork = false;
     for (Group group : List.copyOf(hasDeactivation ? groups.values() : deferredGroups)) {
       updateGroup(group, nowNanos);
@@ -249,14 +269,14 @@ public final class LiveGroups {
   }
 
   private void updateGroup(Group group, long nowNanos) {
-    boolean isActive = group.isActive.getAsBoolean();
+    boolean isProcessed = group.isActive.getAsBoolean() || group.reservedCost > 0;
     if (!group.isDeferred) {
-      if (!isActive) {
+      if (!isProcessed) {
         // The index applies the batches that are queued up to the processor's mark.
         processor.detachView(group.projection.getViewId());
         group.deferFrom(processor.getMark(), nowNanos);
       }
-    } else if (isActive && group.mark.index() == processor.getMark().index()) {
+    } else if (isProcessed && group.mark.index() == processor.getMark().index()) {
       group.isDeferred = false;
       deferredGroups.remove(group);
       processor.attachView(group.projection);
@@ -267,6 +287,21 @@ public final class LiveGroups {
       group.target = index.getMark();
       group.targetNanos = nowNanos;
     }
+  }
+
+  private void reserveCostIfInactive(Group group) {
+    long cost = group.projection.getProgram().getMaxRecordCost();
+    if (group.reservedCost == 0
+        && !group.isActive.getAsBoolean()
+        && cost <= MAX_INACTIVE_COST - inactiveCost) {
+      group.reservedCost = cost;
+      inactiveCost += cost;
+    }
+  }
+
+  private void releaseCost(Group group) {
+    inactiveCost -= group.reservedCost;
+    group.reservedCost = 0;
   }
 
   private boolean hasWork(Group group) {

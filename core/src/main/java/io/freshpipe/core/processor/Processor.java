@@ -33,7 +33,7 @@ public final class Processor {
   private final UpdateBatchPool pool;
   private final List<ViewProjection> projections = new ArrayList<>();
   private final StageGate<IndexedWatermark> gate = new StageGate<>();
-  private final RecordCursor cursor = new RecordCursor();
+
   // Indexes into projections, for the current batch.
   private final BitSet overflowedIndexes = new BitSet();
   private IndexedWatermark mark;
@@ -134,6 +134,7 @@ public final class Processor {
   private boolean projectBatch(
       RecordBatch batch, @Nullable UpdateBatch[] updates, long[] failureCounts) {
     boolean isFull = false;
+    RecordCursor cursor = pool.getCursor();
     batch.resetCursor(cursor);
     for (long offset = batch.firstOffset(); cursor.next(); offset++) {
       long evaluatedBytes = 0;

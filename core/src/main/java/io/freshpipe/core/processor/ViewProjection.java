@@ -6,8 +6,6 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +15,15 @@ public final class ViewProjection {
   private static final long MIN_WORKER_EVALUATED_BYTES = 512 << 10;
 
   private final ViewProgram program;
-  private final Projector projector;
+  private final int viewId;
   private final int entityId;
-  private final BitSet streamIds = new BitSet();
+
   private final RecordCursor cursor = new RecordCursor();
   // The offset of the record at the cursor.
   private long cursorOffset;
   private long inputCount;
-  private long addedFailureCount;
+  private long failedEventCount;
+  private long evictionTime = Long.MIN_VALUE;
   private @Nullable Runnable failureListener;
   private @Nullable WorkerTask workerTask;
   // Set only while the listener of the task runs.
@@ -52,18 +51,21 @@ public final class ViewProjection {
 
   public ViewProjection(ViewProgram program) {
     this.program = program;
-    projector = program.createProjector();
+    viewId = program.getDefinition().id();
     entityId = program.getDefinition().entityId();
-    Arrays.stream(program.getStreamIds()).forEach(streamIds::set);
+  }
+
+  ViewProgram getProgram() {
+    return program;
   }
 
   public int getViewId() {
-    return program.getDefinition().id();
+    return viewId;
   }
 
   /** Returns {@link Projector#getFailedEventCount}, with the events of folded history. */
   public long getFailedEventCount() {
-    return addedFailureCount + projector.getFailedEventCount();
+    return failedEventCount;
   }
 
   /** Runs {@code listener} once, as soon as {@link #getFailedEventCount} is above 0. */
@@ -73,27 +75,31 @@ public final class ViewProjection {
   }
 
   private void reportFirstFailure() {
-    if (failureListener != null && getFailedEventCount() > 0) {
+    if (failedEventCount > 0 && failureListener != null) {
       failureListener.run();
       failureListener = null;
     }
   }
 
   public void addFailedEvents(long eventCount) {
-    addedFailureCount += eventCount;
+    failedEventCount += eventCount;
   }
 
-  public Projector getProjector() {
-    return projector;
+  /** See {@link Projector#setEvictionTime}. */
+  public void setEvictionTime(long evictionTime) {
+    this.evictionTime = evictionTime;
   }
 
   /** Returns whether the record at the cursor is an input of the view. */
   public boolean isInput(RecordCursor record) {
-    return record.getEntityId() == entityId && streamIds.get(record.getStreamId());
+    return record.getEntityId() == entityId && program.usesStream(record.getStreamId());
   }
 
   public void projectRecord(
       RecordCursor record, long offset, boolean backfill, UpdateBatch output) {
+    Projector projector = program.getThreadProjector();
+    projector.setEvictionTime(evictionTime);
+    long previousCount = projector.getFailedEventCount();
     projector.projectEvent(
         record.getStreamId(),
         record.getArray(),
@@ -103,6 +109,7 @@ public final class ViewProjection {
         offset,
         backfill,
         output);
+    failedEventCount += projector.getFailedEventCount() - previousCount;
     output.endRecord(offset);
     reportFirstFailure();
   }

@@ -36,7 +36,10 @@ final class BlockCursor {
   /** Moves to the row of {@code key}, or to an empty row if there is none. */
   void seekRow(byte[] key) {
     while (nextRow()) {
-      if (compareKey(key, key.length) == 0) {
+      // Neighbors share their first bytes, and rarely their last.
+      if (keyLength == key.length
+          && (keyLength == 0 || array[keyStart + keyLength - 1] == key[keyLength - 1])
+          && compareKey(key, keyLength) == 0) {
         return;
       }
     }

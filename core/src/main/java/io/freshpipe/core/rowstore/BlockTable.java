@@ -2,7 +2,6 @@ package io.freshpipe.core.rowstore;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import java.util.Arrays;
 
 /**
  * The lowest possible key, the position and the checksum of consecutive blocks of a file. It is in
@@ -17,11 +16,17 @@ final class BlockTable implements AutoCloseable {
   private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
   private static final long ENTRY_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
 
+  private static final int PREFETCHED_STEP_COUNT = 3;
+
   private final PagedBuffer keys;
   private final PagedBuffer entries;
   private final RowMemory memory;
   private final long startPosition;
   private int blockCount;
+
+  // Keeps the compiler from removing the loads of prefetchKeys. Nothing reads it.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
 
   BlockTable(RowMemory memory, long startPosition) {
     this.memory = memory;
@@ -92,8 +97,9 @@ final class BlockTable implements AutoCloseable {
     return block == 0 ? startPosition : getEntryField(block - 1, BLOCK_END_OFFSET);
   }
 
+  /** Returns the length of a block, or 0 for {@link #NO_BLOCK}. */
   int getLength(int block) {
-    return (int) (getPosition(block + 1) - getPosition(block));
+    return block == NO_BLOCK ? 0 : (int) (getPosition(block + 1) - getPosition(block));
   }
 
   int getChecksum(int block) {
@@ -108,13 +114,15 @@ final class BlockTable implements AutoCloseable {
   int findBlock(byte[] key) {
     int low = 0;
     int high = blockCount;
-    // One byte beyond the length of `key` decides any comparison.
-    byte[] prefix = new byte[key.length + 1];
-    while (low < high) {
+    for (int step = 0; low < high; step++) {
+      if (step % PREFETCHED_STEP_COUNT == 0 && high - low > 2) {
+        prefetchKeys(low, high);
+      }
       int middle = (low + high) >>> 1;
-      int length = Math.min(getKeyLength(middle), prefix.length);
-      keys.readBytes(getKeyStart(middle), prefix, 0, length);
-      if (Arrays.compareUnsigned(prefix, 0, length, key, 0, key.length) <= 0) {
+      long keyStart = getKeyStart(middle);
+      int keyLength = (int) (getKeyStart(middle + 1) - keyStart);
+      int order = keys.compareBytes(keyStart, key, 0, Math.min(keyLength, key.length));
+      if (order < 0 || (order == 0 && keyLength <= key.length)) {
         low = middle + 1;
       } else {
         high = middle;
@@ -123,10 +131,20 @@ final class BlockTable implements AutoCloseable {
     return low - 1;
   }
 
-  /** Returns the length of the block of {@link #findBlock}, or 0. */
-  int findBlockLength(byte[] key) {
-    int block = findBlock(key);
-    return block == NO_BLOCK ? 0 : getLength(block);
+  /**
+   * Loads the entries and keys that the next steps of a search may need, so their misses overlap.
+   */
+  private void prefetchKeys(int low, int high) {
+    int pivotCount = 1 << PREFETCHED_STEP_COUNT;
+    long checksum = 0;
+    for (long i = 1; i < pivotCount; i++) {
+      checksum += entries.getInt((low + (high - low) * i / pivotCount) * ENTRY_BYTES);
+    }
+    for (long i = 1; i < pivotCount; i++) {
+      checksum +=
+          keys.getInt(getKeyStart((int) (low + (high - low) * i / pivotCount)) & -Integer.BYTES);
+    }
+    prefetchChecksum = checksum;
   }
 
   private long getKeyStart(int block) {

@@ -54,6 +54,10 @@ final class CachedRows implements AutoCloseable {
     return table.findRow(hash, array, keyStart, keyLength);
   }
 
+  long prefetchSlot(int hash) {
+    return table.prefetchSlot(hash);
+  }
+
   RowState openRow(int location, long evictionTime, RowWorkspace workspace) {
     int stateLength = table.getStateLength(location);
     if (HeapRows.isHeapRowId(stateLength)) {

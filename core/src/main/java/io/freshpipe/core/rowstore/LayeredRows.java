@@ -37,18 +37,18 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   /** A cached row takes its updates whenever its chain passes a multiple of this size. */
   private static final int MAX_CACHED_ROW_LAG_BYTES = 2 << 10;
 
-  /** A live batch has about two updates, which alone cannot overlap their cache misses. */
-  private static final int MAX_BUFFER_BYTES = 2 << 10;
-
   private final ViewProgram program;
   private final RowMemory memory;
   private final RowCache cache;
   private final UpdateJournal journal;
-  // The newest updates, which enter the chains before any use of those.
-  private final UpdateBatch buffer = new UpdateBatch();
-  private final int[] keyHashes = new int[32];
+
   // Busy keys that have no cached row.
   private final Set<ByteBuffer> busyKeys = new LinkedHashSet<>();
+  // Holds the newest updates, which enter the chains before any use of those. Null if there is
+  // none.
+  private @Nullable UpdateBuffer buffer;
+  private int bufferedBytes;
+  private int bufferedRecordCount;
   private RowBase base;
   private @Nullable Frozen frozen;
   private UpdateChains chains;
@@ -56,6 +56,10 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   private long maxRefreshOffset = NEWEST_OFFSET;
   private long foldedCount;
   private boolean isJournalStarted;
+
+  // Keeps the compiler from removing the loads whose cache misses should overlap.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
 
   /** Chains that no longer grow, and the base that they lead to. */
   private record Frozen(UpdateChains chains, long offset, long foldedCount) {}
@@ -112,7 +116,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   /** Returns the memory of the updates that are not in the base. */
   public long getChainBytes() {
-    return buffer.getByteCount()
+    return bufferedBytes
         + chains.getMemoryBytes()
         + (frozen == null ? 0 : frozen.chains().getMemoryBytes());
   }
@@ -121,14 +125,12 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   public void applyUpdates(UpdateBatch batch, long newEvictionTime) {
     raiseEvictionTime(newEvictionTime);
     foldedCount += batch.getUpdateCount();
-    if (buffer.getByteCount() + batch.getByteCount() > MAX_BUFFER_BYTES) {
-      flushBuffer();
+    bufferedBytes += batch.getByteCount();
+    bufferedRecordCount += batch.getRecordCount();
+    if (buffer == null) {
+      buffer = new UpdateBuffer();
     }
-    if (batch.getByteCount() > MAX_BUFFER_BYTES) {
-      appendToChains(batch);
-    } else {
-      buffer.addBatch(batch);
-    }
+    buffer.addBatch(this, batch);
   }
 
   /** Returns a sink that appends to the chains. */
@@ -180,7 +182,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   /** Returns to the base's offset. */
   public void discardUpdates() {
-    buffer.clear();
+    flushBuffer();
     if (frozen != null) {
       frozen.chains().release();
       frozen = null;
@@ -203,9 +205,14 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     return cache;
   }
 
-  /** Makes the offsets from {@code offset} on readable. The rows must be at that offset. */
-  void startJournal(long offset) {
+  /**
+   * Makes the offsets from {@code offset} on readable. The rows must be at that offset.
+   *
+   * @param sharedBuffer that of the only thread that uses the rows from now on
+   */
+  void startServing(long offset, UpdateBuffer sharedBuffer) {
     flushBuffer();
+    buffer = sharedBuffer;
     journal.resetTo(offset);
     isJournalStarted = true;
   }
@@ -215,7 +222,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   }
 
   boolean hasRecentUpdates() {
-    return buffer.getRecordCount() > 0 || !journal.isEmpty();
+    return bufferedRecordCount > 0 || !journal.isEmpty();
   }
 
   /** Keeps updates from advancing a cached row beyond {@code offset}. Reads still do. */
@@ -233,14 +240,16 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   /** Returns whether {@link #openRow} needs no I/O and little time, and loads nothing. */
   @Override
   public boolean prepareRow(byte[] key, long offset, Runnable onLoaded) {
-    flushBuffer();
     int hash = RowTable.hashKey(key, 0, key.length);
+    prefetchChecksum = chains.prefetchSlot(hash) + cache.prefetchSlots(hash);
+    flushKey(hash);
     List<Prefix> prefixes = listPrefixes(hash, key, offset);
     if (cache.hasRowWithin(hash, key, prefixes)) {
       return true;
     }
     BlockTable leaves = base.getLeaves();
-    long blockBytes = leaves == null ? base.getSizeBytes() : leaves.findBlockLength(key);
+    long blockBytes =
+        leaves == null ? base.getSizeBytes() : leaves.getLength(base.findBlock(hash, key));
     return (blockBytes == 0 || base.isResident())
         && blockBytes <= MAX_INLINE_ROW_BYTES
         && countBytes(prefixes) <= MAX_INLINE_CHAIN_BYTES;
@@ -248,8 +257,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   @Override
   public RowState openRow(byte[] key, long offset, RowWorkspace workspace) {
-    flushBuffer();
     int hash = RowTable.hashKey(key, 0, key.length);
+    flushKey(hash);
     List<Prefix> prefixes = listPrefixes(hash, key, offset);
     RowState row = cache.findRow(hash, key, prefixes, evictionTime, workspace);
     if (row != null) {
@@ -258,19 +267,21 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     BlockCursor cursor = new BlockCursor();
     // Without its leaves, only an empty base passes prepareRow.
     BlockTable leaves = base.getSizeBytes() == 0 ? null : Objects.requireNonNull(base.getLeaves());
-    int block = leaves == null ? BlockTable.NO_BLOCK : leaves.findBlock(key);
-    if (leaves != null && block != BlockTable.NO_BLOCK) {
-      int length = leaves.getLength(block);
-      cursor.reset(workspace.getBuffer(length), length);
+    int block = leaves == null ? BlockTable.NO_BLOCK : base.findBlock(hash, key);
+    int blockLength = leaves == null ? 0 : leaves.getLength(block);
+    cursor.reset(
+        workspace.getBuffer(Math.toIntExact(blockLength + countBytes(prefixes))), blockLength);
+    if (leaves != null && blockLength > 0) {
       base.copyBlocks(leaves, block, block + 1, cursor.array);
       cursor.seekRow(key);
     }
+    // The chains replace the block's later rows, so that all updates are folded together.
+    for (Prefix prefix : prefixes) {
+      prefix.getRange(0).copyTo(cursor.array, cursor.dataStart + cursor.dataLength);
+      cursor.dataLength += prefix.endByte();
+    }
     row = cursor.decodeRow(workspace, evictionTime, memory);
     int updateBytes = cursor.dataLength - cursor.stateLength;
-    for (Prefix prefix : prefixes) {
-      prefix.getRange(0).foldInto(row, workspace);
-      updateBytes += prefix.endByte();
-    }
 
     // A short encoding can hold many equal buckets, so only the decoded size shows a large row.
     row.decodeAllSections();
@@ -399,30 +410,31 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   }
 
   private void flushBuffer() {
-    if (!buffer.isEmpty()) {
-      appendToChains(buffer);
-      buffer.clear();
+    if (buffer != null && bufferedBytes > 0) {
+      buffer.flush();
     }
   }
 
-  private void appendToChains(UpdateBatch batch) {
-    int record = 0;
-    for (int firstRun = 0; firstRun < batch.getRunCount(); firstRun += keyHashes.length) {
-      int runCount = Math.min(keyHashes.length, batch.getRunCount() - firstRun);
-      for (int i = 0; i < runCount; i++) {
-        int run = firstRun + i;
-        keyHashes[i] =
-            RowTable.hashKey(batch.getArray(), batch.getKeyStart(run), batch.getKeyLength(run));
-      }
-      chains.prefetchKeys(keyHashes, runCount);
-      for (int i = 0; i < runCount; i++) {
-        record = appendRun(keyHashes[i], batch, firstRun + i, record);
-      }
+  /**
+   * It also flushes for the key's updates in other rows. So only the first group of a read can
+   * flush, and no later one changes what an earlier one has prepared.
+   */
+  private void flushKey(int hash) {
+    if (buffer != null) {
+      buffer.flushKey(hash);
     }
+  }
+
+  UpdateChains getNewestChains() {
+    return chains;
+  }
+
+  long prefetchJournal() {
+    return journal.prefetchEnd();
   }
 
   /** Appends a run that starts with the record {@code firstRecord}, and returns the next record. */
-  private int appendRun(int hash, UpdateBatch batch, int run, int firstRecord) {
+  int appendRun(int hash, UpdateBatch batch, int run, int firstRecord) {
     byte[] array = batch.getArray();
     int keyStart = batch.getKeyStart(run);
     int keyLength = batch.getKeyLength(run);
@@ -430,13 +442,18 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     int length = batch.getUpdatesLength(run);
     int keyNode = chains.openKeyNode(hash, array, keyStart, keyLength);
     int record = firstRecord;
-    for (int runBytes = 0;
-        isJournalStarted && runBytes < length && record < batch.getRecordCount();
-        record++) {
-      journal.addUpdate(
-          batch.getRecordOffset(record), keyNode, chains.getChainBytes(keyNode) + runBytes);
-      runBytes = batch.getRecordEnd(record) - start;
+    for (int recordStart = start;
+        record < batch.getRecordCount() && batch.getRecordEnd(record) <= start + length;
+        recordStart = batch.getRecordEnd(record++)) {
+      if (isJournalStarted) {
+        journal.addUpdate(
+            batch.getRecordOffset(record),
+            keyNode,
+            chains.getChainBytes(keyNode) + recordStart - start);
+      }
     }
+    bufferedBytes -= keyLength + length;
+    bufferedRecordCount -= record - firstRecord;
     appendUpdates(keyNode, hash, array, keyStart, keyLength, array, start, length);
     return record;
   }

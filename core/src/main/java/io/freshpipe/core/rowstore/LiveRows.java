@@ -6,8 +6,10 @@ import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,9 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private boolean hasDelayedRead;
   private double recentReadCount;
   private long sampledChainBytes;
+  private long lastEvaluatedAt;
+  // The last read, if it had the time of the one before, and no update has followed it.
+  private @Nullable RepeatedRead lastRead;
 
   /** A base that is written, and replaces the current one at {@code dueNanos}. */
   private record MergeResult(
@@ -88,7 +93,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
     programId = getBase().getSummary().programId();
     loader = new RowLoader(rows, manager, failure -> handleFailure("reading a row", failure));
     pastRows = new PastRows(rows, loader, manager);
-    rows.startJournal(offset);
+    rows.startServing(offset, manager.getUpdateBuffer());
     if (!getBase().isResident()) {
       imageDeadlineNanos = manager.getNowNanos() + IMAGE_TIMEOUT_NANOS;
     }
@@ -103,6 +108,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   @Override
   public void applyUpdates(UpdateBatch batch, long evictionTime) {
+    lastRead = null;
     rows.setMaxRefreshOffset(owner.getMinReadOffset());
     rows.applyUpdates(batch, evictionTime);
   }
@@ -137,6 +143,29 @@ public final class LiveRows implements RowStore, AutoCloseable {
     return pastRows.hasRow(key, offset) && !rows.prepareRow(key, offset, () -> {})
         ? pastRows.openRow(key, offset, workspace)
         : rows.openRow(key, offset, workspace);
+  }
+
+  /** A repeated read may also get the values of unused features. */
+  @Override
+  public boolean writeFeatures(
+      byte[] key, long offset, long evaluatedAt, IntPredicate isFeatureUsed, ByteWriter output) {
+    ByteWriter features = null;
+    if (evaluatedAt != lastEvaluatedAt) {
+      lastEvaluatedAt = evaluatedAt;
+      lastRead = null;
+    } else if (lastRead == null || !lastRead.matchesRead(key, offset)) {
+      lastRead = new RepeatedRead(key, offset);
+    } else {
+      features =
+          lastRead.findFeatures(
+              (isUsed, copy) ->
+                  RowStore.super.writeFeatures(key, offset, evaluatedAt, isUsed, copy));
+    }
+    if (features == null) {
+      return RowStore.super.writeFeatures(key, offset, evaluatedAt, isFeatureUsed, output);
+    }
+    output.writeRaw(features.getArray(), 0, features.getSize());
+    return true;
   }
 
   public RowBase getBase() {

@@ -114,7 +114,7 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
 
   private void setBlocks(BlockTable found) {
     blocks = found;
-    inputBytes += found.findBlockLength(key);
+    inputBytes += found.getLength(found.findBlock(key));
   }
 
   private RowState openRow(DetachedRow source, RowWorkspace scratch) {

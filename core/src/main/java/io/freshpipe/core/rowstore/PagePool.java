@@ -1,5 +1,7 @@
 package io.freshpipe.core.rowstore;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
@@ -22,6 +24,7 @@ final class PagePool implements AutoCloseable {
   static final int STANDARD_PAGE_BYTES = 64 << 10;
 
   private static final long ALIGNMENT_BYTES = 64;
+  private static final long SYSTEM_PAGE_BYTES = 4096;
   private static final int COLLECTED_PAGES_PER_ALLOCATION = 256;
   private static final int MIN_FREE_STANDARD_PAGE_COUNT = 64;
 
@@ -61,6 +64,20 @@ final class PagePool implements AutoCloseable {
   /** Returns a segment whose offsets are the addresses of the pages. */
   MemorySegment getAddressSpace() {
     return addressSpace;
+  }
+
+  /**
+   * Returns a value whose loads bring {@code count} addresses into the CPU's cache, each with the
+   * next cache line if that is in the same page of the operating system.
+   */
+  long prefetchAddresses(long[] addresses, int count) {
+    long checksum = 0;
+    for (int i = 0; i < count; i++) {
+      long nextLine =
+          Math.min(addresses[i] + ALIGNMENT_BYTES, addresses[i] | (SYSTEM_PAGE_BYTES - 1));
+      checksum += addressSpace.get(JAVA_BYTE, addresses[i]) ^ addressSpace.get(JAVA_BYTE, nextLine);
+    }
+    return checksum;
   }
 
   /** Returns the bytes taken from the operating system, including free pages. */

@@ -1,7 +1,7 @@
 package io.freshpipe.core.rowstore;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
@@ -95,13 +95,37 @@ final class PagedBuffer {
     }
   }
 
+  /** Compares {@code length} bytes with those of {@code array}, as unsigned numbers. */
+  int compareBytes(long position, byte[] array, int start, int length) {
+    for (int compared = 0; compared < length; ) {
+      int count = Math.min(length - compared, countBytesToPageEnd(position + compared));
+      int order =
+          KeyBytes.compare(
+              addressSpace, getAddress(position + compared), array, start + compared, count);
+      if (order != 0) {
+        return order;
+      }
+      compared += count;
+    }
+    return 0;
+  }
+
   /** Returns the value at {@code position}, which must be a multiple of 4. */
   int getInt(long position) {
-    return addressSpace.get(JAVA_INT, getAddress(position));
+    return getIntAt(getAddress(position));
   }
 
   void setInt(long position, int value) {
-    addressSpace.set(JAVA_INT, getAddress(position), value);
+    setIntAt(getAddress(position), value);
+  }
+
+  /** Like {@link #getInt}, for an address in the page of a result of {@link #getAddress}. */
+  int getIntAt(long address) {
+    return addressSpace.get(JAVA_INT_UNALIGNED, address);
+  }
+
+  void setIntAt(long address, int value) {
+    addressSpace.set(JAVA_INT_UNALIGNED, address, value);
   }
 
   void retain() {
@@ -120,7 +144,7 @@ final class PagedBuffer {
     return true;
   }
 
-  private long getAddress(long position) {
+  long getAddress(long position) {
     Objects.checkIndex(position, capacity);
     int pageIndex =
         position >= PAGE_BYTES
@@ -130,7 +154,7 @@ final class PagedBuffer {
         + (position & (computePageBytes(position) - 1));
   }
 
-  private static int countBytesToPageEnd(long position) {
+  static int countBytesToPageEnd(long position) {
     int pageBytes = computePageBytes(position);
     return pageBytes - (int) (position & (pageBytes - 1));
   }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.rowstore;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,10 @@ public final class RowBase implements AutoCloseable {
   private @Nullable BlockTable leaves;
   private @Nullable PagedBuffer image;
   private boolean isClosed;
+  // The last search, since a read prepares its row and then opens it.
+  private byte @Nullable [] searchedKey;
+  private int searchedHash;
+  private int foundBlock;
 
   /** Takes over {@code index}, {@code leaves} and {@code image}. An image needs the leaves. */
   RowBase(
@@ -134,6 +139,16 @@ public final class RowBase implements AutoCloseable {
   /** Returns all blocks, or null if the leaves of the index are only in the file. */
   @Nullable BlockTable getLeaves() {
     return leaves;
+  }
+
+  /** See {@link BlockTable#findBlock}. It needs the leaves. */
+  int findBlock(int hash, byte[] key) {
+    if (hash != searchedHash || !Arrays.equals(key, searchedKey)) {
+      searchedHash = hash;
+      foundBlock = Objects.requireNonNull(leaves).findBlock(key);
+      searchedKey = key;
+    }
+    return foundBlock;
   }
 
   /**

@@ -32,6 +32,11 @@ final class RowCache {
     old = new CachedRows(program, memory);
   }
 
+  /** Returns a value whose loads bring a key's index slots into the CPU's cache. */
+  long prefetchSlots(int hash) {
+    return young.prefetchSlot(hash) + old.prefetchSlot(hash);
+  }
+
   boolean hasRow(int hash, byte[] key) {
     return young.findRow(hash, key, 0, key.length) != NO_LOCATION
         || old.findRow(hash, key, 0, key.length) != NO_LOCATION;

@@ -13,6 +13,7 @@ final class RowIndex {
 
   private static final int SPLIT_SLOT_COUNT = 4096;
   private static final int MAX_DEPTH = 16;
+  private static final long[] EMPTY_SLOTS = new long[1];
 
   private static final class Shard {
     /** The number of high bits that its hashes have in common. */
@@ -30,6 +31,9 @@ final class RowIndex {
   }
 
   private Shard[] directory = {new Shard(0, 2)};
+  // The slots of each element of the directory, and those of the first, which spare cache misses.
+  private long[][] directorySlots = {directory[0].slots};
+  private long[] firstSlots = directorySlots[0];
   private int directoryDepth;
   private long slotCount = 2;
   private int size;
@@ -44,7 +48,7 @@ final class RowIndex {
 
   /** Returns the location of entry number {@code matchIndex} with that hash, or NO_LOCATION. */
   int findLocation(int hash, int matchIndex) {
-    long[] slots = getShard(hash).slots;
+    long[] slots = getSlots(hash);
     int mask = slots.length - 1;
     int matchCount = 0;
     for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
@@ -57,7 +61,7 @@ final class RowIndex {
 
   /** Returns the first slot of the hash's probe sequence, to bring it into the CPU's cache. */
   long loadFirstSlot(int hash) {
-    long[] slots = getShard(hash).slots;
+    long[] slots = getSlots(hash);
     return slots[hash & (slots.length - 1)];
   }
 
@@ -111,6 +115,7 @@ final class RowIndex {
         Shard[] previous = directory;
         directory = new Shard[2 * previous.length];
         Arrays.setAll(directory, i -> previous[i / 2]);
+        directorySlots = Arrays.stream(directory).map(each -> each.slots).toArray(long[][]::new);
         directoryDepth++;
       }
       installShard(new Shard(shard.depth + 1, length), hash);
@@ -132,6 +137,8 @@ final class RowIndex {
     int entryCount = 1 << (directoryDepth - shard.depth);
     int start = computeDirectoryIndex(hash) & -entryCount;
     Arrays.fill(directory, start, start + entryCount, shard);
+    Arrays.fill(directorySlots, start, start + entryCount, shard.slots);
+    firstSlots = directorySlots[0];
   }
 
   private void insertEntry(long entry) {
@@ -143,6 +150,14 @@ final class RowIndex {
     }
     shard.slots[slot] = entry;
     shard.size++;
+  }
+
+  /** Returns slots for reading. Those of an empty index are shared, and so in the CPU's cache. */
+  private long[] getSlots(int hash) {
+    if (directoryDepth == 0) {
+      return size == 0 ? EMPTY_SLOTS : firstSlots;
+    }
+    return directorySlots[computeDirectoryIndex(hash)];
   }
 
   private Shard getShard(int hash) {

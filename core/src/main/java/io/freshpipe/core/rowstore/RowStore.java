@@ -16,7 +16,7 @@ public interface RowStore {
 
   /**
    * Applies {@code batch}, and may discard what no answer from {@code evictionTime} on needs. It
-   * does no I/O. Another thread may call it while the event loop waits.
+   * does no I/O.
    */
   void applyUpdates(UpdateBatch batch, long evictionTime);
 

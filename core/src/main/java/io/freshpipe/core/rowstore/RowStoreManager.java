@@ -41,6 +41,7 @@ public final class RowStoreManager {
   private final NodeClock clock;
   private final RandomGenerator random;
   private final MergeTuning tuning;
+  private final UpdateBuffer updateBuffer = new UpdateBuffer();
   // In the order of their next turns.
   private final SequencedSet<LiveRows> stores = new LinkedHashSet<>();
   // The stores that run a task, or needed one at their last turn.
@@ -170,6 +171,10 @@ public final class RowStoreManager {
         rowLoadCount,
         mergedBytes,
         rebuildCount);
+  }
+
+  UpdateBuffer getUpdateBuffer() {
+    return updateBuffer;
   }
 
   TaskExecutor getExecutor() {

@@ -37,6 +37,11 @@ final class RowTable {
     return HASHER.hashBytesToInt(array, keyStart, keyLength);
   }
 
+  /** See {@link RowIndex#loadFirstSlot}. */
+  long prefetchSlot(int hash) {
+    return index.loadFirstSlot(hash);
+  }
+
   /** Returns the key's location, or {@link RowIndex#NO_LOCATION}. */
   int findRow(int hash, byte[] array, int keyStart, int keyLength) {
     for (int matchIndex = 0; ; matchIndex++) {
@@ -152,14 +157,8 @@ final class RowTable {
     if (getField(location, KEY_LENGTH) != keyLength) {
       return false;
     }
-    MemorySegment segment = slots.getSegment(location);
     long offset = slots.getOffset(location) + HEADER_BYTES;
-    for (int i = 0; i < keyLength; i++) {
-      if (segment.get(JAVA_BYTE, offset + i) != array[keyStart + i]) {
-        return false;
-      }
-    }
-    return true;
+    return KeyBytes.compare(slots.getSegment(location), offset, array, keyStart, keyLength) == 0;
   }
 
   private int getDataStart(int location) {

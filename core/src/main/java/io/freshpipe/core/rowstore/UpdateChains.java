@@ -36,20 +36,16 @@ final class UpdateChains {
   private static final long PREVIOUS_BYTES = 4;
   private static final int UPDATE_HEADER_BYTES = 8;
 
-  /** A new node's free space is half of its chain's size, up to this. */
+  /** A new node's free space is its chain's size, up to this. */
   private static final int MAX_FREE_BYTES = 1 << 10;
 
   private final RowMemory memory;
   private final PagedBuffer nodes;
   private final RowIndex index = new RowIndex();
-  private byte[] keyBuffer = new byte[0];
+
   private long accountedPageBytes;
   private long accountedIndexBytes;
   private boolean isMerged;
-
-  // Keeps the compiler from removing the loads of prefetchKeys.
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchChecksum;
 
   /**
    * The bytes of one chain from {@code startByte} to {@code endByte - 1}, which are whole updates.
@@ -59,6 +55,21 @@ final class UpdateChains {
   record Range(UpdateChains chains, int head, int startByte, int endByte) {
     int getByteCount() {
       return endByte - startByte;
+    }
+
+    /** Copies all bytes to {@code array}, from {@code start} on. */
+    void copyTo(byte[] array, int start) {
+      PagedBuffer nodes = chains.nodes;
+      int node = head;
+      for (int nodeEnd = endByte; nodeEnd > startByte; ) {
+        long header = nodes.getAddress(node);
+        int previousBytes = nodes.getIntAt(header + PREVIOUS_BYTES);
+        int nodeStart = Math.clamp(previousBytes, startByte, nodeEnd);
+        long position = (long) node + UPDATE_HEADER_BYTES + nodeStart - previousBytes;
+        nodes.readBytes(position, array, start + nodeStart - startByte, nodeEnd - nodeStart);
+        nodeEnd = nodeStart;
+        node = nodes.getIntAt(header + PREVIOUS_NODE);
+      }
     }
 
     void foldInto(RowState row, RowWorkspace workspace) {
@@ -113,14 +124,15 @@ final class UpdateChains {
         if (extentLimit == extents.length) {
           extents = Arrays.copyOf(extents, 2 * extentLimit);
         }
-        int previousBytes = nodes.getInt(node + PREVIOUS_BYTES);
+        long header = nodes.getAddress(node);
+        int previousBytes = nodes.getIntAt(header + PREVIOUS_BYTES);
         int startByte = Math.max(previousBytes, range.startByte());
         if (startByte < endByte) {
           extents[extentLimit++] = node + UPDATE_HEADER_BYTES + startByte - previousBytes;
           extents[extentLimit++] = endByte - startByte;
           endByte = startByte;
         }
-        node = nodes.getInt(node + PREVIOUS_NODE);
+        node = nodes.getIntAt(header + PREVIOUS_NODE);
       }
     }
 
@@ -157,16 +169,20 @@ final class UpdateChains {
     nodes = new PagedBuffer(memory);
   }
 
-  /** Loads index slots, then key nodes, in short loops whose cache misses overlap. */
-  void prefetchKeys(int[] hashes, int count) {
-    long checksum = 0;
-    for (int i = 0; i < count; i++) {
-      checksum += index.loadFirstSlot(hashes[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      checksum += getChainBytes(index.findLocation(hashes[i], 0));
-    }
-    prefetchChecksum = checksum;
+  /** Returns a value whose load brings a key's index slot into the CPU's cache. */
+  long prefetchSlot(int hash) {
+    return index.loadFirstSlot(hash);
+  }
+
+  /** Returns the address of the node that a key with {@code hash} probably has, or 0. */
+  long findKeyAddress(int hash) {
+    int keyNode = index.findLocation(hash, 0);
+    return keyNode == NO_NODE ? 0 : nodes.getAddress(keyNode);
+  }
+
+  /** Returns the address of a chain's last byte, given a result of {@link #findKeyAddress}. */
+  long findEndAddress(long keyAddress) {
+    return nodes.getAddress(nodes.getIntAt(keyAddress + FREE_START) - 1);
   }
 
   /** Appends the first {@code length} bytes of {@code array} to a key's chain. */
@@ -188,17 +204,19 @@ final class UpdateChains {
 
   /** Appends to a key's chain, and returns the bytes of all its updates. */
   int appendUpdates(int keyNode, byte[] array, int start, int length) {
-    int position = nodes.getInt(keyNode + FREE_START);
-    if (length > nodes.getInt(keyNode + FREE_END) - position) {
-      position = addUpdateNode(keyNode, length) + UPDATE_HEADER_BYTES;
+    long header = nodes.getAddress(keyNode);
+    int position = nodes.getIntAt(header + FREE_START);
+    if (length > nodes.getIntAt(header + FREE_END) - position) {
+      position = addUpdateNode(header, length) + UPDATE_HEADER_BYTES;
     }
     nodes.writeBytes(position, array, start, length);
-    nodes.setInt(keyNode + FREE_START, position + length);
-    nodes.setInt(keyNode + CHAIN_BYTES, getChainBytes(keyNode) + length);
+    int chainBytes = nodes.getIntAt(header + CHAIN_BYTES) + length;
+    nodes.setIntAt(header + FREE_START, position + length);
+    nodes.setIntAt(header + CHAIN_BYTES, chainBytes);
     if (nodes.getCapacity() != accountedPageBytes) {
       updateAccounting(nodes.getCapacity(), index.getHeapBytes());
     }
-    return getChainBytes(keyNode);
+    return chainBytes;
   }
 
   /** Returns the node of {@code key}, or {@link #NO_NODE}, which stands for an empty chain. */
@@ -280,40 +298,41 @@ final class UpdateChains {
   }
 
   private boolean hasKey(long keyNode, byte[] array, int keyStart, int keyLength) {
-    if (nodes.getInt(keyNode + KEY_LENGTH) != keyLength) {
-      return false;
-    }
-    if (keyBuffer.length < keyLength) {
-      keyBuffer = new byte[keyLength];
-    }
-    nodes.readBytes(keyNode + KEY_HEADER_BYTES, keyBuffer, 0, keyLength);
-    return Arrays.equals(keyBuffer, 0, keyLength, array, keyStart, keyStart + keyLength);
+    return nodes.getInt(keyNode + KEY_LENGTH) == keyLength
+        && nodes.compareBytes(keyNode + KEY_HEADER_BYTES, array, keyStart, keyLength) == 0;
   }
 
   private int addKeyNode(byte[] array, int keyStart, int keyLength) {
     int keyNode = allocateNode(KEY_HEADER_BYTES + keyLength);
-    for (long field = 0; field < KEY_HEADER_BYTES; field += Integer.BYTES) {
-      nodes.setInt(keyNode + field, field == KEY_LENGTH ? keyLength : 0);
+    long header = nodes.getAddress(keyNode);
+    for (int field = 0; field < KEY_HEADER_BYTES; field += Integer.BYTES) {
+      nodes.setIntAt(header + field, field == KEY_LENGTH ? keyLength : 0);
     }
     nodes.writeBytes((long) keyNode + KEY_HEADER_BYTES, array, keyStart, keyLength);
     return keyNode;
   }
 
-  private int addUpdateNode(int keyNode, int length) {
-    int chainBytes = getChainBytes(keyNode);
-    int freeBytes = Math.min(chainBytes / 2, MAX_FREE_BYTES);
+  private int addUpdateNode(long keyHeader, int length) {
+    int chainBytes = nodes.getIntAt(keyHeader + CHAIN_BYTES);
+    int freeBytes = Math.min(chainBytes, MAX_FREE_BYTES);
     int nodeBytes = UPDATE_HEADER_BYTES + length + (freeBytes < length ? 0 : freeBytes);
     int node = allocateNode(nodeBytes);
-    nodes.setInt(node + PREVIOUS_NODE, nodes.getInt(keyNode + HEAD));
-    nodes.setInt(node + PREVIOUS_BYTES, chainBytes);
-    nodes.setInt(keyNode + HEAD, node);
-    nodes.setInt(keyNode + FREE_END, node + nodeBytes);
+    long header = nodes.getAddress(node);
+    nodes.setIntAt(header + PREVIOUS_NODE, nodes.getIntAt(keyHeader + HEAD));
+    nodes.setIntAt(header + PREVIOUS_BYTES, chainBytes);
+    nodes.setIntAt(keyHeader + HEAD, node);
+    nodes.setIntAt(keyHeader + FREE_END, node + nodeBytes);
     return node;
   }
 
+  /** Allocates a node whose header lies in one page, and so has consecutive addresses. */
   private int allocateNode(int byteCount) {
     if (nodes.getSize() == NO_NODE) {
       nodes.allocateBytes(Integer.BYTES);
+    }
+    int remainingBytes = PagedBuffer.countBytesToPageEnd(nodes.getSize());
+    if (remainingBytes < KEY_HEADER_BYTES) {
+      nodes.allocateBytes(remainingBytes);
     }
     return Math.toIntExact(nodes.allocateBytes((byteCount + Integer.BYTES - 1) & -Integer.BYTES));
   }

@@ -35,6 +35,11 @@ final class UpdateJournal {
     return minOffset;
   }
 
+  /** Returns a value whose load brings the end of the entries into the CPU's cache. */
+  long prefetchEnd() {
+    return limit == 0 ? 0 : entries[limit - 1];
+  }
+
   /** At the node's limit for journals, this discards the older half of the entries. */
   void addUpdate(long offset, int keyNode, int previousChainBytes) {
     lastOffset = offset;

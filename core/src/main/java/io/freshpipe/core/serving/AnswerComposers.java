@@ -29,11 +29,27 @@ public final class AnswerComposers {
   private final Map<Layout, AnswerComposer> composersByLayout = new HashMap<>();
   private final Map<Integer, AnswerComposer> composersByViewId = new HashMap<>();
   private final Map<Integer, String> failuresByViewId = new HashMap<>();
+  private final Map<VersionName, ReadPlan> readPlans = new HashMap<>();
+  private Catalog catalog = Catalog.EMPTY;
+
+  private record VersionName(String view, int version) {}
 
   private record Layout(int viewId, List<ViewEntry.FeatureLocation> locations) {
     Layout(ViewEntry view) {
       this(view.definition().id(), view.locations());
     }
+  }
+
+  /** Returns the plan of what {@link Catalog#findView} finds, or null. */
+  public @Nullable ReadPlan findReadPlan(String name, int version) {
+    VersionName key = new VersionName(name, version);
+    ReadPlan plan = readPlans.get(key);
+    ViewEntry view = plan == null ? catalog.findView(name, version) : null;
+    if (view != null) {
+      plan = new ReadPlan(view, catalog, this);
+      readPlans.put(key, plan);
+    }
+    return plan;
   }
 
   /** Returns null until the version is compiled. */
@@ -51,6 +67,8 @@ public final class AnswerComposers {
   }
 
   public void applyCatalog(Catalog catalog, TaskExecutor executor) {
+    this.catalog = catalog;
+    readPlans.clear();
     layoutsByViewId.clear();
     composersByViewId.clear();
     Map<Layout, ViewEntry> views = new LinkedHashMap<>();

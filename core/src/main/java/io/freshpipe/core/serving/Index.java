@@ -5,8 +5,9 @@ import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.rowstore.RowStore;
 import java.util.ArrayDeque;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,12 @@ public final class Index {
   private static final int MAX_QUEUED_RECORDS = 1 << 17;
 
   private final UpdateBatchPool pool;
-  private final Map<Integer, RowStore> rowsByViewId = new TreeMap<>();
+
   private final ArrayDeque<IndexBatch> queue = new ArrayDeque<>();
   private final StageGate<Long> gate = new StageGate<>();
+  // Parallel to viewIds, which ascend. A map's nodes would each miss the CPU's cache.
+  private final List<RowStore> attachedRows = new ArrayList<>();
+  private int[] viewIds = new int[8];
   private IndexedWatermark mark;
 
   private long minReadOffset = RowStore.NEWEST_OFFSET;
@@ -82,7 +86,7 @@ public final class Index {
     IndexBatch batch = queue.removeFirst();
     queuedRecordCount -= batch.recordCount();
     for (IndexBatch.ViewUpdates view : batch.views()) {
-      RowStore rows = rowsByViewId.get(view.viewId());
+      RowStore rows = findRows(view.viewId());
       if (rows != null) {
         rows.applyUpdates(view.updates(), computeEvictionTime(batch.mark().getSourceTime()));
       }
@@ -93,7 +97,8 @@ public final class Index {
   }
 
   public @Nullable RowStore findRows(int viewId) {
-    return rowsByViewId.get(viewId);
+    int index = searchViewId(viewId);
+    return index < 0 ? null : attachedRows.get(index);
   }
 
   /** Takes over rows that are at exactly the index's offset. The queue must be empty. */
@@ -102,18 +107,33 @@ public final class Index {
       throw new IllegalStateException(
           "view " + viewId + " cannot attach while " + queue.size() + " batches are queued");
     }
-    rowsByViewId.put(viewId, rows);
+    detachRows(viewId);
+    int index = ~searchViewId(viewId);
+    int count = attachedRows.size();
+    viewIds = count < viewIds.length ? viewIds : Arrays.copyOf(viewIds, 2 * count);
+    System.arraycopy(viewIds, index, viewIds, index + 1, count - index);
+    viewIds[index] = viewId;
+    attachedRows.add(index, rows);
   }
 
   /** Detaches a view's rows, which are at the index's offset; or returns null. */
   public @Nullable RowStore detachRows(int viewId) {
-    return rowsByViewId.remove(viewId);
+    int index = searchViewId(viewId);
+    if (index < 0) {
+      return null;
+    }
+    System.arraycopy(viewIds, index + 1, viewIds, index, attachedRows.size() - index - 1);
+    return attachedRows.remove(index);
+  }
+
+  private int searchViewId(int viewId) {
+    return Arrays.binarySearch(viewIds, 0, attachedRows.size(), viewId);
   }
 
   /** Drops the queue and continues from {@code newMark}. No rows may be attached. */
   public void skipTo(IndexedWatermark newMark) {
-    if (!rowsByViewId.isEmpty()) {
-      throw new IllegalStateException("views " + rowsByViewId.keySet() + " would miss records");
+    if (!attachedRows.isEmpty()) {
+      throw new IllegalStateException("view " + viewIds[0] + " would miss records");
     }
     queue.clear();
     queuedRecordCount = 0;

@@ -93,7 +93,7 @@ final class ViewBuild implements AutoCloseable {
       throw new IllegalStateException(
           "batch at offset " + batch.firstOffset() + " does not follow offset " + offset);
     }
-    projection.getProjector().setEvictionTime(evictionTime);
+    projection.setEvictionTime(evictionTime);
     long previousCount = projection.getInputCount();
     offset = projection.projectRecords(batch, offset, updates);
     int inputCount = (int) (projection.getInputCount() - previousCount);

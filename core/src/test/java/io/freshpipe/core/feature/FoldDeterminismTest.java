@@ -10,6 +10,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -222,7 +223,10 @@ class FoldDeterminismTest {
 
     void addEvent(TestEvent event) {
       batch.clear();
-      projector.projectEvent(1, Updates.NO_BYTES, 0, 0, event, 0, event.backfill(), batch);
+      RecordCursor record = new RecordCursor();
+      event.createBatch(1).resetCursor(record);
+      record.next();
+      projector.projectEvent(1, Updates.NO_BYTES, 0, 0, record, 0, event.backfill(), batch);
       workspace.addUpdates(row, batch.getArray(), 0, batch.getByteCount());
     }
 

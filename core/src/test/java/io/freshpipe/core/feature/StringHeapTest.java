@@ -17,7 +17,7 @@ class StringHeapTest {
 
       assertThat(view.readFeatures("k", NOW)).containsExactly("X".repeat(8000));
       assertThat(view.projector)
-          .extracting("streams", InstanceOfAssertFactories.array(StreamProjector[].class))
+          .extracting("streamProjectors", InstanceOfAssertFactories.array(StreamProjector[].class))
           .allSatisfy(stream -> assertThat(stream.updates.stringArrays).hasDimensions(1, 0));
     }
   }

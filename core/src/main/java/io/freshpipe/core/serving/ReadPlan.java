@@ -1,0 +1,72 @@
+package io.freshpipe.core.serving;
+
+import io.freshpipe.core.control.PrematureFeatures;
+import io.freshpipe.core.feature.AnswerComposer;
+import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.message.ViewFingerprint;
+import org.jspecify.annotations.Nullable;
+
+/** What all reads of one view version have in common, until the catalog changes. */
+public final class ReadPlan {
+  private final ViewEntry view;
+  private final Catalog catalog;
+  private final AnswerComposers composers;
+  private final int[] groupIds;
+  private @Nullable AnswerComposer composer;
+  private long fingerprint;
+  private int fingerprintPartitionCount = -1;
+  // No feature is premature from this time on.
+  private long matureTimeMillis = Long.MAX_VALUE;
+
+  ReadPlan(ViewEntry view, Catalog catalog, AnswerComposers composers) {
+    this.view = view;
+    this.catalog = catalog;
+    this.composers = composers;
+    groupIds = view.listGroupIds().stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  public ViewEntry getView() {
+    return view;
+  }
+
+  /** Returns null until the version is compiled. */
+  public @Nullable AnswerComposer findComposer() {
+    if (composer == null) {
+      composer = composers.findComposer(view.definition().id());
+    }
+    return composer;
+  }
+
+  /** Returns the rows of the view's groups by ascending id, or null if any is not attached. */
+  public RowStore @Nullable [] findGroups(Index index) {
+    RowStore[] groups = new RowStore[groupIds.length];
+    for (int i = 0; i < groups.length; i++) {
+      RowStore rows = index.findRows(groupIds[i]);
+      if (rows == null) {
+        return null;
+      }
+      groups[i] = rows;
+    }
+    return groups;
+  }
+
+  /** See {@link PrematureFeatures#hasPrematureFeature}. */
+  public boolean hasPrematureFeature(long timeMillis) {
+    if (timeMillis < matureTimeMillis
+        && !PrematureFeatures.hasPrematureFeature(view.definition(), catalog, timeMillis)) {
+      matureTimeMillis = timeMillis;
+    }
+    return timeMillis < matureTimeMillis;
+  }
+
+  /** Returns the {@link ViewFingerprint}. */
+  public long getFingerprint(int partitionCount) {
+    if (partitionCount != fingerprintPartitionCount) {
+      fingerprint = ViewFingerprint.computeHash(view.definition(), catalog, partitionCount);
+      fingerprintPartitionCount = partitionCount;
+    }
+    return fingerprint;
+  }
+}
