@@ -54,3 +54,26 @@ advancing offsets, 6 ms of jitter and 30% of the keys busy, in 50,000 decisions:
 Those machines also hedged a quarter of all keys. Letting fast answers refill only the reserve for overdue reads cut these
 requests to 24,436 and 41,182, but made 2 and 13 decisions late. It was not kept. It could win on saturated nodes, where a
 hedge has a cost.
+
+## Hedging by the distribution
+
+The hedge delay was at most 4 ms above the *fastest* round trip. On 100 machines the median was 11 ms, so 45% of the keys were hedged.
+The delay is now the 97th percentile of the winning round trips, and the reserve opens 15 ms above their median.
+
+| model | hedged keys, before; after | late decisions, before; after |
+| --- | --- | --- |
+| `JitterTest`: 12 nodes, round trips of 1 to 11 ms | 38%; 0.02% | 0; 0 of 60,000 |
+| 7 to 17 ms | 29%; 0.03% | 0; 0 |
+| the same, and 1 frame in 5,000 takes 80 ms | 29%; 0.5% | 0; 0 |
+| `StallingNodesTest`: 6 ms of jitter, and one of three nodes stalls 30% of the time | 45%; 12% | 0; 0 of 50,000 |
+| all three do | 39%; 39% | 34; 14 |
+
+The percentile alone made 86 decisions late in the last row: a key that needs a third attempt cannot afford a late second one. So the
+delay falls as the share of stalled attempts rises. Letting it fall to 3 ms gave 76, because it spent the budget on reads that were about to be answered.
+It now stops at the median.
+
+With 1 frame in 500 at 80 ms, 0.27% of the decisions are late (0.33% before). The guess was a late request for the second clock, but sending it sooner changed
+159 to 150. The count fits two of a key's three replicas stalling at once.
+
+A lost hedge made the client avoid that node for a second. Now only a wait of 15 ms above the median does, so that jitter keeps reads in their zone.
+Answers still carry no queue delay: it would reach a client no sooner than the round trip that includes it.

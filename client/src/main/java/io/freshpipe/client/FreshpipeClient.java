@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
@@ -75,6 +76,8 @@ public final class FreshpipeClient implements AutoCloseable {
     private Class<? extends SocketChannel> channelClass = NioSocketChannel.class;
     private int preferredNodeId = NodeAddress.NO_NODE;
     private @Nullable String zone;
+    private String localClusterId = "";
+    private @Nullable BiConsumer<Request, Consumer<Response>> localHandler;
     private IntPredicate blockedNodes = nodeId -> false;
     private int maxBufferedBytes = 64 << 20;
     private Duration maxLinger = RoutingConfig.DEFAULT_MAX_LINGER;
@@ -145,6 +148,16 @@ public final class FreshpipeClient implements AutoCloseable {
     /** Reads from this node whenever it has a healthy replica, as suits a client on its machine. */
     public Builder preferredNode(int nodeId) {
       preferredNodeId = nodeId;
+      return this;
+    }
+
+    /**
+     * Reaches the first bootstrap address through {@code handler}, which is called and replies on
+     * the client's event loop. For a node's own clients.
+     */
+    public Builder localNode(String clusterId, BiConsumer<Request, Consumer<Response>> handler) {
+      localClusterId = clusterId;
+      localHandler = handler;
       return this;
     }
 
@@ -258,6 +271,10 @@ public final class FreshpipeClient implements AutoCloseable {
     driver =
         new NettyDriver(
             eventLoop, builder.channelClass, config, builder.credentials.getToken(), sslContext);
+    if (builder.localHandler != null) {
+      driver.setLocalNode(
+          config.bootstrapAddresses().get(0), builder.localClusterId, builder.localHandler);
+    }
     core = driver.getCore();
     core.setBufferMonitor(liveBuffer::isHalfFull);
   }

@@ -7,6 +7,8 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.Handshake;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.WireCodec;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -38,6 +40,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +118,21 @@ final class NettyDriver implements ClientTransport {
   /** Only the core's thread-safe methods may be used outside {@link #submit}. */
   RoutingCore getCore() {
     return core;
+  }
+
+  /** See {@link RoutingCore#setLocalNode}. */
+  void setLocalNode(
+      String address, String localClusterId, BiConsumer<Request, Consumer<Response>> handler) {
+    clusterId = localClusterId;
+    core.setLocalNode(
+        address,
+        (request, reply) ->
+            handler.accept(
+                request,
+                response -> {
+                  reply.accept(response);
+                  requestPoll();
+                }));
   }
 
   /** Completes with the reason when a node first refuses a handshake. */

@@ -9,6 +9,8 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -16,7 +18,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
@@ -102,6 +106,35 @@ class FreshpipeClientTest {
                 .connectTimeout(Duration.ofSeconds(100))
                 .connect()) {
       assertThat(client.getRoutingTable().nodes()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void localNodeNeedsNoSocket() {
+    RoutingTable table = Fixtures.createTable(1, nodeId -> "local:1");
+    try (FreshpipeClient owner = createBuilder().connect();
+        FreshpipeClient client =
+            FreshpipeClient.builder()
+                .bootstrap("local:1")
+                .eventLoop(owner.getEventLoop())
+                .localNode(
+                    "test",
+                    (request, reply) ->
+                        owner
+                            .getEventLoop()
+                            .execute(
+                                () ->
+                                    reply.accept(
+                                        request instanceof Request.Write
+                                            ? new Response.Written(
+                                                request.requestId(), 7, 0, new BitSet())
+                                            : new Response.Routing(
+                                                request.requestId(),
+                                                Fixtures.CLUSTER_TIME,
+                                                table))))
+                .connect()) {
+      assertThat(client.writeBlocking("payments", createEvent("a")).offsets())
+          .isEqualTo(Map.of("card", 7L));
     }
   }
 

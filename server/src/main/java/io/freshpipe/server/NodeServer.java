@@ -1,6 +1,7 @@
 package io.freshpipe.server;
 
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeState;
@@ -23,6 +24,7 @@ import io.freshpipe.server.disk.DiskWal;
 import io.freshpipe.server.disk.WalDamageMarker;
 import io.freshpipe.server.format.ValueDecoder;
 import io.freshpipe.server.http.EventLoopGateway;
+import io.freshpipe.server.http.GatewayClients;
 import io.freshpipe.server.http.HttpServer;
 import io.freshpipe.server.http.NodeGateway;
 import io.freshpipe.server.kafka.ClientBackend;
@@ -76,6 +78,7 @@ public final class NodeServer {
   private static final int MIN_WORKER_COUNT = 2;
 
   private static final int TRANSFER_THREAD_COUNT = 4;
+  private static final int CORES_PER_CLIENT = 4;
   private static final long MAX_CLIENT_BUFFER_BYTES = 256L << 20;
   private static final long TOKEN_RELOAD_SECONDS = 2;
   private static final long HEAP_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -180,7 +183,8 @@ public final class NodeServer {
             createTransferLoops(usesPriorities),
             isPeerBlocked,
             workers::yieldToLiveLookups));
-    FreshpipeClient client = createClient(isPeerBlocked);
+    GatewayClients clients = createClients(loops, isPeerBlocked);
+    FreshpipeClient client = clients.getMainClient();
     NodeLoop clientLoop = loops.createClientLoop();
     BiConsumer<Request, Consumer<Response>> requestHandler =
         loops.createRequestHandler(node, clientLoop.getEventLoop());
@@ -217,7 +221,7 @@ public final class NodeServer {
             security,
             config.faultInjection(),
             gateway,
-            client,
+            clients,
             backups);
     ValueDecoder decoder = new ValueDecoder(config.kafkaClusters());
     KafkaMetrics metrics = new KafkaMetrics(httpServer.getMetrics().getRegistry());
@@ -341,17 +345,31 @@ public final class NodeServer {
             LogTuning.DEFAULT.minCopiedRecords()));
   }
 
-  /** Creates the client that carries the events and reads of other protocols. It never blocks. */
-  private FreshpipeClient createClient(IntPredicate isPeerBlocked) {
-    return FreshpipeClient.builder()
-        .bootstrap(config.getAddress().clientAddress())
-        .sslContext(security.transport().getClientContext())
-        .eventLoop(Sockets.createEventLoops("client", 1).next())
-        .preferredNode(config.getNodeId())
-        .zone(config.endpoint().zone())
-        .blockedNodes(isPeerBlocked)
-        .maxBufferedBytes(Math.min(MAX_CLIENT_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / 8))
-        .build();
+  /** Creates the clients that carry the events and reads of other protocols. They never block. */
+  private GatewayClients createClients(ShardLoops loops, IntPredicate isPeerBlocked) {
+    // Each client needs the heap for a decision of the maximum size.
+    long maxCount =
+        node.getHeapBudget().getBytes(HeapShare.PENDING_ANSWERS) / Limits.MAX_DECISION_BYTES;
+    int clientCount =
+        Math.clamp(
+            Math.min(Runtime.getRuntime().availableProcessors() / CORES_PER_CLIENT, maxCount),
+            1,
+            Integer.MAX_VALUE);
+    long bufferBytes =
+        Math.min(MAX_CLIENT_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / 8 / clientCount);
+    return GatewayClients.create(
+        Sockets.createEventLoops("client", clientCount),
+        eventLoop ->
+            FreshpipeClient.builder()
+                .bootstrap(config.getAddress().clientAddress())
+                .localNode(config.clusterId(), loops.createRequestHandler(node, eventLoop))
+                .sslContext(security.transport().getClientContext())
+                .eventLoop(eventLoop)
+                .preferredNode(config.getNodeId())
+                .zone(config.endpoint().zone())
+                .blockedNodes(isPeerBlocked)
+                .maxBufferedBytes(bufferBytes)
+                .build());
   }
 
   private InetSocketAddress getListenAddress(int port) {

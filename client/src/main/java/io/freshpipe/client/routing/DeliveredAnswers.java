@@ -3,13 +3,26 @@ package io.freshpipe.client.routing;
 import io.freshpipe.client.KeyRead;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The answer that was last delivered for each read, kept while an equal read is in flight. */
 final class DeliveredAnswers {
   private final Map<Key, Entry> entries = new HashMap<>();
 
-  private record Key(KeyRead read, BoundArguments arguments) {}
+  private record Key(KeyRead read, BoundArguments arguments) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key key && read.equals(key.read) && arguments.equals(key.arguments);
+    }
+
+    /** Hashing the empty collections of a usual read would cost more than hashing its key. */
+    @Override
+    public int hashCode() {
+      boolean isPlain = read.group().isEmpty() && arguments.request().isEmpty();
+      return Objects.hashCode(read.key()) + (isPlain ? 0 : arguments.hashCode());
+    }
+  }
 
   /** What the equal reads in flight share. */
   final class Entry {

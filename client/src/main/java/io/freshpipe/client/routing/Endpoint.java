@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,8 @@ final class Endpoint {
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private final List<byte[]> unsentFrames = new ArrayList<>();
   private final ByteWriter openFrame = new ByteWriter();
+  private final List<Request> unsentLocalRequests = new ArrayList<>();
+  private @Nullable BiConsumer<Request, Consumer<Response>> localHandler;
   private long nextRequestId = 1;
   private long connectionId = NO_CONNECTION;
   private boolean isConnected;
@@ -82,6 +85,11 @@ final class Endpoint {
         : "unexpected response " + response.getClass().getSimpleName();
   }
 
+  /** Replaces the connection with calls to a node in this process. */
+  void setLocalHandler(BiConsumer<Request, Consumer<Response>> handler) {
+    localHandler = handler;
+  }
+
   String getAddress() {
     return address;
   }
@@ -102,6 +110,12 @@ final class Endpoint {
       unansweredSince = now;
     }
     long requestId = nextRequestId++;
+    if (localHandler != null) {
+      unsentLocalRequests.add(requestFactory.apply(requestId));
+      pendingRequests.put(requestId, new PendingRequest(now, 0, handler));
+      pool.requestFlush(this);
+      return;
+    }
     int startSize = openFrame.getSize();
     WireCodec.writeRequest(requestFactory.apply(requestId), openFrame);
     int byteCount = openFrame.getSize() - startSize;
@@ -150,6 +164,13 @@ final class Endpoint {
     }
     if (pool.isBlocked(address)) {
       disconnect("the node is revoked, or blocked by a network fault drill");
+    } else if (localHandler != null) {
+      isConnected = true;
+      failure = null;
+      for (Request request : unsentLocalRequests) {
+        localHandler.accept(request, this::onLocalResponse);
+      }
+      unsentLocalRequests.clear();
     } else if (isConnected) {
       sealFrame();
       unsentFrames.forEach(frame -> pool.sendFrame(connectionId, frame));
@@ -186,13 +207,25 @@ final class Endpoint {
       disconnect("malformed response: " + e.getMessage());
       return;
     }
-    for (Response response : responses) {
-      PendingRequest request = pendingRequests.remove(response.requestId());
-      if (request != null) {
-        pendingBytes -= request.byteCount();
-        answeredBytes += request.byteCount();
-        request.handler().accept(response);
-      }
+    responses.forEach(this::completeRequest);
+  }
+
+  /** As on a connection, a handler's exception fails the other requests, but not the node. */
+  private void onLocalResponse(Response response) {
+    unansweredSince = scheduler.getNow();
+    try {
+      completeRequest(response);
+    } catch (RuntimeException e) {
+      disconnect(e.toString());
+    }
+  }
+
+  private void completeRequest(Response response) {
+    PendingRequest request = pendingRequests.remove(response.requestId());
+    if (request != null) {
+      pendingBytes -= request.byteCount();
+      answeredBytes += request.byteCount();
+      request.handler().accept(response);
     }
   }
 
@@ -271,6 +304,7 @@ final class Endpoint {
   }
 
   private void failAllRequests(String reason) {
+    unsentLocalRequests.clear();
     unsentFrames.clear();
     openFrame.clearAndTrim();
     List<PendingRequest> requests = List.copyOf(pendingRequests.values());

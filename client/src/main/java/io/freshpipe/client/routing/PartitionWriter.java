@@ -294,25 +294,31 @@ final class PartitionWriter {
   /** Sends the batch, and returns its size. */
   int sendBatch(NodeQueue queue) {
     int nodeId = queue.getNodeId();
+    int targetId = leaderId;
     Batch sentBatch = prepareBatch();
     if (sentBatch == null) {
       return 0;
     }
-    sentBatch.pendingNodes.add(nodeId);
+    boolean isDirect = nodeId == targetId;
+    if (isDirect) {
+      sentBatch.pendingNodes.add(nodeId);
+    }
     if (profile.isDecision()) {
       sentBatch.records.forEach(record -> record.prepareSend(nodeId));
     }
     sendAttempt(
         sentBatch,
         nodeId,
-        NodeAddress.NO_NODE,
+        isDirect ? NodeAddress.NO_NODE : targetId,
         response -> {
-          sentBatch.pendingNodes.remove(nodeId);
+          if (isDirect) {
+            sentBatch.pendingNodes.remove(nodeId);
+          }
           queue.releaseBytes(sentBatch.bytes.length);
           if (response instanceof Response.Written) {
             route.forwarderId = NodeAddress.NO_NODE;
           }
-          onResponse(sentBatch, nodeId, response);
+          onResponse(sentBatch, targetId, response);
         });
     return sentBatch.bytes.length;
   }
@@ -491,14 +497,16 @@ final class PartitionWriter {
     setLeader(nodeId);
     backoffTimer.cancel();
     if (batch == null || !batch.pendingNodes.contains(nodeId)) {
-      router.getNodeQueues().getQueue(nodeId).addWriter(this);
+      // A resend bypasses the relay, which may be what has failed.
+      int hopId = batch == null ? router.selectFirstHop(nodeId) : nodeId;
+      router.getNodeQueues().getQueue(hopId).addWriter(this);
     }
     if (route.forwarderId != NodeAddress.NO_NODE) {
       Endpoint leader = context.pool().getEndpoint(nodeId, profile.isBackfill());
       forwardingTimer.scheduleAfter(
           Math.max(0, RECONNECT_WAIT_NANOS - leader.getUnansweredNanos()));
     }
-    scheduleProbe(2);
+    scheduleProbe(router.usesRelays() ? 5 : 2);
   }
 
   private void setLeader(int nodeId) {

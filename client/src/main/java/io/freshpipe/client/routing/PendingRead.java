@@ -23,12 +23,10 @@ import io.freshpipe.protocol.message.ReadEvent;
 import io.freshpipe.protocol.message.ReadEvent.Position;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.ViewFingerprint;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,8 +75,8 @@ final class PendingRead {
   private final @Nullable PendingRead previousRead;
   private final Map<Integer, ReadAttempt> pendingAttempts = new TreeMap<>();
   private final Map<Integer, String> errorsByNode = new HashMap<>();
-  private final Set<Integer> triedNodes = new HashSet<>();
-  private final Set<Integer> respondedNodes = new HashSet<>();
+  private final NodeIdSet triedNodes = new NodeIdSet();
+  private final NodeIdSet respondedNodes = new NodeIdSet();
   private final BoundArguments initialArguments;
   private BoundArguments arguments;
   private @Nullable Answer bestAnswer;
@@ -250,7 +248,7 @@ final class PendingRead {
    */
   List<Integer> selectCandidates(long now) {
     // A hedge would go to a replica that has not even answered the request for its clock.
-    if (pendingAttempts.values().stream().anyMatch(ReadAttempt::isAwaitingReadings)) {
+    if (isSent() && pendingAttempts.values().stream().anyMatch(ReadAttempt::isAwaitingReadings)) {
       nextAttemptAt = now + selector.getHedgeDelay(isLatest);
       return List.of();
     }
@@ -259,12 +257,11 @@ final class PendingRead {
       triedNodes.clear();
       backoff = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, backoff * 2));
       nextAttemptAt = now + backoff;
-    } else if (isHedge(now)
-        && !selector.getHedgeBudget().tryAcquire(now - firstAttemptAt >= OVERDUE_DELAY_NANOS)) {
+    } else if (isHedge(now) && !selector.getHedgeBudget().tryAcquire(now >= getOverdueAt())) {
       context.counters().refusedHedgeCount.increment();
       nextAttemptAt =
-          now < firstAttemptAt + OVERDUE_DELAY_NANOS
-              ? firstAttemptAt + OVERDUE_DELAY_NANOS
+          now < getOverdueAt()
+              ? getOverdueAt()
               : now + Math.min(MAX_BACKOFF_NANOS, (now - firstAttemptAt) / 2);
       return List.of();
     }
@@ -273,8 +270,13 @@ final class PendingRead {
 
   /** Returns whether a node that is not known to be silent may still answer the read. */
   private boolean isHedge(long now) {
-    return pendingAttempts.keySet().stream()
-        .anyMatch(nodeId -> context.pool().getEndpoint(nodeId).assessPenalty(now) == 0);
+    return !pendingAttempts.isEmpty()
+        && pendingAttempts.keySet().stream()
+            .anyMatch(nodeId -> context.pool().getEndpoint(nodeId).assessPenalty(now) == 0);
+  }
+
+  private long getOverdueAt() {
+    return firstAttemptAt + selector.getOverdueDelay(isLatest);
   }
 
   void sendAttempt(int nodeId, ClockReadings readings, long now, long deadline) {
@@ -286,6 +288,10 @@ final class PendingRead {
     }
     triedNodes.add(nodeId);
     nextAttemptAt = now + selector.getHedgeDelay(isLatest);
+    if (attemptCount > 1) {
+      nextAttemptAt =
+          Math.min(nextAttemptAt, Math.max(getOverdueAt(), now + OVERDUE_DELAY_NANOS / 2));
+    }
     BoundArguments sentArguments = arguments;
     ReadAttempt attempt =
         new ReadAttempt(
@@ -568,10 +574,9 @@ final class PendingRead {
   }
 
   private boolean matchesFingerprint(Response.Context response, ViewEntry view) {
-    RoutingTable table = context.routing().getTable();
     return response.viewFingerprint() == ViewFingerprint.NONE
         || response.viewFingerprint()
-            == ViewFingerprint.computeHash(view.definition(), table.catalog(), partitionCount);
+            == context.routing().getFingerprint(view.definition(), partitionCount);
   }
 
   private void recordFirstAnswer(long sentAt, long now) {
@@ -644,10 +649,12 @@ final class PendingRead {
   }
 
   private List<Integer> listUntriedReplicas() {
-    List<Integer> replicas =
-        new ArrayList<>(context.routing().getTable().getReadReplicas(partition));
-    replicas.removeIf(nodeId -> triedNodes.contains(nodeId) || pendingAttempts.containsKey(nodeId));
-    return replicas;
+    List<Integer> replicas = context.routing().getTable().getReadReplicas(partition);
+    return isSent()
+        ? replicas.stream()
+            .filter(nodeId -> !triedNodes.contains(nodeId) && !pendingAttempts.containsKey(nodeId))
+            .toList()
+        : replicas;
   }
 
   private boolean hasFresherReplica(long boundNanos, long now) {
@@ -656,7 +663,8 @@ final class PendingRead {
   }
 
   private boolean haveAllResponded() {
-    return respondedNodes.containsAll(context.routing().getTable().getReadReplicas(partition));
+    return context.routing().getTable().getReadReplicas(partition).stream()
+        .allMatch(respondedNodes::contains);
   }
 
   private boolean isViewReady() {

@@ -20,9 +20,6 @@ final class ReplicaSelector {
   /** A bound above this marks a replica as lagging, even if the answer is fresh. */
   static final long LAG_THRESHOLD_NANOS = 150 * MILLISECOND;
 
-  private static final long MIN_HEDGE_DELAY_NANOS = 3 * MILLISECOND;
-  private static final long MAX_HEDGE_MARGIN_NANOS = 15 * MILLISECOND;
-  private static final long FLOOR_STEP_NANOS = MILLISECOND / 100;
   private static final long LOAD_STEP_NANOS = MILLISECOND;
   private static final long LATE_MARGIN_NANOS = 40 * MILLISECOND;
   private static final long LATE_PENALTY_NANOS = 2 * SECOND;
@@ -37,8 +34,8 @@ final class ReplicaSelector {
   private final @Nullable String zone;
   private final Map<Integer, NodeHealth> nodes = new HashMap<>();
   private final HedgeBudget hedgeBudget = new HedgeBudget();
-  private final RoundTrip sessionRoundTrip = new RoundTrip(MILLISECOND, 4 * MILLISECOND);
-  private final RoundTrip latestRoundTrip = new RoundTrip(10 * MILLISECOND, 50 * MILLISECOND);
+  private final RoundTrips sessionRoundTrips = new RoundTrips(MILLISECOND);
+  private final RoundTrips latestRoundTrips = new RoundTrips(10 * MILLISECOND);
 
   private record Observation(long nanos, long expiresAt) {
     static final Observation NONE = new Observation(0, 0);
@@ -83,35 +80,6 @@ final class ReplicaSelector {
     }
   }
 
-  /**
-   * The smoothed round trip and its deviation, with TCP's gains. A slow node raises both just when
-   * hedges are needed, so the hedge delay is also limited by the fastest recent round trips.
-   */
-  private static final class RoundTrip {
-    final long maxDelayAboveFloor;
-    long mean;
-    long deviation;
-    long floor = SECOND;
-
-    RoundTrip(long initialMean, long maxDelayAboveFloor) {
-      this.maxDelayAboveFloor = maxDelayAboveFloor;
-      mean = initialMean;
-    }
-
-    void addSample(long nanos) {
-      // One pause must not delay the hedges that follow it.
-      long error = Math.min(nanos, 2 * getHedgeDelay()) - mean;
-      mean += error / 8;
-      deviation += (Math.abs(error) - deviation) / 4;
-      floor = Math.min(nanos, floor + floor / 256 + FLOOR_STEP_NANOS);
-    }
-
-    long getHedgeDelay() {
-      long delay = mean + Math.min(MAX_HEDGE_MARGIN_NANOS, mean / 2 + 4 * deviation);
-      return Math.max(MIN_HEDGE_DELAY_NANOS, Math.min(delay, floor + maxDelayAboveFloor));
-    }
-  }
-
   ReplicaSelector(
       CoreContext context, RandomGenerator random, int preferredNodeId, @Nullable String zone) {
     this.zone = zone;
@@ -121,7 +89,11 @@ final class ReplicaSelector {
   }
 
   long getHedgeDelay(boolean isLatest) {
-    return (isLatest ? latestRoundTrip : sessionRoundTrip).getHedgeDelay();
+    return (isLatest ? latestRoundTrips : sessionRoundTrips).getHedgeDelay();
+  }
+
+  long getOverdueDelay(boolean isLatest) {
+    return (isLatest ? latestRoundTrips : sessionRoundTrips).getOverdueDelay();
   }
 
   HedgeBudget getHedgeBudget() {
@@ -165,7 +137,9 @@ final class ReplicaSelector {
         .thenComparing(nodeId -> zone != null && !zone.equals(context.routing().findZone(nodeId)))
         // Small differences are ignored, so that clients do not all move to one node.
         .thenComparingLong(
-            nodeId -> getHealth(nodeId).roundTrip.getExcessNanos(now) / LOAD_STEP_NANOS)
+            nodeId ->
+                Math.max(0, getHealth(nodeId).roundTrip.getExcessNanos(now))
+                    / Math.max(LOAD_STEP_NANOS, sessionRoundTrips.getMedian() / 2))
         .thenComparingInt(nodeId -> -keyCountByNode.getOrDefault(nodeId, 0))
         .thenComparing(nodeId -> !readings.hasRecentContact(nodeId))
         .thenComparingLong(nodeId -> getHealth(nodeId).rank);
@@ -173,14 +147,15 @@ final class ReplicaSelector {
 
   /** Records the round trip of a key's first answer. Slower answers say nothing about the norm. */
   void recordRoundTrip(boolean isLatest, long nanos) {
-    (isLatest ? latestRoundTrip : sessionRoundTrip).addSample(nanos);
+    (isLatest ? latestRoundTrips : sessionRoundTrips).addSample(nanos);
   }
 
   /** Records that a node took at least {@code nanos}, and that another node was faster. */
   void recordSlowNode(int nodeId, long nanos, long now) {
     NodeHealth health = getHealth(nodeId);
     long penalty = computeLatencyPenalty(nanos);
-    if (penalty >= health.latency.getNanosAt(now)) {
+    // A shorter wait is jitter, which counts only in the average.
+    if (nanos > sessionRoundTrips.getOverdueDelay() && penalty >= health.latency.getNanosAt(now)) {
       health.latency = new Observation(penalty, now + LATENCY_LIFETIME_NANOS);
     }
   }
@@ -194,11 +169,12 @@ final class ReplicaSelector {
     health.unansweredSince = Math.min(health.unansweredSince, sentAt);
   }
 
-  /** Records the round trip of any session read, whose excess over the fastest shows the load. */
+  /** Records the round trip of any session read, whose excess over the median shows the load. */
   void recordNodeRoundTrip(int nodeId, long nanos, long now) {
+    sessionRoundTrips.recordAttempt(nanos);
     getHealth(nodeId)
         .roundTrip
-        .addSample(Math.min(LATE_MARGIN_NANOS, Math.max(0, nanos - sessionRoundTrip.floor)), now);
+        .addSample(Math.min(LATE_MARGIN_NANOS, nanos - sessionRoundTrips.getMedian()), now);
   }
 
   void recordResponse(int nodeId) {
@@ -224,7 +200,9 @@ final class ReplicaSelector {
 
   /** A lagging answer is fresh, while a late one may miss the caller's deadline. */
   private long computeLatencyPenalty(long nanos) {
-    return nanos > sessionRoundTrip.floor + LATE_MARGIN_NANOS ? LATE_PENALTY_NANOS + nanos : nanos;
+    return nanos > sessionRoundTrips.getMedian() + LATE_MARGIN_NANOS
+        ? LATE_PENALTY_NANOS + nanos
+        : nanos;
   }
 
   private NodeHealth getHealth(int nodeId) {

@@ -3,12 +3,14 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.client.routing.Scheduler.SECOND;
 
+import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.ViewFingerprint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,12 +54,15 @@ final class RoutingCache {
   private final Map<Runnable, Predicate<RoutingTable>> currentWaiters = new LinkedHashMap<>();
   private final Deque<Long> clockOffsetSamples = new ArrayDeque<>();
   private final Map<Integer, String> zonesByNode = new HashMap<>();
+  private final Map<FingerprintKey, Long> fingerprints = new HashMap<>();
   private volatile @Nullable RoutingTable table;
   private volatile long clockOffsetMillis;
   private boolean isRefreshing;
   private long lastStartedAt = Scheduler.DISTANT_PAST;
   private @Nullable Endpoint hintSource;
   private String lastError = "no node has answered";
+
+  private record FingerprintKey(int viewId, int partitionCount) {}
 
   RoutingCache(
       Scheduler scheduler,
@@ -84,6 +89,13 @@ final class RoutingCache {
 
   List<Integer> getReplicas(int partition) {
     return getTable().replicas().get(partition);
+  }
+
+  /** Returns the fingerprint of a view of the current table. */
+  long getFingerprint(ViewDefinition view, int partitionCount) {
+    return fingerprints.computeIfAbsent(
+        new FingerprintKey(view.id(), partitionCount),
+        key -> ViewFingerprint.computeHash(view, getTable().catalog(), partitionCount));
   }
 
   @Nullable String findZone(int nodeId) {
@@ -195,6 +207,7 @@ final class RoutingCache {
       for (int i = 0; i < newTable.nodes().size(); i++) {
         zonesByNode.put(newTable.nodes().get(i).id(), newTable.zones().get(i));
       }
+      fingerprints.clear();
       table = newTable;
     }
     if (routing.confirmed()) {

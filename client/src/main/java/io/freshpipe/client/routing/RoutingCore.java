@@ -23,6 +23,7 @@ import io.freshpipe.protocol.rejected.RejectedQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -53,6 +54,7 @@ public final class RoutingCore {
   private final WriteRouter liveWrites;
   private final WriteRouter backfillWrites;
   private final WriteRouter decisionWrites;
+  private final WriteForwarder forwarder;
   private final ReplicaSelector selector;
   private final RandomGenerator random;
   private final int preferredNodeId;
@@ -113,6 +115,8 @@ public final class RoutingCore {
             new RemoteClocks(scheduler, pool));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
     liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
+    liveWrites.enableRelays(new RelayGroups(context, random));
+    forwarder = new WriteForwarder(context);
     backfillWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());
     decisionWrites = new WriteRouter(context, WriteRouter.DECISION, encoder, Duration.ZERO);
     selector = new ReplicaSelector(context, random, config.preferredNodeId(), config.zone());
@@ -139,6 +143,14 @@ public final class RoutingCore {
   /** Returns how long the owner can hold new live writes without delaying their frames. */
   public long getWriteDelayNanos() {
     return Math.max(0, liveWrites.getNodeQueues().getNextRoundAt() - scheduler.getNow());
+  }
+
+  /**
+   * Passes the requests for {@code address} to {@code handler}, which replies later on the owner's
+   * thread. It must precede the first poll.
+   */
+  public void setLocalNode(String address, BiConsumer<Request, Consumer<Response>> handler) {
+    pool.getEndpoint(address, false).setLocalHandler(handler);
   }
 
   public void onConnected(long connectionId) {
@@ -204,7 +216,7 @@ public final class RoutingCore {
   /** Sends another client's write once to its target node. The response has the write's id. */
   public void forwardWrite(Request.Write write, Consumer<Response> callback) {
     checkOpen();
-    WriteForwarder.forwardWrite(pool, write, callback);
+    forwarder.forwardWrite(write, callback);
   }
 
   /** Reads one decision. Throws {@link IllegalArgumentException} for too many reads. */

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -42,6 +43,7 @@ final class WriteRouter {
   private final Map<Integer, List<PartitionWriter>> writersByPartition = new HashMap<>();
   private final NodeQueues nodeQueues;
   private final BacklogDetector backlogDetector = new BacklogDetector();
+  private @Nullable RelayGroups relayGroups;
   private BooleanSupplier isBufferHalfFull = () -> false;
   // The records of the operations that have no result yet.
   private long pendingRecordCount;
@@ -154,6 +156,19 @@ final class WriteRouter {
     return (double) recordCount
         * context.routing().getTable().replicas().size()
         / Math.max(1, pendingRecordCount);
+  }
+
+  void enableRelays(RelayGroups groups) {
+    relayGroups = groups;
+  }
+
+  boolean usesRelays() {
+    return relayGroups != null && RelayGroups.usesRelays(context.routing());
+  }
+
+  /** Returns the node that gets a batch's first attempt. */
+  int selectFirstHop(int leaderId) {
+    return usesRelays() ? Objects.requireNonNull(relayGroups).selectRelay(leaderId) : leaderId;
   }
 
   NodeQueues getNodeQueues() {

@@ -44,8 +44,14 @@ final class ScaleWorkload {
     nodeCount = cluster.getShape().nodeCount();
     long eventsPerSecond = (long) EVENTS_PER_NODE_SECOND * nodeCount * loadPercent / 100;
     batchEventCount = Math.toIntExact(eventsPerSecond * BATCH_INTERVAL_NANOS / SECOND);
+    Map<Integer, SimulatedClient> forwarders = new HashMap<>();
     for (int i = 1; i <= CLIENT_COUNT; i++) {
       clients.add(new SimulatedClient(cluster, nodeCount + i));
+      clients
+          .getLast()
+          .enableForwarding(
+              nodeId ->
+                  forwarders.computeIfAbsent(nodeId, _ -> new SimulatedClient(cluster, nodeId)));
     }
   }
 

@@ -8,6 +8,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.WireCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** The production client core on simulated connections. A cut link silently stalls a connection. */
 final class SimulatedClient implements ClientTransport {
@@ -24,6 +27,7 @@ final class SimulatedClient implements ClientTransport {
   private final SimulatedClock clock;
   private final RoutingCore core;
   private final Map<Long, SimulatedProcess> connections = new HashMap<>();
+  private IntFunction<SimulatedClient> forwarders;
   private long timerDueNanos = Long.MAX_VALUE;
 
   SimulatedClient(SimulatedCluster cluster, int id) {
@@ -120,8 +124,7 @@ final class SimulatedClient implements ClientTransport {
           for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
             requests.add(WireCodec.readRequest(reader));
           }
-          process.submitRequests(
-              requests,
+          Consumer<Response> reply =
               response -> {
                 ByteWriter writer = new ByteWriter();
                 WireCodec.writeResponse(response, writer);
@@ -129,8 +132,29 @@ final class SimulatedClient implements ClientTransport {
                     nodeId,
                     id,
                     () -> runOnLoop(() -> core.onFrame(connectionId, writer.toByteArray())));
-              });
+              };
+          requests.removeIf(request -> tryForwardWrite(process, request, reply));
+          process.submitRequests(requests, reply);
         });
+  }
+
+  /** Makes nodes forward this client's writes, each with its client in {@code clientsByNode}. */
+  void enableForwarding(IntFunction<SimulatedClient> clientsByNode) {
+    forwarders = clientsByNode;
+  }
+
+  private boolean tryForwardWrite(
+      SimulatedProcess process, Request request, Consumer<Response> reply) {
+    if (forwarders == null
+        || !(request instanceof Request.Write write)
+        || write.targetNodeId() == NodeAddress.NO_NODE) {
+      return false;
+    }
+    SimulatedClient forwarder = forwarders.apply(process.getNodeId());
+    Consumer<Response> replyOnNode = response -> process.runOnLoop(() -> reply.accept(response));
+    process.runOnLoop(
+        () -> forwarder.runOnLoop(() -> forwarder.core.forwardWrite(write, replyOnNode)));
+    return true;
   }
 
   @Override

@@ -60,7 +60,7 @@ final class ContextRoutes {
   private static final long HEAP_BYTES_PER_BYTE = 6;
 
   private final NodeGateway node;
-  private final FreshpipeClient client;
+  private final GatewayClients clients;
   private final RequestMetrics metrics;
   private final Executor workers;
   private final RequestMemory memory;
@@ -69,16 +69,16 @@ final class ContextRoutes {
 
   ContextRoutes(
       NodeGateway node,
-      FreshpipeClient client,
+      GatewayClients clients,
       RequestMetrics metrics,
       Executor workers,
       RequestMemory memory) {
     this.node = node;
     this.memory = memory;
     encodingBytes = memory.getBudget().getAccount(HeapShare.UNENCODED_ANSWERS);
-    client.setMaxPendingAnswerBytes(memory.getBudget().getBytes(HeapShare.PENDING_ANSWERS));
+    clients.setMaxPendingAnswerBytes(memory.getBudget().getBytes(HeapShare.PENDING_ANSWERS));
     this.workers = workers;
-    this.client = client;
+    this.clients = clients;
     this.metrics = metrics;
   }
 
@@ -120,13 +120,16 @@ final class ContextRoutes {
     return CompletableFuture.completedFuture(reads)
         .thenCompose(
             keys ->
-                write == null ? client.read(keys, options) : decideOnEvent(write, keys, options))
+                write == null
+                    ? clients.selectClient().read(keys, options)
+                    : decideOnEvent(write, keys, options))
         .thenComposeAsync(context -> scheduleEncoding(context, session), request.executor())
         .whenComplete((_, _) -> keyPermits.release(reads.size()));
   }
 
   private CompletableFuture<DecisionContext> decideOnEvent(
       DecisionEvent write, List<KeyRead> reads, ReadOptions options) {
+    FreshpipeClient client = clients.selectClient();
     return ClusterRouting.getStream(node, client, write.stream(), null)
         .thenCompose(
             _ -> {

@@ -27,16 +27,16 @@ final class EventRoutes {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeGateway node;
-  private final FreshpipeClient client;
+  private final GatewayClients clients;
   private final RequestMetrics metrics;
   private final RequestMemory memory;
   private final WriteAdmission admission = new WriteAdmission(WRITE_TIMEOUT);
 
   EventRoutes(
-      NodeGateway node, FreshpipeClient client, RequestMetrics metrics, RequestMemory memory) {
+      NodeGateway node, GatewayClients clients, RequestMetrics metrics, RequestMemory memory) {
     this.memory = memory;
     this.node = node;
-    this.client = client;
+    this.clients = clients;
     this.metrics = metrics;
   }
 
@@ -53,6 +53,7 @@ final class EventRoutes {
   private CompletableFuture<ApiResponse> writeEvents(ApiRequest request) {
     String source = request.findString("source");
     Session session = ContextRoutes.openSession(request.findString("session_token"));
+    FreshpipeClient client = clients.selectClient();
     return ClusterRouting.getStream(node, client, request.getString("stream"), source)
         .thenCompose(
             schema ->
@@ -62,7 +63,8 @@ final class EventRoutes {
                             admitWrite(
                                 request,
                                 lease ->
-                                    reserveAndWrite(schema, watermark, request, session, lease))));
+                                    reserveAndWrite(
+                                        client, schema, watermark, request, session, lease))));
   }
 
   private CompletableFuture<ApiResponse> admitWrite(
@@ -122,6 +124,7 @@ final class EventRoutes {
   }
 
   private CompletableFuture<ApiResponse> reserveAndWrite(
+      FreshpipeClient client,
       StreamSchema schema,
       Optional<PartitionedWatermark<Long>> watermark,
       ApiRequest request,
@@ -133,7 +136,7 @@ final class EventRoutes {
         request.executor(),
         reservation -> {
           try {
-            return writeBatch(schema, watermark, request, session, lease, reservation);
+            return writeBatch(client, schema, watermark, request, session, lease, reservation);
           } catch (RequestMemory.LimitException e) {
             throw new ApiException(
                 HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
@@ -150,6 +153,7 @@ final class EventRoutes {
   }
 
   private CompletableFuture<ApiResponse> writeBatch(
+      FreshpipeClient client,
       StreamSchema schema,
       Optional<PartitionedWatermark<Long>> watermark,
       ApiRequest request,

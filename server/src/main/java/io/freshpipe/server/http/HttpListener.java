@@ -6,7 +6,7 @@ import io.freshpipe.server.network.PauseGuard;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -17,7 +17,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** Accepts HTTP/1.1 connections on one event loop, and serves a router's routes. */
+/** Accepts HTTP/1.1 connections on a group of event loops, and serves a router's routes. */
 final class HttpListener implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
@@ -25,7 +25,7 @@ final class HttpListener implements AutoCloseable {
   private final int port;
 
   HttpListener(
-      EventLoop eventLoop,
+      EventLoopGroup eventLoops,
       InetSocketAddress address,
       NodeSecurity security,
       HttpLimits limits,
@@ -48,10 +48,10 @@ final class HttpListener implements AutoCloseable {
             new ConnectionLimiter(limits.maxConnections()),
             limits.heapBudget().getAccount(HeapShare.HTTP_BODIES),
             limits.heapBudget().getAccount(HeapShare.HTTP_RESPONSES));
-    channels = new DefaultChannelGroup(eventLoop, true);
+    channels = new DefaultChannelGroup(eventLoops.next(), true);
     Channel listener =
         PauseGuard.bindListener(
-            eventLoop,
+            eventLoops,
             address,
             channel -> {
               channels.add(channel);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's HTTP API.
  *
- * <p>It runs on the client's event loop, so a request changes threads only to reach the node, and
+ * <p>It runs on the clients' event loops, so a request changes threads only to reach the node, and
  * JSON never delays replication. Large bodies are parsed on worker threads, so they do not delay
  * small reads. The workers' queue is bounded by the connection limit, since a connection has one
  * request in progress.
@@ -34,15 +34,14 @@ public final class HttpServer implements AutoCloseable {
   /**
    * Starts to listen on {@code address}.
    *
-   * @param client carries events and reads; it must run on a supplied event loop, so that it never
-   *     blocks. The caller closes it.
+   * @param clients carry events and reads. The caller closes them.
    */
   public HttpServer(
       InetSocketAddress address,
       NodeSecurity security,
       boolean isFaultInjectionEnabled,
       NodeGateway node,
-      FreshpipeClient client,
+      GatewayClients clients,
       @Nullable BackupService backups)
       throws IOException {
     HeapBudget heapBudget = node.getHeapBudget();
@@ -55,12 +54,12 @@ public final class HttpServer implements AutoCloseable {
 
     SecurityMetrics.registerGauges(security, metrics.getRegistry());
     Router router =
-        createRouter(isFaultInjectionEnabled, node, client, metrics, workers, memory, backups);
-    ages = new AgeHistory(node, client);
+        createRouter(isFaultInjectionEnabled, node, clients, metrics, workers, memory, backups);
+    ages = new AgeHistory(node, clients.getMainClient());
     ages.addRoutes(router, workers);
     this.listener =
         new HttpListener(
-            client.getEventLoop(),
+            clients.eventLoops(),
             address,
             security,
             HttpLimits.createDefault(heapBudget),
@@ -73,14 +72,15 @@ public final class HttpServer implements AutoCloseable {
   static Router createRouter(
       boolean isFaultInjectionEnabled,
       NodeGateway node,
-      FreshpipeClient client,
+      GatewayClients clients,
       RequestMetrics metrics,
       Executor workers,
       RequestMemory memory,
       @Nullable BackupService backups) {
+    FreshpipeClient client = clients.getMainClient();
     Router router = new Router();
-    new ContextRoutes(node, client, metrics, workers, memory).addRoutes(router);
-    new EventRoutes(node, client, metrics, memory).addRoutes(router);
+    new ContextRoutes(node, clients, metrics, workers, memory).addRoutes(router);
+    new EventRoutes(node, clients, metrics, memory).addRoutes(router);
     new SourceRoutes(node, client).addRoutes(router);
     new RejectedRoutes(node, client, workers, memory).addRoutes(router);
     new ScanRoutes(client).addRoutes(router);

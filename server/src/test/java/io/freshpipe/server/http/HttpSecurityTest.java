@@ -50,7 +50,7 @@ final class HttpSecurityTest {
             new NodeSecurity(TransportSecurity.PLAINTEXT, authenticator),
             true,
             node,
-            cluster.client(),
+            GatewayClients.of(cluster.client()),
             null);
   }
 
@@ -66,7 +66,7 @@ final class HttpSecurityTest {
         HttpServer.createRouter(
                 true,
                 node,
-                cluster.client(),
+                GatewayClients.of(cluster.client()),
                 new RequestMetrics(),
                 Runnable::run,
                 server.getRequestMemory(),

@@ -41,7 +41,9 @@ final class HttpServerTest {
   @BeforeEach
   void startServer() throws IOException {
     cluster = UnreachableCluster.createCluster(builder -> builder);
-    server = new HttpServer(ANY_PORT, NodeSecurity.NONE, true, node, cluster.client(), null);
+    server =
+        new HttpServer(
+            ANY_PORT, NodeSecurity.NONE, true, node, GatewayClients.of(cluster.client()), null);
   }
 
   @AfterEach
@@ -74,7 +76,7 @@ final class HttpServerTest {
     HttpServer.createRouter(
             true,
             node,
-            cluster.client(),
+            GatewayClients.of(cluster.client()),
             new RequestMetrics(),
             Runnable::run,
             server.getRequestMemory(),
@@ -189,7 +191,8 @@ final class HttpServerTest {
     String slowIndex =
         "{\"stage\":\"index\",\"partition\":7,\"delay_ms\":3000,\"duration_ms\":10000}";
     try (HttpServer production =
-        new HttpServer(ANY_PORT, NodeSecurity.NONE, false, node, cluster.client(), null)) {
+        new HttpServer(
+            ANY_PORT, NodeSecurity.NONE, false, node, GatewayClients.of(cluster.client()), null)) {
       assertThat(
               RawConnection.callOnce(production.getPort(), "POST /v1/faults", slowIndex).status())
           .isEqualTo(404);

@@ -70,7 +70,7 @@ class RequestHeapTest {
     client = FreshpipeClient.builder().eventLoop(loops.next()).bootstrap(address).build();
     new EventRoutes(
             new FakeGateway(),
-            client,
+            GatewayClients.of(client),
             new RequestMetrics(),
             new RequestMemory(BUDGET, Duration.ofMinutes(1)))
         .addRoutes(router);

@@ -1,0 +1,68 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Divides a large cluster into groups of nodes. A client sends a group's writes to one member,
+ * which relays them with other clients' writes. See journal/write-relays.md.
+ */
+final class RelayGroups {
+  /** The interval at which a relay passes on writes and responses. */
+  static final long RELAY_INTERVAL_NANOS = 20 * MILLISECOND;
+
+  // With a producer for every 5 nodes, fewer nodes get under 1,500 direct frames a second.
+  private static final int MIN_NODE_COUNT = 150;
+
+  private final CoreContext context;
+  private final RandomGenerator random;
+  private final Map<Integer, List<NodeAddress>> groupsByNode = new HashMap<>();
+  private List<NodeAddress> groupedNodes = List.of();
+  // Random, so that clients spread over the members of a group.
+  private int memberOffset;
+
+  RelayGroups(CoreContext context, RandomGenerator random) {
+    this.context = context;
+    this.random = random;
+  }
+
+  static boolean usesRelays(RoutingCache routing) {
+    return routing.getTable().nodes().size() >= MIN_NODE_COUNT;
+  }
+
+  /** Returns a responsive member of the group of {@code leaderId}, or else that node. */
+  int selectRelay(int leaderId) {
+    updateGroups();
+    List<NodeAddress> group = groupsByNode.getOrDefault(leaderId, List.of());
+    for (int i = 0; i < group.size(); i++) {
+      int nodeId = group.get((memberOffset + i) % group.size()).id();
+      if (context.pool().getEndpoint(nodeId).assessPenalty(context.scheduler().getNow()) == 0) {
+        return nodeId;
+      }
+    }
+    return leaderId;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It only avoids a repeated computation.
+  private void updateGroups() {
+    List<NodeAddress> nodes = context.routing().getTable().nodes();
+    if (nodes == groupedNodes) {
+      return;
+    }
+    groupedNodes = nodes;
+    memberOffset = random.nextInt(1 << 30);
+    groupsByNode.clear();
+    // Both hops then take about the same number of frames.
+    int groupCount = (int) (2 * Math.sqrt(nodes.size()));
+    for (int i = 0; i < groupCount; i++) {
+      List<NodeAddress> group =
+          nodes.subList(i * nodes.size() / groupCount, (i + 1) * nodes.size() / groupCount);
+      group.forEach(node -> groupsByNode.put(node.id(), group));
+    }
+  }
+}

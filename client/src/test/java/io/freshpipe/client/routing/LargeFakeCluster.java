@@ -1,0 +1,231 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+
+import io.freshpipe.client.Fixtures;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.ClockBaselines;
+import io.freshpipe.protocol.message.ClockReading;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.HistoryId;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.protocol.message.ViewFingerprint;
+import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.protocol.record.ValueTag;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/** Many routing cores, and fake nodes that each lead 20 partitions, in virtual time. */
+final class LargeFakeCluster {
+  private static final long TRANSIT_NANOS = MILLISECOND / 2;
+  private static final long COMMIT_NANOS = 12 * MILLISECOND;
+
+  final int[] writeFrameCounts;
+  // By node id, the further delay of a frame of responses.
+  IntToLongFunction responseDelayNanos = nodeId -> 0;
+  int silentNodeId = NodeAddress.NO_NODE;
+  long now;
+
+  private final RoutingTable table;
+  private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
+  private final Map<Integer, Client> forwardersByNode = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  final class Client implements ClientTransport {
+    final RoutingCore core =
+        new RoutingCore(new RoutingConfig(List.of("2")), () -> now, random.split(), this);
+    private final Map<Long, Connection> connections = new HashMap<>();
+    private long pollDueAt = Long.MAX_VALUE;
+
+    void schedule(long delayNanos, Runnable action) {
+      scheduleTask(
+          delayNanos,
+          () -> {
+            action.run();
+            schedulePoll(0);
+          });
+    }
+
+    private void schedulePoll(long delayNanos) {
+      if (now + delayNanos < pollDueAt) {
+        pollDueAt = now + delayNanos;
+        scheduleTask(delayNanos, this::poll);
+      }
+    }
+
+    private void poll() {
+      if (now == pollDueAt) {
+        pollDueAt = Long.MAX_VALUE;
+        schedulePoll(core.poll());
+      }
+    }
+
+    @Override
+    public void connect(long connectionId, String address) {
+      connections.put(connectionId, new Connection(this, connectionId, Integer.parseInt(address)));
+      schedule(2 * TRANSIT_NANOS, () -> core.onConnected(connectionId));
+    }
+
+    @Override
+    public void send(long connectionId, byte[] payload) {
+      Connection connection = connections.get(connectionId);
+      if (connection.nodeId != silentNodeId) {
+        scheduleTask(TRANSIT_NANOS, () -> connection.serveFrame(payload));
+      }
+    }
+
+    @Override
+    public void close(long connectionId) {
+      connections.remove(connectionId);
+    }
+  }
+
+  private final class Connection {
+    private final Client client;
+    private final long connectionId;
+    private final int nodeId;
+    private final ByteWriter responses = new ByteWriter();
+    private long lastArrivalAt;
+
+    Connection(Client client, long connectionId, int nodeId) {
+      this.client = client;
+      this.connectionId = connectionId;
+      this.nodeId = nodeId;
+    }
+
+    void serveFrame(byte[] payload) {
+      boolean hasWrite = false;
+      for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
+        Request request = WireCodec.readRequest(reader);
+        if (request instanceof Request.Write write) {
+          hasWrite = true;
+          serveWrite(write);
+        } else {
+          addResponse(createResponse(nodeId, request));
+        }
+      }
+      writeFrameCounts[nodeId] += hasWrite && !client.equals(forwardersByNode.get(nodeId)) ? 1 : 0;
+    }
+
+    private void serveWrite(Request.Write write) {
+      long id = write.requestId();
+      int leaderId = getLeaderId(write.partition());
+      if (write.targetNodeId() != NodeAddress.NO_NODE) {
+        Client forwarder = forwardersByNode.get(nodeId);
+        forwarder.schedule(0, () -> forwarder.core.forwardWrite(write, this::addResponse));
+      } else if (leaderId == nodeId) {
+        scheduleTask(
+            COMMIT_NANOS,
+            () -> addResponse(new Response.Written(id, now, Fixtures.CLUSTER_TIME, new BitSet())));
+      } else {
+        addResponse(new Response.Failure(id, ErrorCode.REDIRECTED, leaderId, 1, ""));
+      }
+    }
+
+    private void addResponse(Response response) {
+      if (responses.getSize() == 0) {
+        scheduleTask(0, this::sendResponses);
+      }
+      WireCodec.writeResponse(response, responses);
+    }
+
+    private void sendResponses() {
+      byte[] frame = responses.toByteArray();
+      responses.clearAndTrim();
+      lastArrivalAt =
+          Math.max(lastArrivalAt, now + TRANSIT_NANOS + responseDelayNanos.applyAsLong(nodeId));
+      client.schedule(lastArrivalAt - now, () -> client.core.onFrame(connectionId, frame));
+    }
+  }
+
+  LargeFakeCluster(int nodeCount) {
+    writeFrameCounts = new int[nodeCount + 1];
+    table =
+        new RoutingTable(
+            1,
+            IntStream.rangeClosed(1, nodeCount)
+                .mapToObj(id -> new NodeAddress(id, "", Integer.toString(id), "", ""))
+                .toList(),
+            IntStream.range(0, 20 * nodeCount)
+                .mapToObj(
+                    i ->
+                        List.of(
+                            1 + i % nodeCount, 1 + (i + 1) % nodeCount, 1 + (i + 2) % nodeCount))
+                .toList(),
+            FakeCluster.createTable(1).catalog());
+  }
+
+  Client addClient() {
+    Client client = new Client();
+    client.schedulePoll(0);
+    return client;
+  }
+
+  void startForwarder(int nodeId) {
+    forwardersByNode.put(nodeId, addClient());
+  }
+
+  int getLeaderId(int partition) {
+    return table.replicas().get(partition).get(0);
+  }
+
+  void runFor(long millis) {
+    long end = now + millis * MILLISECOND;
+    while (!tasks.isEmpty() && tasks.firstKey() <= end) {
+      now = tasks.firstKey();
+      tasks.remove(now).forEach(Runnable::run);
+    }
+    now = end;
+  }
+
+  private void scheduleTask(long delayNanos, Runnable task) {
+    tasks.computeIfAbsent(now + delayNanos, key -> new ArrayList<>()).add(task);
+  }
+
+  private Response createResponse(int nodeId, Request request) {
+    ClockReading reading = new ClockReading(nodeId, nodeId, now);
+    long id = request.requestId();
+    if (request instanceof Request.GetRouting routing) {
+      return new Response.Routing(
+          id,
+          Fixtures.CLUSTER_TIME + now / MILLISECOND,
+          routing.knownMetadataVersion() < 1 ? table : null);
+    } else if (request instanceof Request.Inspect inspect) {
+      return new Response.ReplicaStatus(id, getLeaderId(inspect.partition()), 1, null, List.of());
+    } else if (request instanceof Request.ReadClock) {
+      return new Response.Clock(id, reading);
+    }
+    long proofNanos = now - 10 * MILLISECOND;
+    List<ClockBaselines.Peer> peers =
+        table.replicas().get(((Request.Read) request).partition()).stream()
+            .filter(peerId -> peerId != nodeId)
+            .map(peerId -> new ClockBaselines.Peer(peerId, peerId, proofNanos))
+            .toList();
+    return new Response.Context(
+        id,
+        1,
+        1,
+        1,
+        Fixtures.CLUSTER_TIME,
+        10 * MILLISECOND,
+        Stage.INDEX,
+        null,
+        new byte[] {ValueTag.LONG, 6},
+        ViewFingerprint.NONE,
+        new ClockBaselines(reading, proofNanos, peers),
+        HistoryId.INITIAL,
+        List.of());
+  }
+}

@@ -1,0 +1,42 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.client.FreshpipeClient;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+
+/** The event loops of a node's HTTP connections. Each has a client of its own. */
+public record GatewayClients(EventLoopGroup eventLoops, List<FreshpipeClient> clients) {
+  public static GatewayClients create(
+      EventLoopGroup eventLoops, Function<EventLoop, FreshpipeClient> clientFactory) {
+    List<FreshpipeClient> clients = new ArrayList<>();
+    eventLoops.forEach(loop -> clients.add(clientFactory.apply((EventLoop) loop)));
+    return new GatewayClients(eventLoops, List.copyOf(clients));
+  }
+
+  static GatewayClients of(FreshpipeClient client) {
+    return new GatewayClients(client.getEventLoop(), List.of(client));
+  }
+
+  /** Returns the client for all work but HTTP's decisions and events. */
+  public FreshpipeClient getMainClient() {
+    return clients.getFirst();
+  }
+
+  /** Returns the calling event loop's client, or any client on another thread. */
+  FreshpipeClient selectClient() {
+    for (FreshpipeClient client : clients) {
+      if (client.getEventLoop().inEventLoop()) {
+        return client;
+      }
+    }
+    return clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
+  }
+
+  void setMaxPendingAnswerBytes(long totalBytes) {
+    clients.forEach(client -> client.setMaxPendingAnswerBytes(totalBytes / clients.size()));
+  }
+}
