@@ -39,7 +39,7 @@ class ClockReadingsTest {
   void onePeerVerifiesTheAnswerWithinOneRoundTrip() {
     peers.get(0).isPaused = true;
 
-    assertThat(readKey(2).status()).isEqualTo(ReadStatus.FRESH);
+    assertThat(readKey(1).status()).isEqualTo(ReadStatus.FRESH);
     assertThat(node.reads).hasSize(1);
   }
 

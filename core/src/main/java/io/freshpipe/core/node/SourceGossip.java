@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Floods declared sources' claims over the replication links and a ring. That needs no metadata
@@ -123,18 +124,32 @@ final class SourceGossip {
     }
     for (SourceClaim claim : watermarks.listNewestClaims()) {
       if (isRepeatDue || unsentParts.contains(Map.entry(claim.id(), claim.part()))) {
-        peerIds.forEach(peerId -> sendClaim(claim, peerId, nowNanos));
+        peerIds.forEach(peerId -> sendClaim(claim, peerId, isRepeatDue, nowNanos));
       }
     }
     unsentParts.clear();
   }
 
-  private void sendClaim(SourceClaim claim, int peerId, long nowNanos) {
+  /**
+   * Covering a short interval adds the gaps between frames to the age, so a new claim leaves that
+   * to the receiver. A repeat covers it, for a receiver whose readings start later.
+   */
+  private ClockHistory.@Nullable Reading selectReading(
+      ClockHistory history, SourceClaim claim, boolean isRepeat) {
+    long confirmedNanos = suspensionBound.findConfirmedNanos();
+    long coveredNanos = Math.min(confirmedNanos, claim.instants().commonValue().coveredNanos());
+    ClockHistory.Reading reading = history.findReadingBefore(coveredNanos);
+    return isRepeat || reading == null || coveredNanos - reading.receivedNanos() > REPEAT_NANOS
+        ? history.findReadingBefore(confirmedNanos)
+        : reading;
+  }
+
+  private void sendClaim(SourceClaim claim, int peerId, boolean isRepeat, long nowNanos) {
     ClockHistory history = context.getNetwork().getClockHistory(peerId);
     if (!history.hasReadingSince(nowNanos - READING_REFRESH_NANOS)) {
       context.getNetwork().requestFrame(peerId);
     }
-    ClockHistory.Reading reading = history.findReadingBefore(suspensionBound.findConfirmedNanos());
+    ClockHistory.Reading reading = selectReading(history, claim, isRepeat);
     if (reading != null) {
       long driftNanos = Math.max(0, nowNanos - reading.receivedNanos()) / ClockSum.DRIFT_DIVISOR;
       long offsetNanos = reading.peerNanos() - reading.receivedNanos() - driftNanos;

@@ -162,7 +162,7 @@ class ClientClockCheckTest {
 
     for (int index = 0; index < 40; index++) {
       assertThat(readKey().stalenessBoundMillis().orElseThrow()).isLessThan(250);
-      nodes.timeline.runFor(50 * MILLISECOND);
+      nodes.timeline.runFor(500 * MILLISECOND);
     }
   }
 

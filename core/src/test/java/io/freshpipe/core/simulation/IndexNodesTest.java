@@ -277,7 +277,8 @@ class IndexNodesTest {
     cluster.findProcess(5).runOnLoop(() -> getNode(5).onClientRequest(barrierRequest, echoBarrier));
     timeline.runFor(300 * MILLISECOND);
 
-    assertThat(readNode(4).boundNanos()).isBetween(290 * MILLISECOND, 350 * MILLISECOND);
+    // The three replicas' clocks count 1.5 times the age, and the gaps between their frames.
+    assertThat(readNode(4).boundNanos()).isBetween(290 * MILLISECOND, 675 * MILLISECOND);
   }
 
   private SimulatedNode getNode(int nodeId) {
