@@ -24,19 +24,22 @@ final class FlushPacer {
   // these live records a second, its intervals rise to the loaded ones.
   private static final long LIGHT_RECORD_RATE = 10_000;
   private static final long LOADED_RECORD_RATE = 20_000;
-  private static final long LOADED_FULL_INTERVAL_NANOS = 10 * MILLISECOND;
-  private static final long LOADED_URGENT_INTERVAL_NANOS = 3 * MILLISECOND;
+  private static final long LOADED_APPEND_INTERVAL_NANOS = 14 * MILLISECOND;
+  private static final long LOADED_REGULAR_INTERVAL_NANOS = 5 * MILLISECOND;
+  private static final long LOADED_URGENT_INTERVAL_NANOS = 2 * MILLISECOND;
 
   private static final long MAX_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
   private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
-  private long fullAllowedNanos;
+  private long appendAllowedNanos;
+  private long regularAllowedNanos;
   private long urgentAllowedNanos;
   private long flushStartNanos;
   private boolean hasUrgentWork;
 
-  // The kinds of the running flush.
-  private boolean isFull;
+  // The running flush.
+  private boolean isFlushing;
+  private boolean appendsAllWrites;
   private boolean isUrgent;
 
   void setNodeCount(int nodeCount) {
@@ -49,16 +52,17 @@ final class FlushPacer {
   }
 
   boolean canStartFlush(long nowNanos) {
-    return !isFlushing() && nowNanos >= getStartDeadlineNanos();
+    return !isFlushing && nowNanos >= getStartDeadlineNanos();
   }
 
-  /** Returns whether the flush is a full one. */
+  /** Returns whether the flush appends all staged writes. */
   boolean startFlush(long nowNanos) {
     flushStartNanos = nowNanos;
-    isFull = nowNanos >= fullAllowedNanos;
+    isFlushing = true;
+    appendsAllWrites = nowNanos >= appendAllowedNanos;
     isUrgent = hasUrgentWork;
     hasUrgentWork = false;
-    return isFull;
+    return appendsAllWrites;
   }
 
   /**
@@ -68,7 +72,7 @@ final class FlushPacer {
    *     for which the frames do not wait
    */
   boolean isSendDue(int pendingBatchCount, long nowNanos) {
-    return isFlushing()
+    return isFlushing
         && (pendingBatchCount != 1 || nowNanos - flushStartNanos >= MAX_SYNC_WAIT_NANOS);
   }
 
@@ -79,21 +83,21 @@ final class FlushPacer {
             (double) (nodeRecordsPerSecond - LIGHT_RECORD_RATE)
                 / (LOADED_RECORD_RATE - LIGHT_RECORD_RATE));
     long minNanos = computeFrameIntervalNanos(frameCount);
-    if (isFull) {
-      fullAllowedNanos =
-          flushStartNanos + Math.max(minNanos, (long) (load * LOADED_FULL_INTERVAL_NANOS));
+    regularAllowedNanos =
+        flushStartNanos + Math.max(minNanos, (long) (load * LOADED_REGULAR_INTERVAL_NANOS));
+    if (appendsAllWrites) {
+      appendAllowedNanos = flushStartNanos + (long) (load * LOADED_APPEND_INTERVAL_NANOS);
     }
     if (isUrgent) {
       urgentAllowedNanos =
           flushStartNanos + Math.max(minNanos, (long) (load * LOADED_URGENT_INTERVAL_NANOS));
     }
-    isFull = false;
-    isUrgent = false;
+    isFlushing = false;
   }
 
   /** Returns {@link Long#MAX_VALUE} if no flush is needed. */
   long getDeadlineNanos(boolean hasUnflushedWork) {
-    if (isFlushing()) {
+    if (isFlushing) {
       return flushStartNanos + MAX_SYNC_WAIT_NANOS;
     }
     return hasUnflushedWork ? getStartDeadlineNanos() : Long.MAX_VALUE;
@@ -104,12 +108,7 @@ final class FlushPacer {
     return Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * frameIntervalNanos);
   }
 
-  private boolean isFlushing() {
-    return isFull || isUrgent;
-  }
-
-  /** A full flush that is due joins the next urgent one. */
   private long getStartDeadlineNanos() {
-    return hasUrgentWork ? urgentAllowedNanos : fullAllowedNanos;
+    return hasUrgentWork ? urgentAllowedNanos : regularAllowedNanos;
   }
 }

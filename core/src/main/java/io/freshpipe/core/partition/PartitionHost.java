@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public interface PartitionHost extends StageHost {
   RaftHost getReplication();
 
-  /** Runs {@code append} at the start of the next full flush, whose WAL batch takes its entries. */
+  /** Runs {@code append} at the start of a flush, whose WAL batch takes its entries. */
   void scheduleAppend(Runnable append);
 
   /** Runs {@code append} in an urgent flush, which asks {@code followerIds} for one too. */

@@ -44,7 +44,7 @@ class FlushPacerTest {
 
     assertThat(measureFlushInterval(2, 9_000)).isEqualTo(measureFlushInterval(2, 0));
     assertThat(measureFlushInterval(2, LOADED_RATE))
-        .isBetween(10 * MILLISECOND, 20 * MILLISECOND)
+        .isEqualTo(5 * MILLISECOND)
         .isEqualTo(measureFlushInterval(2, 5_000_000));
   }
 
@@ -60,17 +60,23 @@ class FlushPacerTest {
   @Test
   void loadedNodeFlushesOneDecisionAtOnceAndBatchesTheNext() {
     pacer.setNodeCount(3);
-    long fullDeadlineNanos = measureFlushInterval(2, LOADED_RATE);
+    measureFlushInterval(2, LOADED_RATE);
 
     pacer.requestUrgentFlush();
     assertThat(pacer.canStartFlush(1)).isTrue();
-    assertThat(pacer.startFlush(1)).as("is full").isFalse();
+    pacer.startFlush(1);
     pacer.finishFlush(2, LOADED_RATE);
-    assertThat(pacer.getDeadlineNanos(true)).isEqualTo(fullDeadlineNanos);
 
     pacer.requestUrgentFlush();
-    assertThat(pacer.getDeadlineNanos(true)).isBetween(MILLISECOND, 4 * MILLISECOND);
-    assertThat(pacer.startFlush(fullDeadlineNanos)).as("is full").isTrue();
+    assertThat(pacer.getDeadlineNanos(true)).isBetween(MILLISECOND, 3 * MILLISECOND);
+  }
+
+  @Test
+  void loadedNodeAppendsOtherWritesInEveryThirdFlush() {
+    for (int i = 0; i < 9; i++) {
+      assertThat(pacer.startFlush(pacer.getDeadlineNanos(true))).isEqualTo(i % 3 == 0);
+      pacer.finishFlush(2, LOADED_RATE);
+    }
   }
 
   private long measureFlushInterval(int frameCount, long recordsPerSecond) {
