@@ -195,7 +195,9 @@ final class PartitionWriter {
   }
 
   String getLastError() {
-    return lastError;
+    return deferredWriter != null && lastError.equals(NO_RESPONSE)
+        ? deferredWriter.lastError
+        : lastError;
   }
 
   /** Returns whether records have waited since {@code time}, and none was acknowledged. */

@@ -7,8 +7,9 @@ package io.freshpipe.core.node;
  * peer. A frame thus reports as durable the entries that it carries or answers, and a commit takes
  * one flush on the leader and one on a follower (journal/hundred-machines.md).
  *
- * <p>A <i>full</i> flush appends all staged writes. Between those, an <i>urgent</i> one appends
- * only the partitions for which a decision waits.
+ * <p>Regular flushes set the watermarks' age. A staged write is not yet accepted, so it holds back
+ * no watermark, and waits longer for a larger entry. A decision's write gets an <i>urgent</i>
+ * flush.
  */
 final class FlushPacer {
   private static final long MILLISECOND = 1_000_000;
