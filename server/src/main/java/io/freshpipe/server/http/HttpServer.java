@@ -53,10 +53,10 @@ public final class HttpServer implements AutoCloseable {
             workerCount, new DefaultThreadFactory("freshpipe-http-worker", true));
 
     SecurityMetrics.registerGauges(security, metrics.getRegistry());
-    Router router =
-        createRouter(isFaultInjectionEnabled, node, clients, metrics, workers, memory, backups);
     ages = new AgeHistory(node, clients.getMainClient());
-    ages.addRoutes(router, workers);
+    Router router =
+        createRouter(
+            isFaultInjectionEnabled, ages, node, clients, metrics, workers, memory, backups);
     this.listener =
         new HttpListener(
             clients.eventLoops(),
@@ -71,6 +71,7 @@ public final class HttpServer implements AutoCloseable {
 
   static Router createRouter(
       boolean isFaultInjectionEnabled,
+      AgeHistory ages,
       NodeGateway node,
       GatewayClients clients,
       RequestMetrics metrics,
@@ -86,6 +87,7 @@ public final class HttpServer implements AutoCloseable {
     new ScanRoutes(client).addRoutes(router);
     new PartitionRoutes(client).addRoutes(router);
     new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
+    ages.addRoutes(router, workers);
     new DashboardRoutes().addRoutes(router);
     new AdminRoutes(node).addRoutes(router);
     new BackupRoutes(backups).addRoutes(router);

@@ -65,6 +65,7 @@ final class HttpSecurityTest {
     List<Router.Route> routes =
         HttpServer.createRouter(
                 true,
+                new AgeHistory(node, cluster.client()),
                 node,
                 GatewayClients.of(cluster.client()),
                 new RequestMetrics(),

@@ -75,6 +75,7 @@ final class HttpServerTest {
     Map<String, List<String>> served = new TreeMap<>();
     HttpServer.createRouter(
             true,
+            new AgeHistory(node, cluster.client()),
             node,
             GatewayClients.of(cluster.client()),
             new RequestMetrics(),
