@@ -25,8 +25,9 @@ final class Subscriber {
   private final TreeMap<Long, Long> claims = new TreeMap<>();
   private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
   private long receivedNanos;
-  // For each of the index node's shards, its last reported delay minus the instant of that report.
-  private final Map<ShardId, Long> delayOffsetsNanos = new HashMap<>();
+  private final Map<ShardId, DelayReport> reportsByShard = new HashMap<>();
+
+private record DelayReport(long delayNanos, long receivedNanos) {}
 
   Subscriber(int nodeId, ServingHost host) {
     this.nodeId = nodeId;
@@ -85,8 +86,15 @@ final class Subscriber {
   }
 
   void setReportedDelay(ShardId shard, long delayNanos) {
-    delayOffsetsNanos.put(shard, delayNanos - receivedNanos);
-  }
+    reportsByShard.put(shard, new DelayReport(delayNanos, receivedNanos)); }
+
+/** A shard whose unsubscription was lost would otherwise take all slack while another reports. */
+void removeShardsSilentSince(long sinceNanos) {
+for (var report : List.copyOf(reportsByShard.entrySet())) {
+if (report.getValue().receivedNanos() < sinceNanos) {
+removeSubscriptions(report.getKey()::ownsGroup);
+reportsByShard.remove(report.getKey());
+} } }
 
   long getSilenceNanos(long nowNanos) {
     return nowNanos - receivedNanos;
@@ -95,9 +103,9 @@ final class Subscriber {
   /** Returns the index node's delay. Silence counts in full, since it is never progress. */
   long computeDelayNanos(long nowNanos) {
     long worstNanos = subscriptions.isEmpty() ? 0 : getSilenceNanos(nowNanos);
-    for (Map.Entry<ShardId, Long> offset : delayOffsetsNanos.entrySet()) {
-      if (subscriptions.keySet().stream().anyMatch(offset.getKey()::ownsGroup)) {
-        worstNanos = Math.max(worstNanos, offset.getValue() + nowNanos);
+    for (Map.Entry<ShardId, DelayReport> entry : reportsByShard.entrySet()) {
+      if (subscriptions.keySet().stream().anyMatch(entry.getKey()::ownsGroup)) {
+        DelayReport report = entry.getValue(); worstNanos = Math.max(worstNanos, report.delayNanos() + nowNanos - report.receivedNanos());
       }
     }
     return worstNanos;
