@@ -56,7 +56,7 @@ sealed interface ControlMessage {
   record AdminRequest(long requestId, long baseVersion, AdminCommand command)
       implements LeaderRequest {}
 
-  record StatusRequest(long requestId, boolean includesTopology) implements LeaderRequest {}
+  record StatusRequest(long requestId, ClusterStatus.Detail detail) implements LeaderRequest {}
 
   /**
    * Announces the leader. A node answers a new term or round with a report at once.

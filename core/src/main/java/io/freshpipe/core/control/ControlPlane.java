@@ -393,9 +393,9 @@ public final class ControlPlane {
 
   /**
    * Gets the metadata leader's status, or after 1.5 s a local status with a warning. Its nodes and
-   * partitions may be empty unless {@code includesTopology}.
+   * partitions may be empty with {@code Detail.VIEWS}.
    */
-  public void getClusterStatus(boolean includesTopology, Consumer<ClusterStatus> callback) {
+  public void getClusterStatus(ClusterStatus.Detail detail, Consumer<ClusterStatus> callback) {
     long nowNanos = runtime.clock().getMonotonicNanos();
     if (!hasLeaderContact()) {
       // The local status needs the reports, which no heartbeat requests now.
@@ -404,9 +404,9 @@ public final class ControlPlane {
     long requestId = runtime.random().nextLong();
     statusRequests.addRequest(
         requestId,
-        new StatusRequest(requestId, includesTopology),
+        new StatusRequest(requestId, detail),
         callback,
-        () -> buildLocalStatus(includesTopology),
+        () -> buildLocalStatus(detail),
         nowNanos);
     statusRequests.onTick(reporter.getLeaderId(), nowNanos);
   }
@@ -611,7 +611,7 @@ public final class ControlPlane {
     return AdminResult.of(Status.UNAVAILABLE, describeUnavailability() + "; " + effect);
   }
 
-  private ClusterStatus buildLocalStatus(boolean includesTopology) {
+  private ClusterStatus buildLocalStatus(ClusterStatus.Detail detail) {
     String warning = describeUnavailability() + "; this is what node " + self.id() + " knows";
     ClusterMetadata metadata = store.getMetadata();
     if (metadata == null) {
@@ -622,8 +622,8 @@ public final class ControlPlane {
         Map.of(self.id(), new IndexedReport(host.collectReport()));
     ClusterStatus summary =
         StatusBuilder.buildSummary(metadata, reports, progress, NodeAddress.NO_NODE, warning);
-    return includesTopology
-        ? summary.withTopology(StatusBuilder.buildTopology(metadata, reports))
+    return detail != ClusterStatus.Detail.VIEWS
+        ? summary.withTopology(StatusBuilder.buildTopology(metadata, reports).selectDetail(detail))
         : summary;
   }
 

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import java.util.EnumMap;
 import io.freshpipe.core.control.ControlMessage.StatusReply;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -25,11 +26,15 @@ final class StatusService {
   private final TaskExecutor executor;
   private final NodeTracker tracker;
   private final ReplayProgress progress;
-  // The sender of each request that waits for the running task, by request id.
-  private final Map<Long, Integer> waitingSenderIds = new LinkedHashMap<>();
-  private ByteBuffer topology = ByteBuffer.allocate(0);
-  private long topologyVersion;
-  private long topologyExpiryNanos;
+  private final Map<ClusterStatus.Detail, CachedTopology> topologies = new EnumMap<>(ClusterStatus.Detail.class);
+
+private static final class CachedTopology {
+// The sender of each request that waits for the running task, by request id.
+final Map<Long, Integer> waitingSenderIds = new LinkedHashMap<>();
+ByteBuffer encoding = ByteBuffer.allocate(0);
+long version;
+long expiryNanos;
+}
 
   StatusService(
       ControlChannel channel, TaskExecutor executor, NodeTracker tracker, ReplayProgress progress) {
@@ -57,32 +62,29 @@ final class StatusService {
   }
 
   void answerRequest(int senderId, StatusRequest request, ClusterMetadata metadata, long nowNanos) {
-    if (!request.includesTopology()) {
-      sendReply(senderId, request.requestId(), metadata, null);
-    } else if (topologyVersion == metadata.version() && nowNanos < topologyExpiryNanos) {
-      sendReply(senderId, request.requestId(), metadata, topology);
-    } else {
-      boolean isRunning = !waitingSenderIds.isEmpty();
-      waitingSenderIds.put(request.requestId(), senderId);
-      if (!isRunning) {
-        encodeTopology(metadata, nowNanos);
-      }
-    }
-  }
+    CachedTopology cached = topologies.computeIfAbsent(request.detail(), _ -> new CachedTopology());
+if (request.detail() == ClusterStatus.Detail.VIEWS) {
+sendReply(senderId, request.requestId(), metadata, null);
+} else if (cached.version == metadata.version() && nowNanos < cached.expiryNanos) {
+sendReply(senderId, request.requestId(), metadata, cached.encoding);
+} else {
+boolean isRunning = !cached.waitingSenderIds.isEmpty();
+cached.waitingSenderIds.put(request.requestId(), senderId);
+if (!isRunning) { encodeTopology(cached, request.detail(), metadata, nowNanos); }
+} }
 
-  private void encodeTopology(ClusterMetadata metadata, long nowNanos) {
+private void encodeTopology(CachedTopology cached, ClusterStatus.Detail detail, ClusterMetadata metadata, long nowNanos) {
     Map<Integer, IndexedReport> reports = new TreeMap<>(tracker.getReports());
     runTopologyTask(
         executor,
         metadata.getPartitionCount(),
-        () -> ControlMessageCodec.encodeTopology(StatusBuilder.buildTopology(metadata, reports)),
+        () -> ControlMessageCodec.encodeTopology(StatusBuilder.buildTopology(metadata, reports).selectDetail(detail)),
         encoded -> {
-          topology = encoded;
-          topologyVersion = metadata.version();
-          topologyExpiryNanos = nowNanos + metadata.getPartitionCount() * REUSE_PER_PARTITION_NANOS;
-          waitingSenderIds.forEach(
+          cached.encoding = encoded; cached.version = metadata.version();
+          cached.expiryNanos = nowNanos + metadata.getPartitionCount() * REUSE_PER_PARTITION_NANOS;
+          cached.waitingSenderIds.forEach(
               (requestId, senderId) -> sendReply(senderId, requestId, metadata, encoded));
-          waitingSenderIds.clear();
+          cached.waitingSenderIds.clear();
         });
   }
 

@@ -153,7 +153,7 @@ public class Node {
         lists -> reply.accept(lists.stream().flatMap(List::stream).toList()));
   }
 
-  public void getClusterStatus(boolean includesTopology, Consumer<ClusterStatus> reply) {
+  public void getClusterStatus(ClusterStatus.Detail detail, Consumer<ClusterStatus> reply) {
     control.getClusterStatus(includesTopology, reply);
   }
 

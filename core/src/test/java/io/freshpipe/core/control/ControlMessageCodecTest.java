@@ -68,7 +68,7 @@ class ControlMessageCodecTest {
             new ControlMessage.Registration(TestNodes.createNode(9, 2, 2)),
             new ControlMessage.Report(1, 2, 5, FeatureLevels.SUPPORTED, report),
             new ControlMessage.VersionAck(5),
-            new ControlMessage.StatusRequest(-3, true),
+            new ControlMessage.StatusRequest(-3, ClusterStatus.Detail.FULL),
             new ControlMessage.RelayRequest(List.of(1, 2), new ControlMessage.VersionAck(5)),
             new ControlMessage.Relayed(3, 4, new ControlMessage.LeaderHint(2, List.of())),
             new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L), Map.of(3, 5L)),

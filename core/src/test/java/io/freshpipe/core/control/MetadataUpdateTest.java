@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.message.Stage;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.protocol.ByteReader;
@@ -63,4 +65,11 @@ class MetadataUpdateTest {
     WireCodec.writeRoutingTable(metadata.toRoutingTable(), writer);
     return WireCodec.readRoutingTable(new ByteReader(writer.toByteArray()));
   }
+
+@Test
+void condensedStatusKeepsTheWorstPartitionOfEachRange() {
+List<ClusterStatus.Partition> partitions = IntStream.range(0, 20_000).mapToObj(id -> new ClusterStatus.Partition(id, 1, List.of(1, 2, 3), List.of(), List.of(), 3, id == 12_345 ? 3000 : 20, 1, Stage.LOG, id == 7 ? "blocked" : null)).toList();
+
+assertThat(new ClusterStatus.Topology(List.of(), partitions).selectDetail(ClusterStatus.Detail.CONDENSED).partitions()).hasSize(1000).extracting(ClusterStatus.Partition::id).contains(7, 12_345);
+}
 }

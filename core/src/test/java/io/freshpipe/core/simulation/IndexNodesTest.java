@@ -148,7 +148,7 @@ class IndexNodesTest {
     timeline.runFor(10 * SECOND);
 
     List<ClusterStatus> statuses = new ArrayList<>();
-    cluster.findProcess(1).runOnLoop(() -> getNode(1).getClusterStatus(false, statuses::add));
+    cluster.findProcess(1).runOnLoop(() -> getNode(1).getClusterStatus(ClusterStatus.Detail.VIEWS, statuses::add));
     waitUntil(() -> !statuses.isEmpty());
 
     ClusterStatus.View view = statuses.getFirst().views().getLast();
@@ -177,7 +177,7 @@ class IndexNodesTest {
     timeline.runFor(5 * SECOND);
 
     List<ClusterStatus> statuses = new ArrayList<>();
-    cluster.findProcess(4).runOnLoop(() -> getNode(4).getClusterStatus(true, statuses::add));
+    cluster.findProcess(4).runOnLoop(() -> getNode(4).getClusterStatus(ClusterStatus.Detail.FULL, statuses::add));
     waitUntil(() -> !statuses.isEmpty());
 
     assertThat(statuses.getFirst().partitions().getFirst().blockedReason())

@@ -1,5 +1,8 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.freshness.SourceWatermarks;
+import tools.jackson.core.JsonGenerator;
+import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -41,19 +44,18 @@ final class MonitoringRoutes {
     router.addRoute(
         HttpMethod.GET,
         "/v1/status",
-        _ ->
-            node.getClusterStatus(true)
+        request -> node.getClusterStatus(request.getOptionalLong("condensed", 0, 1, 0) == 1 ? ClusterStatus.Detail.CONDENSED : ClusterStatus.Detail.FULL)
                 .thenCombineAsync(
                     node.listSources(),
                     (status, sources) ->
                         ApiResponse.createJson(
-                            json -> StatusEncoder.writeStatus(json, status, sources)),
+                            json -> writeStatus(json, status, sources)),
                     workers));
     router.addRoute(
         HttpMethod.GET,
         "/v1/views",
         _ ->
-            node.getClusterStatus(false)
+            node.getClusterStatus(ClusterStatus.Detail.VIEWS)
                 .thenApplyAsync(
                     status ->
                         ApiResponse.createJson(json -> StatusEncoder.writeViews(json, status)),
@@ -77,7 +79,13 @@ final class MonitoringRoutes {
         HttpMethod.GET, "/v1/openapi.yaml", _ -> CompletableFuture.completedFuture(description));
   }
 
-  private static ApiResponse encodeReadiness(Optional<String> unreadyReason) {
+  private void writeStatus(JsonGenerator json, ClusterStatus status, List<SourceWatermarks.Status> sources) {
+StatusEncoder.writeStatus(json, status, sources);
+RoutingTable table = ClusterRouting.findCachedTable(client);
+json.writeNumberProperty("partition_count", table == null ? status.partitions().size() : table.replicas().size());
+}
+
+private static ApiResponse encodeReadiness(Optional<String> unreadyReason) {
     return unreadyReason
         .map(reason -> ApiResponse.createError(HttpResponseStatus.SERVICE_UNAVAILABLE, reason))
         .orElseGet(() -> ApiResponse.createText(HttpResponseStatus.OK, "ready\n"));

@@ -38,7 +38,7 @@ public interface NodeGateway {
 
   CompletableFuture<TopicStoreService.Result> submitTopicCommand(TopicCommand command);
 
-  CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology);
+  CompletableFuture<ClusterStatus> getClusterStatus(ClusterStatus.Detail detail);
 
   /** Returns why the node cannot serve fresh reads, or empty if it can. */
   CompletableFuture<Optional<String>> getUnreadyReason();

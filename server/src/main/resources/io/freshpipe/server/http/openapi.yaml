@@ -255,6 +255,11 @@ paths:
     get:
       operationId: getStatus
       summary: Lists nodes, partitions and view versions.
+      parameters:
+        - name: condensed
+          in: query
+          description: With 1, `partitions` and `problems` have only the worst partition of each of up to 1,000 equal ranges.
+          schema: {type: integer, minimum: 0, maximum: 1}
       responses:
         "200":
           description: The cluster's status.
@@ -804,6 +809,7 @@ components:
         scans: {type: object, additionalProperties: {type: integer}, description: The open scans of history by job.}
         feature_level: {type: integer, description: Which formats the nodes use. 0 if this node has no metadata.}
         restored_at: {type: [string, "null"], format: date-time, description: The last restore from a backup.}
+        partition_count: {type: integer}
         metadata_leader: {type: [integer, "null"]}
         topics:
           type: array

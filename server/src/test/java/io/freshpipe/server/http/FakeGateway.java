@@ -48,7 +48,7 @@ final class FakeGateway implements NodeGateway {
   }
 
   @Override
-  public CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology) {
+  public CompletableFuture<ClusterStatus> getClusterStatus(ClusterStatus.Detail detail) {
     throw new IllegalStateException("private detail");
   }
 

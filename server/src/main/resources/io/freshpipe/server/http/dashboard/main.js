@@ -48,6 +48,7 @@ function renderSummary(status, sources, metrics) {
   const oldest = Math.max(worst, source);
   const oldestNode = partitions[0].slowest_node ? `node ${partitions[0].slowest_node}, ` : "";
   const oldestDetail = limitingSource ? `source ${limitingSource.stream}/${limitingSource.source}` : `${oldestNode}median ${formatDuration(median)}`;
+  const noun = status.partition_count > partitions.length ? "Partition ranges" : "Partitions";
   const staleCount = partitions.filter((partition) => getAge(applySourceAge(partition, sources)) > BUDGET_MS).length;
   const replays = status.views.filter((view) => view.state === "REPLAYING");
   const replayRate = replays.reduce((sum, view) => sum + (view.events_per_second ?? 0), 0);
@@ -59,7 +60,7 @@ function renderSummary(status, sources, metrics) {
   updateChildren(
     getElement("summary"),
     createTile("Oldest context", formatDuration(oldest), oldestDetail, selectTone(oldest)),
-    createTile("Partitions within budget", formatCount(partitions.length - staleCount), `of ${formatCount(partitions.length)}, on every serving replica`, staleCount ? "bad" : ""),
+    createTile(`${noun} within budget`, formatCount(partitions.length - staleCount), `of ${formatCount(partitions.length)}, on every serving replica`, staleCount ? "bad" : ""),
     createTile("Live events", formatCount(status.events_per_second), "a second"),
     createTile("Slack on this node", formatDuration(Math.max(0, 1000 * getGauge("slack_seconds"))), permits),
     createTile("Replays", formatCount(replays.length), `${formatCount(replayRate)} events a second`),
@@ -76,7 +77,7 @@ function renderSummary(status, sources, metrics) {
 async function refreshPage() {
   const timer = setTimeout(() => showOutdated("This node has not answered."), OUTDATED_AFTER_MS);
   try {
-    const [status, { sources }, metrics] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/sources"), fetchText("metrics")]);
+    const [status, { sources }, metrics] = await Promise.all([fetchJson("v1/status?condensed=1"), fetchJson("v1/sources"), fetchText("metrics")]);
     if (status.partitions.length === 0) throw new Error(`This node has no metadata: ${status.warning}`);
     const usedSources = sources.filter((source) => source.has_view);
     await loadMissedSamples();

@@ -16,7 +16,9 @@ const LISTED_PARTITION_COUNT = 5;
 const MAX_LABELED_CELL_COUNT = 250;
 let partitions = [];
 let selectedId = null;
-let tabStopId = 0;
+let tabStopIndex = 0;
+
+const findPartition = (id) => partitions.find((partition) => partition.id === id);
 
 export const getAge = (partition) => partition.watermark_age_ms ?? Infinity;
 export const sortOldestFirst = (list) => list.toSorted((left, right) => getAge(right) - getAge(left) || left.id - right.id);
@@ -55,8 +57,9 @@ export function renderHeatMap(newPartitions) {
       className: `level-${level}`,
       title: description,
       ariaLabel: description,
+      value: partition.id,
       ariaPressed: partition.id === selectedId,
-      tabIndex: partition.id === tabStopId ? 0 : -1,
+      tabIndex: index === tabStopIndex ? 0 : -1,
     });
   });
   renderOldestPartitions();
@@ -65,7 +68,7 @@ export function renderHeatMap(newPartitions) {
 /** A button that has the focus or the pointer keeps its partition, with the current age. */
 function renderOldestPartitions() {
   const list = getElement("oldest-partitions");
-  const pinned = [...list.children].map((button) => button.matches(":focus-visible, :hover") && partitions[button.value]);
+  const pinned = [...list.children].map((button) => button.matches(":focus-visible, :hover") && findPartition(Number(button.value)));
   const others = sortOldestFirst(partitions).filter((partition) => !pinned.includes(partition));
   const buttons = partitions.slice(0, LISTED_PARTITION_COUNT).map((_, index) => {
     const partition = pinned[index] || others.shift();
@@ -80,10 +83,11 @@ function moveFocus(event) {
   const map = event.currentTarget;
   const columnCount = getComputedStyle(map).gridTemplateColumns.split(" ").length;
   const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
-  const cell = map.children[Number(event.target.value) + step];
+  const index = [...map.children].indexOf(event.target) + step;
+  const cell = map.children[index];
   if (!cell) return;
   event.preventDefault();
-  tabStopId = Number(cell.value);
+  tabStopIndex = index;
   cell.focus();
   renderHeatMap(partitions);
 }
@@ -118,8 +122,8 @@ function createSource(name, ageMs) {
 export async function renderStages() {
   const requestedId = selectedId;
   const id = requestedId ?? sortOldestFirst(partitions)[0].id;
-  const source = partitions[id].staleSource;
-  const sourceAgeMs = source ? getAge(partitions[id]) : 0;
+  const source = findPartition(id)?.staleSource;
+  const sourceAgeMs = source ? getAge(findPartition(id)) : 0;
   const content = await fetchJson(`v1/watermarks?partition=${id}`).then(
     ({ replicas, leader }) => replicas.map((replica) => createReplica(replica, leader, sourceAgeMs)),
     (error) => [createNote(error.message)],
