@@ -39,7 +39,7 @@ public final class AdmissionController {
   private final AdmissionPolicy policy;
   private final BackgroundScheduler scheduler;
   private final int workerCount;
-  private final DelaySignal watermarkAge = new DelaySignal(Duration.ofMillis(30));
+  private final DelaySignal watermarkAge = new DelaySignal(Duration.ofMillis(35));
   private final DelaySignal backlog = new DelaySignal(Duration.ofMillis(15));
   private final DelaySignal readDelay = new DelaySignal(Duration.ofMillis(3));
   private final DelaySignal diskDelay = new DelaySignal(Duration.ofMillis(20));

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.raft.RaftGroup;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.ControlMessage.Heartbeat;
 import io.freshpipe.core.control.ControlMessage.LeaderHint;
@@ -30,7 +31,10 @@ final class NodeReporter {
   /** Keeps the leader at 250 unchanged reports a second or fewer; keepalives fill the gaps. */
   private static final long FULL_REPORT_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  private static final long REPLAY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  /** Keeps unchanged reports below 1% of a core. */
+private static final long FULL_REPORT_INTERVAL_PER_REPLICA_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+private static final long REPLAY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long POLL_INTERVAL_PER_REPLICA_NANOS = TimeUnit.MICROSECONDS.toNanos(125);
   private static final long POLL_INTERVAL_PER_GROUP_NANOS = TimeUnit.MICROSECONDS.toNanos(4);
   private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -250,7 +254,7 @@ final class NodeReporter {
           nowNanos
               + Math.max(
                   MIN_REPORT_INTERVAL_NANOS,
-                  metadata.nodes().size() * FULL_REPORT_INTERVAL_PER_NODE_NANOS);
+                  Math.max(metadata.nodes().size() * FULL_REPORT_INTERVAL_PER_NODE_NANOS, Math.min(RaftGroup.IDLE_TICK_NANOS, replicaCount * FULL_REPORT_INTERVAL_PER_REPLICA_NANOS)));
       sendToLeader(
           new Report(term, round, storedVersionSupplier.getAsLong(), self.featureLevels(), report),
           metadata,

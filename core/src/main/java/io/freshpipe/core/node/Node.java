@@ -154,7 +154,7 @@ public class Node {
   }
 
   public void getClusterStatus(ClusterStatus.Detail detail, Consumer<ClusterStatus> reply) {
-    control.getClusterStatus(includesTopology, reply);
+    control.getClusterStatus(detail, reply);
   }
 
   /** Replies with no reason if every replica serves fresh reads and knows a leader. */

@@ -108,7 +108,7 @@ final class NodeMonitor {
     for (Replica replica : replicaSet.getReplicas()) {
       String reason = replica.findBlockedReason();
       if (reason == null
-          && replica.getIndexWatermark().computeBoundNanos(context.getNowNanos())
+          && !replica.isIdle() && replica.getIndexWatermark().computeBoundNanos(context.getNowNanos())
               > FreshnessBudget.NANOS) {
         reason = "the watermark is older than the budget";
       }
@@ -205,11 +205,9 @@ final class NodeMonitor {
       // Always a change: an index node's report is cheap, and a start is short.
       return context.getNowNanos();
     }
-    long hash = views.computeBuildStateHash() + streamCompilingVersions().count();
+    long hash = streamCompilingVersions().count(); int blockedCount = 0;
     for (Replica replica : replicaSet.getReplicas()) {
-      hash += replica.getStateHash();
-    }
-    return hash;
+      long code = replica.getStateCode(); hash += code; blockedCount += code % 2 == 0 ? 1 : 0; } return hash + views.computeBuildStateHash(blockedCount);
   }
 
   /** Omits the groups for which no version and no regrouping waits. */

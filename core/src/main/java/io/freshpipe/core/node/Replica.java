@@ -67,7 +67,7 @@ final class Replica implements PartitionLog.Downstream {
   // Whether the index was behind the log after the last batch or tick.
   private boolean hasBacklog;
   private boolean isDeleted;
-  private long stateHash;
+  private long idleStateCode;
   private long scheduledOffset;
   private long caughtUpNanos;
 
@@ -176,7 +176,7 @@ final class Replica implements PartitionLog.Downstream {
     hasPendingWork = false;
     if (!isScheduled) {
       isScheduled = true;
-      boolean isLate =
+      boolean isLate = hasBacklog &&
           getIndexWatermark().computeBoundNanos(context.getNowNanos()) > FreshnessBudget.NANOS;
       scheduler.scheduleStep(isLate ? Priority.CATCH_UP : Priority.STAGE, this::runStages);
     }
@@ -373,23 +373,23 @@ final class Replica implements PartitionLog.Downstream {
         || !log.isQuiescent(nowNanos)) {
       requestTicks();
     } else if (!hasBacklog && scheduledGroupSteps.isEmpty() && log.tryBecomeIdle()) {
-      stateHash = computeStateHash();
+      idleStateCode = computeStateCode();
       timers.setIdle(partition, true);
     } else {
       leaveIdleState();
     }
   }
 
-  /** Returns a hash of the facts whose change the node reports at once. */
-  long getStateHash() {
-    return timers.isIdle(partition) ? stateHash : computeStateHash();
-  }
+  /** Encodes the facts whose change the node reports at once. The code is odd while it serves. */
+long getStateCode() { return isIdle() ? idleStateCode : computeStateCode(); }
 
-  private long computeStateHash() {
-    long leaderState = getGroup().isLeader() ? 1 + getGroup().getSettledEpoch() : 0;
-    return Hashing.komihash5_0()
-        .hashLongLongToLong(partition, 2 * leaderState + (findBlockedReason() == null ? 1 : 0));
-  }
+/** An idle replica was fresh at its last tick, and its links have been timely since. */
+boolean isIdle() { return timers.isIdle(partition); }
+
+private long computeStateCode() {
+long leaderState = getGroup().isLeader() ? 1 + getGroup().getSettledEpoch() : 0;
+return 2 * Hashing.komihash5_0().hashLongLongToLong(partition, leaderState) + (findBlockedReason() == null ? 1 : 0);
+}
 
   void runHousekeeping(long nowNanos) {
     log.runHousekeeping(nowNanos);

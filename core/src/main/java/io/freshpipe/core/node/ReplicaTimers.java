@@ -8,14 +8,17 @@ import java.util.function.IntConsumer;
 
 /**
  * Selects the replicas of each tick, without visiting the others. One that waits for something gets
- * every tick, an idle one a tick a second, and any other a tick every 50 ms.
+ * every tick, an idle one a tick every 1 to 4 s, and any other a tick every 50 ms.
  */
 final class ReplicaTimers {
   private static final long MIN_HOUSEKEEPING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_HOUSEKEEPING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long HOUSEKEEPING_NANOS_PER_REPLICA = TimeUnit.MICROSECONDS.toNanos(200);
 
-  // Both are indexed by partition.
+  private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+private static final long IDLE_NANOS_PER_REPLICA = TimeUnit.MILLISECONDS.toNanos(2);
+
+// Both are indexed by partition.
   private final BitSet duePartitions = new BitSet();
   private final BitSet idlePartitions = new BitSet();
   private int[] partitions = {};
@@ -87,7 +90,7 @@ final class ReplicaTimers {
         elapsedNanos, RaftGroup.QUIESCENT_TICK_NANOS, false, duePartitions::set);
     idleTicks.takeTurns(
         elapsedNanos,
-        RaftGroup.IDLE_TICK_NANOS,
+        Math.clamp(partitions.length * IDLE_NANOS_PER_REPLICA, MIN_IDLE_NANOS, RaftGroup.IDLE_TICK_NANOS),
         true,
         onHousekeepingDue.andThen(duePartitions::set));
     housekeeping.takeTurns(

@@ -38,7 +38,7 @@ public final class RaftGroup {
   public static final long QUIESCENT_TICK_NANOS = 50 * MILLISECOND;
 
   /** The same for a group that is {@linkplain #setIdle idle}. */
-  public static final long IDLE_TICK_NANOS = 1000 * MILLISECOND;
+  public static final long IDLE_TICK_NANOS = 4000 * MILLISECOND;
 
   private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
   private static final long CHECK_QUORUM_NANOS = 500 * MILLISECOND;
@@ -452,7 +452,7 @@ public final class RaftGroup {
     return readableIndex == log.getLastIndex()
         && !isFlushScheduled
         && !isMoving()
-        && !targetVoters.isEmpty()
+        && !log.getMembership().isPair() && !targetVoters.isEmpty()
         && getLeaderId() == targetVoters.getFirst()
         && (leadership == null
             ? !election.hasRecentPreVote(host.getNowNanos())

@@ -33,7 +33,9 @@ public final class ViewManager {
   /** Replicas on the live path only have old files to delete, so they can take turns. */
   private static final int ATTACHED_REPLICAS_PER_HOUSEKEEPING = 1024;
 
-  private static final Comparator<Candidate> START_ORDER =
+  private static final int HOUSEKEEPINGS_PER_DIVISION = 10;
+
+private static final Comparator<Candidate> START_ORDER =
       Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
 
   private final ViewHost host;
@@ -51,7 +53,7 @@ public final class ViewManager {
   private boolean isStarting = true;
   // While set, `views` lacks the catalog's groups.
   private boolean isMigrationPending;
-  private long housekeepingCount;
+  private long housekeepingCount; private Map<Integer, Long> dividedTotals = Map.of();
   // Groups from this id on were added while this process ran.
   private int firstNewGroupId = Integer.MAX_VALUE;
 
@@ -145,7 +147,7 @@ public final class ViewManager {
    *
    * @param totalEventCounts the cluster's input of each replay whose size is known, by view id
    */
-  public void divideRateCaps(Map<Integer, Long> totalEventCounts) {
+  public void divideRateCaps(Map<Integer, Long> totalEventCounts) { if (totalEventCounts.equals(dividedTotals) && housekeepingCount % HOUSEKEEPINGS_PER_DIVISION != 0) { return; } dividedTotals = totalEventCounts;
     totalEventCounts.forEach(
         (viewId, totalCount) -> {
           LocalView view = views.get(viewId);
@@ -358,14 +360,14 @@ public final class ViewManager {
         .toList();
   }
 
-  /** Hashes which replicas serve each group that is not yet {@code READY}, and its failure. */
-  public long computeBuildStateHash() {
+  /** Hashes which replicas serve each group that is not yet {@code READY}, and its failure. Progress is omitted while more than {@code blockedReplicaCount} replicas lack the group. */
+public long computeBuildStateHash(int blockedReplicaCount) {
     var stream = Hashing.komihash5_0().hashStream();
     for (LocalView view : views.values()) {
       if (view.job().getState() != ViewState.READY) {
         int viewId = view.job().getViewId();
         stream.putInt(viewId).putBoolean(programs.findFailure(viewId) != null);
-        view.replicas().values().forEach(replica -> stream.putBoolean(replica.isCaughtUp()));
+        if (view.job().getAttachedCount() + blockedReplicaCount >= view.replicas().size()) { view.replicas().values().forEach(replica -> stream.putBoolean(replica.isCaughtUp())); }
       }
     }
     return stream.getAsLong();

@@ -75,7 +75,7 @@ public final class EventLoopGateway implements NodeGateway {
   @Override
   public CompletableFuture<ClusterStatus> getClusterStatus(ClusterStatus.Detail detail) {
     return callNode(
-        CLUSTER_TIMEOUT_SECONDS, reply -> node.getClusterStatus(includesTopology, reply));
+        CLUSTER_TIMEOUT_SECONDS, reply -> node.getClusterStatus(detail, reply));
   }
 
   @Override

@@ -41,13 +41,15 @@ public final class WorkerPool {
     final Thread thread = Thread.currentThread();
     final BooleanSupplier isNeeded;
     final AtomicBoolean isParked = new AtomicBoolean();
-    volatile boolean isSuspended;
+    volatile boolean isSuspended; volatile boolean isGuaranteed;
 
     Worker(BooleanSupplier isNeeded) {
       this.isNeeded = isNeeded;
     }
 
-    void waitUntilNeeded() {
+    void waitForTask(long waitNanos) { isParked.set(waitNanos > 0); releaseCpu(waitNanos); isParked.set(false); }
+
+void waitUntilNeeded() {
       while (!isNeeded.getAsBoolean()) {
         isSuspended = true;
         LockSupport.park();
@@ -108,23 +110,16 @@ public final class WorkerPool {
     }
   }
 
-  /** Ends the current or next park of each needed worker of a class. Any thread may call this. */
-  public void wakeWorkers(WorkClass workClass) {
-    // A lookup or a row load is shorter than the wake-ups of its class's other workers.
-    if (workClass == WorkClass.LIVE || workClass == WorkClass.ROW_LOAD) {
-      for (Worker worker : getWorkers(workClass)) {
-        if (worker.isParked.getAndSet(false)) {
-          LockSupport.unpark(worker.thread);
-          return;
-        }
-      }
-    }
-    for (Worker worker : getWorkers(workClass)) {
-      if (worker.isNeeded.getAsBoolean()) {
-        LockSupport.unpark(worker.thread);
-      }
-    }
-  }
+  /** Wakes a worker of a class for one task. Any thread may call this. */
+public void wakeWorkers(WorkClass workClass) {
+// Most tasks are shorter than the wake-ups of their class's other workers.
+boolean hasWokenWorker = false;
+for (Worker worker : getWorkers(workClass)) {
+if (!hasWokenWorker && worker.isNeeded.getAsBoolean() && worker.isParked.getAndSet(false)) { LockSupport.unpark(worker.thread); hasWokenWorker = true; }
+}
+for (Worker worker : getWorkers(workClass)) {
+if (worker.isGuaranteed || (!hasWokenWorker && worker.isNeeded.getAsBoolean())) { LockSupport.unpark(worker.thread); }
+} }
 
   private ThreadPriority selectPriority(WorkClass workClass) {
     return !usesPriorities
@@ -150,9 +145,7 @@ public final class WorkerPool {
               ? runLiveSlices(scheduler)
               : scheduler.runNextSlice(workClass);
       if (waitNanos > 0 || priority != ThreadPriority.LIVE) {
-        worker.isParked.set(waitNanos > 0);
-        releaseCpu(waitNanos);
-        worker.isParked.set(false);
+        worker.waitForTask(waitNanos);
       }
     }
   }
@@ -176,12 +169,12 @@ public final class WorkerPool {
     ThreadPriority.IDLE.applyToCurrentThread();
     while (true) {
       worker.waitUntilNeeded();
-      releaseCpu(scheduler.runNextSlice(workClass));
+      worker.waitForTask(scheduler.runNextSlice(workClass));
     }
   }
 
   private void runGuaranteedWorker(BackgroundScheduler scheduler, WorkClass workClass) {
-    getWorkers(workClass).add(new Worker(() -> true));
+    Worker self = new Worker(() -> true); self.isGuaranteed = true; getWorkers(workClass).add(self);
     ThreadPriority.BATCH.applyToCurrentThread();
     while (true) {
       for (Worker worker : getWorkers(workClass)) {
