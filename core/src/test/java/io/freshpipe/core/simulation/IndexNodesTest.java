@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import java.util.stream.IntStream;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -281,7 +282,16 @@ class IndexNodesTest {
     assertThat(readNode(4).boundNanos()).isBetween(290 * MILLISECOND, 675 * MILLISECOND);
   }
 
-  private SimulatedNode getNode(int nodeId) {
+  @Test
+void silentShardOfAnIndexNodeStopsTakingItsFeedersSlack() {
+IntStream.rangeClosed(1, 3).forEach(id -> NodeInspector.reportIndexShardProgress(getNode(id), 4));
+
+timeline.runFor(15 * SECOND);
+
+assertThat(List.of(1, 2, 3)).allMatch(id -> getNode(id).collectMetrics().slackNanos() > 0);
+}
+
+private SimulatedNode getNode(int nodeId) {
     return cluster.findProcess(nodeId).getNode();
   }
 
