@@ -35,10 +35,11 @@ final class WorkQueue {
   private static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   // Nothing wakes a worker when the allowance grows.
   private static final long MAX_THROTTLED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  /** A rate cap saves up its permits meanwhile, and a wake-up costs as much as a short slice. */
-private static final long JOB_THROTTLE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  /** A rate cap saves up its permits meanwhile, and a wake-up costs as much as a short slice. */
+  private static final long JOB_THROTTLE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final NodeClock clock;
 
@@ -224,8 +225,10 @@ private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private boolean isThrottled(JobKey jobKey, long nowNanos) {
     JobThrottle throttle = throttles.get(jobKey);
     boolean isThrottled = throttle != null && throttle.computeWaitNanos(nowNanos) > 0;
-if (isThrottled) { waitNanos = Math.min(waitNanos, JOB_THROTTLE_WAIT_NANOS); }
-return isThrottled;
+    if (isThrottled) {
+      waitNanos = Math.min(waitNanos, JOB_THROTTLE_WAIT_NANOS);
+    }
+    return isThrottled;
   }
 
   private boolean isDue(long remainingNanos) {

@@ -32,7 +32,15 @@ public final class ClockVoters {
    * one vote. Below three machines each node is sampled, but two running machines must still agree.
    */
   public static ClockVoterSet selectVoters(ClusterMetadata metadata, int ownId) {
-    Set<Integer> hostIds = metadata.findHostIds();
+    Set<Integer> hostIds =
+        metadata.nodes().stream()
+                .allMatch(
+                    node ->
+                        node.keepsClockVote()
+                            || node.state() == NodeState.UP
+                            || node.state() == NodeState.REMOVED)
+            ? Set.of()
+            : metadata.findHostIds();
     // A node that is down counts until a committed removal, or a minority could decide.
     List<NodeEntry> members =
         metadata.nodes().stream()

@@ -252,6 +252,9 @@ public record ClusterMetadata(
 
   /** Returns the index nodes of a node's replicas, or the replicas of an index node's copies. */
   public Set<Integer> findFeedPeerIds(int nodeId) {
+    if (!hasIndexNodes()) {
+      return Set.of();
+    }
     Set<Integer> peerIds = new TreeSet<>();
     for (Placement placement : partitions) {
       List<Integer> indexNodeIds = placement.indexCopies().getHosts();

@@ -1,13 +1,13 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.freshness.FreshnessBudget;
-import java.util.Collections;
-import io.freshpipe.protocol.message.NodeAddress;
-import java.util.Comparator;
-import java.util.stream.Gatherers;
 import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,26 +30,39 @@ public record ClusterStatus(
   public static final long UNKNOWN = -1;
 
   /** How much of the cluster a status lists. */
-public enum Detail {
-/** No node or partition. */
-VIEWS,
-/** Only the worst partition of each of up to 1,000 equal ranges. */
-CONDENSED,
-FULL
-}
+  public enum Detail {
+    /** No node or partition. */
+    VIEWS,
+    /** Only the worst partition of each of up to 1,000 equal ranges. */
+    CONDENSED,
+    FULL
+  }
 
-/** The part of a status that grows with the cluster. */
-record Topology(List<Node> nodes, List<Partition> partitions) {
-private static final int MAX_CONDENSED_COUNT = 1000;
-private static final Comparator<Partition> SEVERITY =
-Comparator.comparing((Partition partition) -> partition.leaderId() == NodeAddress.NO_NODE || partition.watermarkAgeMillis() == UNKNOWN || partition.watermarkAgeMillis() > FreshnessBudget.MILLIS)
-.thenComparing(partition -> partition.blockedReason() != null).thenComparingLong(Partition::watermarkAgeMillis);
+  /** The part of a status that grows with the cluster. */
+  record Topology(List<Node> nodes, List<Partition> partitions) {
+    private static final int MAX_CONDENSED_COUNT = 1000;
+    private static final Comparator<Partition> SEVERITY =
+        Comparator.comparing(
+                (Partition partition) ->
+                    partition.leaderId() == NodeAddress.NO_NODE
+                        || partition.watermarkAgeMillis() == UNKNOWN
+                        || partition.watermarkAgeMillis() > FreshnessBudget.MILLIS)
+            .thenComparing(partition -> partition.blockedReason() != null)
+            .thenComparingLong(Partition::watermarkAgeMillis);
 
-Topology selectDetail(Detail detail) {
-if (detail == Detail.FULL) { return this; }
-int rangeSize = Math.ceilDiv(partitions.size(), MAX_CONDENSED_COUNT);
-return new Topology(nodes, partitions.stream().gather(Gatherers.windowFixed(rangeSize)).map(range -> Collections.max(range, SEVERITY)).toList());
-} }
+    Topology selectDetail(Detail detail) {
+      if (detail == Detail.FULL) {
+        return this;
+      }
+      int rangeSize = Math.ceilDiv(partitions.size(), MAX_CONDENSED_COUNT);
+      return new Topology(
+          nodes,
+          partitions.stream()
+              .gather(Gatherers.windowFixed(rangeSize))
+              .map(range -> Collections.max(range, SEVERITY))
+              .toList());
+    }
+  }
 
   ClusterStatus withTopology(Topology topology) {
     return new ClusterStatus(

@@ -75,9 +75,11 @@ final class CommandQueue {
                 command -> command.committedNanos == 0 && catalog.equals(command.compiledCatalog));
   }
 
-  boolean isEmpty() { return commands.isEmpty(); }
+  boolean isEmpty() {
+    return commands.isEmpty();
+  }
 
-/** Answers each committed command whose version every running node has. */
+  /** Answers each committed command whose version every running node has. */
   void sendReplies(ClusterMetadata metadata, long nowNanos) {
     commands.values().removeIf(command -> finishCommand(command, metadata, nowNanos));
   }

@@ -57,7 +57,8 @@ final class Controller {
   private long measurementDeadlineNanos;
   private long hintDeadlineNanos;
   private long lastTickNanos;
-  private long historyDeadlineNanos; private long passDeadlineNanos;
+  private long historyDeadlineNanos;
+  private long passDeadlineNanos;
 
   Controller(
       long term,
@@ -125,7 +126,8 @@ final class Controller {
         }
       }
     }
-    if (request instanceof PeriodicRequest) { passDeadlineNanos = nowNanos;
+    if (request instanceof PeriodicRequest) {
+      passDeadlineNanos = nowNanos;
       relay.sendDownstream(List.of(senderId), createHeartbeat());
     }
   }
@@ -136,9 +138,11 @@ final class Controller {
       tracker.skipPeriod(nowNanos - lastTickNanos, nowNanos);
     }
     lastTickNanos = nowNanos;
-if (nowNanos < passDeadlineNanos && pushedVersion == metadata.version() && commands.isEmpty()) { return; }
-passDeadlineNanos = nowNanos + SCAN_INTERVAL_NANOS;
-ControlMessage update = store.createUpdate(pushedVersion);
+    if (nowNanos < passDeadlineNanos && pushedVersion == metadata.version() && commands.isEmpty()) {
+      return;
+    }
+    passDeadlineNanos = nowNanos + SCAN_INTERVAL_NANOS;
+    ControlMessage update = store.createUpdate(pushedVersion);
     if (update != null) {
       pushedVersion = metadata.version();
       relay.sendDownstream(

@@ -1,6 +1,5 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.core.raft.RaftGroup;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.ControlMessage.Heartbeat;
 import io.freshpipe.core.control.ControlMessage.LeaderHint;
@@ -8,6 +7,7 @@ import io.freshpipe.core.control.ControlMessage.PeriodicRequest;
 import io.freshpipe.core.control.ControlMessage.Registration;
 import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Regrouping;
@@ -32,9 +32,10 @@ final class NodeReporter {
   private static final long FULL_REPORT_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Keeps unchanged reports below 1% of a core. */
-private static final long FULL_REPORT_INTERVAL_PER_REPLICA_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long FULL_REPORT_INTERVAL_PER_REPLICA_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2);
 
-private static final long REPLAY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final long REPLAY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long POLL_INTERVAL_PER_REPLICA_NANOS = TimeUnit.MICROSECONDS.toNanos(125);
   private static final long POLL_INTERVAL_PER_GROUP_NANOS = TimeUnit.MICROSECONDS.toNanos(4);
   private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -254,7 +255,11 @@ private static final long REPLAY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toN
           nowNanos
               + Math.max(
                   MIN_REPORT_INTERVAL_NANOS,
-                  Math.max(metadata.nodes().size() * FULL_REPORT_INTERVAL_PER_NODE_NANOS, Math.min(RaftGroup.IDLE_TICK_NANOS, replicaCount * FULL_REPORT_INTERVAL_PER_REPLICA_NANOS)));
+                  Math.max(
+                      metadata.nodes().size() * FULL_REPORT_INTERVAL_PER_NODE_NANOS,
+                      Math.min(
+                          RaftGroup.IDLE_TICK_NANOS,
+                          replicaCount * FULL_REPORT_INTERVAL_PER_REPLICA_NANOS)));
       sendToLeader(
           new Report(term, round, storedVersionSupplier.getAsLong(), self.featureLevels(), report),
           metadata,

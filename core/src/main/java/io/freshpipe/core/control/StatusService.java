@@ -1,11 +1,11 @@
 package io.freshpipe.core.control;
 
-import java.util.EnumMap;
 import io.freshpipe.core.control.ControlMessage.StatusReply;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.nio.ByteBuffer;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,15 +26,16 @@ final class StatusService {
   private final TaskExecutor executor;
   private final NodeTracker tracker;
   private final ReplayProgress progress;
-  private final Map<ClusterStatus.Detail, CachedTopology> topologies = new EnumMap<>(ClusterStatus.Detail.class);
+  private final Map<ClusterStatus.Detail, CachedTopology> topologies =
+      new EnumMap<>(ClusterStatus.Detail.class);
 
-private static final class CachedTopology {
-// The sender of each request that waits for the running task, by request id.
-final Map<Long, Integer> waitingSenderIds = new LinkedHashMap<>();
-ByteBuffer encoding = ByteBuffer.allocate(0);
-long version;
-long expiryNanos;
-}
+  private static final class CachedTopology {
+    // The sender of each request that waits for the running task, by request id.
+    final Map<Long, Integer> waitingSenderIds = new LinkedHashMap<>();
+    ByteBuffer encoding = ByteBuffer.allocate(0);
+    long version;
+    long expiryNanos;
+  }
 
   StatusService(
       ControlChannel channel, TaskExecutor executor, NodeTracker tracker, ReplayProgress progress) {
@@ -63,24 +64,31 @@ long expiryNanos;
 
   void answerRequest(int senderId, StatusRequest request, ClusterMetadata metadata, long nowNanos) {
     CachedTopology cached = topologies.computeIfAbsent(request.detail(), _ -> new CachedTopology());
-if (request.detail() == ClusterStatus.Detail.VIEWS) {
-sendReply(senderId, request.requestId(), metadata, null);
-} else if (cached.version == metadata.version() && nowNanos < cached.expiryNanos) {
-sendReply(senderId, request.requestId(), metadata, cached.encoding);
-} else {
-boolean isRunning = !cached.waitingSenderIds.isEmpty();
-cached.waitingSenderIds.put(request.requestId(), senderId);
-if (!isRunning) { encodeTopology(cached, request.detail(), metadata, nowNanos); }
-} }
+    if (request.detail() == ClusterStatus.Detail.VIEWS) {
+      sendReply(senderId, request.requestId(), metadata, null);
+    } else if (cached.version == metadata.version() && nowNanos < cached.expiryNanos) {
+      sendReply(senderId, request.requestId(), metadata, cached.encoding);
+    } else {
+      boolean isRunning = !cached.waitingSenderIds.isEmpty();
+      cached.waitingSenderIds.put(request.requestId(), senderId);
+      if (!isRunning) {
+        encodeTopology(cached, request.detail(), metadata, nowNanos);
+      }
+    }
+  }
 
-private void encodeTopology(CachedTopology cached, ClusterStatus.Detail detail, ClusterMetadata metadata, long nowNanos) {
+  private void encodeTopology(
+      CachedTopology cached, ClusterStatus.Detail detail, ClusterMetadata metadata, long nowNanos) {
     Map<Integer, IndexedReport> reports = new TreeMap<>(tracker.getReports());
     runTopologyTask(
         executor,
         metadata.getPartitionCount(),
-        () -> ControlMessageCodec.encodeTopology(StatusBuilder.buildTopology(metadata, reports).selectDetail(detail)),
+        () ->
+            ControlMessageCodec.encodeTopology(
+                StatusBuilder.buildTopology(metadata, reports).selectDetail(detail)),
         encoded -> {
-          cached.encoding = encoded; cached.version = metadata.version();
+          cached.encoding = encoded;
+          cached.version = metadata.version();
           cached.expiryNanos = nowNanos + metadata.getPartitionCount() * REUSE_PER_PARTITION_NANOS;
           cached.waitingSenderIds.forEach(
               (requestId, senderId) -> sendReply(senderId, requestId, metadata, encoded));

@@ -143,7 +143,11 @@ public final class FeedService {
   public void runHousekeeping(long nowNanos) {
     removeSubscribers(
         subscriber -> subscriber.getSilenceNanos(nowNanos) > SUBSCRIBER_TIMEOUT_NANOS);
-    subscribers.values().forEach(subscriber -> subscriber.removeShardsSilentSince(nowNanos - SUBSCRIBER_TIMEOUT_NANOS)); exporter.removeExpiredRequests(nowNanos);
+    subscribers
+        .values()
+        .forEach(
+            subscriber -> subscriber.removeShardsSilentSince(nowNanos - SUBSCRIBER_TIMEOUT_NANOS));
+    exporter.removeExpiredRequests(nowNanos);
   }
 
   private void onProgress(

@@ -27,7 +27,7 @@ final class Subscriber {
   private long receivedNanos;
   private final Map<ShardId, DelayReport> reportsByShard = new HashMap<>();
 
-private record DelayReport(long delayNanos, long receivedNanos) {}
+  private record DelayReport(long delayNanos, long receivedNanos) {}
 
   Subscriber(int nodeId, ServingHost host) {
     this.nodeId = nodeId;
@@ -86,15 +86,18 @@ private record DelayReport(long delayNanos, long receivedNanos) {}
   }
 
   void setReportedDelay(ShardId shard, long delayNanos) {
-    reportsByShard.put(shard, new DelayReport(delayNanos, receivedNanos)); }
+    reportsByShard.put(shard, new DelayReport(delayNanos, receivedNanos));
+  }
 
-/** A shard whose unsubscription was lost would otherwise take all slack while another reports. */
-void removeShardsSilentSince(long sinceNanos) {
-for (var report : List.copyOf(reportsByShard.entrySet())) {
-if (report.getValue().receivedNanos() < sinceNanos) {
-removeSubscriptions(report.getKey()::ownsGroup);
-reportsByShard.remove(report.getKey());
-} } }
+  /** A shard whose unsubscription was lost would otherwise take all slack while another reports. */
+  void removeShardsSilentSince(long sinceNanos) {
+    for (var report : List.copyOf(reportsByShard.entrySet())) {
+      if (report.getValue().receivedNanos() < sinceNanos) {
+        removeSubscriptions(report.getKey()::ownsGroup);
+        reportsByShard.remove(report.getKey());
+      }
+    }
+  }
 
   long getSilenceNanos(long nowNanos) {
     return nowNanos - receivedNanos;
@@ -105,7 +108,8 @@ reportsByShard.remove(report.getKey());
     long worstNanos = subscriptions.isEmpty() ? 0 : getSilenceNanos(nowNanos);
     for (Map.Entry<ShardId, DelayReport> entry : reportsByShard.entrySet()) {
       if (subscriptions.keySet().stream().anyMatch(entry.getKey()::ownsGroup)) {
-        DelayReport report = entry.getValue(); worstNanos = Math.max(worstNanos, report.delayNanos() + nowNanos - report.receivedNanos());
+        DelayReport report = entry.getValue();
+        worstNanos = Math.max(worstNanos, report.delayNanos() + nowNanos - report.receivedNanos());
       }
     }
     return worstNanos;

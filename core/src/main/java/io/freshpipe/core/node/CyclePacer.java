@@ -10,7 +10,7 @@ final class CyclePacer {
   // Ticks are nearly all of an idle node's work (journal/shared-heartbeat.md).
   private static final long MIN_IDLE_TICK_NANOS = 25 * MILLISECOND;
   private static final long MAX_IDLE_TICK_NANOS = 40 * MILLISECOND;
-private static final long IDLE_TIMEOUT_NANOS = 5000 * MILLISECOND;
+  private static final long IDLE_TIMEOUT_NANOS = 5000 * MILLISECOND;
 
   private long tickDeadlineNanos;
   private long lastActivityNanos;
@@ -37,9 +37,12 @@ private static final long IDLE_TIMEOUT_NANOS = 5000 * MILLISECOND;
 
   Tick startTick(int awakeCount, int replicaCount, long nowNanos) {
     long latenessNanos = nowNanos - tickDeadlineNanos;
-    long minNanos = nowNanos - lastActivityNanos > IDLE_TIMEOUT_NANOS ? Math.clamp(replicaCount * TICK_NANOS_PER_REPLICA, MIN_IDLE_TICK_NANOS, MAX_IDLE_TICK_NANOS) : MIN_TICK_NANOS;
-    long intervalNanos =
-        Math.clamp(awakeCount * TICK_NANOS_PER_REPLICA, minNanos, MAX_TICK_NANOS);
+    long minNanos =
+        nowNanos - lastActivityNanos > IDLE_TIMEOUT_NANOS
+            ? Math.clamp(
+                replicaCount * TICK_NANOS_PER_REPLICA, MIN_IDLE_TICK_NANOS, MAX_IDLE_TICK_NANOS)
+            : MIN_TICK_NANOS;
+    long intervalNanos = Math.clamp(awakeCount * TICK_NANOS_PER_REPLICA, minNanos, MAX_TICK_NANOS);
     tickDeadlineNanos = nowNanos + intervalNanos;
     return new Tick(intervalNanos, latenessNanos);
   }

@@ -108,7 +108,8 @@ final class NodeMonitor {
     for (Replica replica : replicaSet.getReplicas()) {
       String reason = replica.findBlockedReason();
       if (reason == null
-          && !replica.isIdle() && replica.getIndexWatermark().computeBoundNanos(context.getNowNanos())
+          && !replica.isIdle()
+          && replica.getIndexWatermark().computeBoundNanos(context.getNowNanos())
               > FreshnessBudget.NANOS) {
         reason = "the watermark is older than the budget";
       }
@@ -205,9 +206,14 @@ final class NodeMonitor {
       // Always a change: an index node's report is cheap, and a start is short.
       return context.getNowNanos();
     }
-    long hash = streamCompilingVersions().count(); int blockedCount = 0;
+    long hash = streamCompilingVersions().count();
+    int blockedCount = 0;
     for (Replica replica : replicaSet.getReplicas()) {
-      long code = replica.getStateCode(); hash += code; blockedCount += code % 2 == 0 ? 1 : 0; } return hash + views.computeBuildStateHash(blockedCount);
+      long code = replica.getStateCode();
+      hash += code;
+      blockedCount += code % 2 == 0 ? 1 : 0;
+    }
+    return hash + views.computeBuildStateHash(blockedCount);
   }
 
   /** Omits the groups for which no version and no regrouping waits. */

@@ -55,7 +55,9 @@ final class NodeTicker {
 
   private void startTick(long nowNanos) {
     ReplicaTimers timers = node.replicaSet().getTimers();
-    CyclePacer.Tick tick = pacer.startTick(timers.countAwakePartitions(), node.replicaSet().getReplicas().size(), nowNanos);
+    CyclePacer.Tick tick =
+        pacer.startTick(
+            timers.countAwakePartitions(), node.replicaSet().getReplicas().size(), nowNanos);
     context.getReplication().getHeartbeats().startTick(nowNanos, tick.latenessNanos());
     context
         .getReplication()

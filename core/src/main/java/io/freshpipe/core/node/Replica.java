@@ -176,8 +176,10 @@ final class Replica implements PartitionLog.Downstream {
     hasPendingWork = false;
     if (!isScheduled) {
       isScheduled = true;
-      boolean isLate = hasBacklog &&
-          getIndexWatermark().computeBoundNanos(context.getNowNanos()) > FreshnessBudget.NANOS;
+      boolean isLate =
+          hasBacklog
+              && getIndexWatermark().computeBoundNanos(context.getNowNanos())
+                  > FreshnessBudget.NANOS;
       scheduler.scheduleStep(isLate ? Priority.CATCH_UP : Priority.STAGE, this::runStages);
     }
   }
@@ -381,15 +383,20 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   /** Encodes the facts whose change the node reports at once. The code is odd while it serves. */
-long getStateCode() { return isIdle() ? idleStateCode : computeStateCode(); }
+  long getStateCode() {
+    return isIdle() ? idleStateCode : computeStateCode();
+  }
 
-/** An idle replica was fresh at its last tick, and its links have been timely since. */
-boolean isIdle() { return timers.isIdle(partition); }
+  /** An idle replica was fresh at its last tick, and its links have been timely since. */
+  boolean isIdle() {
+    return timers.isIdle(partition);
+  }
 
-private long computeStateCode() {
-long leaderState = getGroup().isLeader() ? 1 + getGroup().getSettledEpoch() : 0;
-return 2 * Hashing.komihash5_0().hashLongLongToLong(partition, leaderState) + (findBlockedReason() == null ? 1 : 0);
-}
+  private long computeStateCode() {
+    long leaderState = getGroup().isLeader() ? 1 + getGroup().getSettledEpoch() : 0;
+    return 2 * Hashing.komihash5_0().hashLongLongToLong(partition, leaderState)
+        + (findBlockedReason() == null ? 1 : 0);
+  }
 
   void runHousekeeping(long nowNanos) {
     log.runHousekeeping(nowNanos);

@@ -16,9 +16,9 @@ final class ReplicaTimers {
   private static final long HOUSEKEEPING_NANOS_PER_REPLICA = TimeUnit.MICROSECONDS.toNanos(200);
 
   private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
-private static final long IDLE_NANOS_PER_REPLICA = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long IDLE_NANOS_PER_REPLICA = TimeUnit.MILLISECONDS.toNanos(2);
 
-// Both are indexed by partition.
+  // Both are indexed by partition.
   private final BitSet duePartitions = new BitSet();
   private final BitSet idlePartitions = new BitSet();
   private int[] partitions = {};
@@ -90,7 +90,8 @@ private static final long IDLE_NANOS_PER_REPLICA = TimeUnit.MILLISECONDS.toNanos
         elapsedNanos, RaftGroup.QUIESCENT_TICK_NANOS, false, duePartitions::set);
     idleTicks.takeTurns(
         elapsedNanos,
-        Math.clamp(partitions.length * IDLE_NANOS_PER_REPLICA, MIN_IDLE_NANOS, RaftGroup.IDLE_TICK_NANOS),
+        Math.clamp(
+            partitions.length * IDLE_NANOS_PER_REPLICA, MIN_IDLE_NANOS, RaftGroup.IDLE_TICK_NANOS),
         true,
         onHousekeepingDue.andThen(duePartitions::set));
     housekeeping.takeTurns(

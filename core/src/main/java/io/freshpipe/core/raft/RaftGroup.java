@@ -452,7 +452,8 @@ public final class RaftGroup {
     return readableIndex == log.getLastIndex()
         && !isFlushScheduled
         && !isMoving()
-        && !log.getMembership().isPair() && !targetVoters.isEmpty()
+        && !log.getMembership().isPair()
+        && !targetVoters.isEmpty()
         && getLeaderId() == targetVoters.getFirst()
         && (leadership == null
             ? !election.hasRecentPreVote(host.getNowNanos())

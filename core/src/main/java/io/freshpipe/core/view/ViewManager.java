@@ -35,7 +35,7 @@ public final class ViewManager {
 
   private static final int HOUSEKEEPINGS_PER_DIVISION = 10;
 
-private static final Comparator<Candidate> START_ORDER =
+  private static final Comparator<Candidate> START_ORDER =
       Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
 
   private final ViewHost host;
@@ -53,7 +53,8 @@ private static final Comparator<Candidate> START_ORDER =
   private boolean isStarting = true;
   // While set, `views` lacks the catalog's groups.
   private boolean isMigrationPending;
-  private long housekeepingCount; private Map<Integer, Long> dividedTotals = Map.of();
+  private long housekeepingCount;
+  private Map<Integer, Long> dividedTotals = Map.of();
   // Groups from this id on were added while this process ran.
   private int firstNewGroupId = Integer.MAX_VALUE;
 
@@ -147,7 +148,12 @@ private static final Comparator<Candidate> START_ORDER =
    *
    * @param totalEventCounts the cluster's input of each replay whose size is known, by view id
    */
-  public void divideRateCaps(Map<Integer, Long> totalEventCounts) { if (totalEventCounts.equals(dividedTotals) && housekeepingCount % HOUSEKEEPINGS_PER_DIVISION != 0) { return; } dividedTotals = totalEventCounts;
+  public void divideRateCaps(Map<Integer, Long> totalEventCounts) {
+    if (totalEventCounts.equals(dividedTotals)
+        && housekeepingCount % HOUSEKEEPINGS_PER_DIVISION != 0) {
+      return;
+    }
+    dividedTotals = totalEventCounts;
     totalEventCounts.forEach(
         (viewId, totalCount) -> {
           LocalView view = views.get(viewId);
@@ -360,14 +366,19 @@ private static final Comparator<Candidate> START_ORDER =
         .toList();
   }
 
-  /** Hashes which replicas serve each group that is not yet {@code READY}, and its failure. Progress is omitted while more than {@code blockedReplicaCount} replicas lack the group. */
-public long computeBuildStateHash(int blockedReplicaCount) {
+  /**
+   * Hashes which replicas serve each group that is not yet {@code READY}, and its failure. Progress
+   * is omitted while more than {@code blockedReplicaCount} replicas lack the group.
+   */
+  public long computeBuildStateHash(int blockedReplicaCount) {
     var stream = Hashing.komihash5_0().hashStream();
     for (LocalView view : views.values()) {
       if (view.job().getState() != ViewState.READY) {
         int viewId = view.job().getViewId();
         stream.putInt(viewId).putBoolean(programs.findFailure(viewId) != null);
-        if (view.job().getAttachedCount() + blockedReplicaCount >= view.replicas().size()) { view.replicas().values().forEach(replica -> stream.putBoolean(replica.isCaughtUp())); }
+        if (view.job().getAttachedCount() + blockedReplicaCount >= view.replicas().size()) {
+          view.replicas().values().forEach(replica -> stream.putBoolean(replica.isCaughtUp()));
+        }
       }
     }
     return stream.getAsLong();

@@ -1,16 +1,16 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.message.Stage;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.message.WireCodec;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MetadataUpdateTest {
@@ -66,10 +66,31 @@ class MetadataUpdateTest {
     return WireCodec.readRoutingTable(new ByteReader(writer.toByteArray()));
   }
 
-@Test
-void condensedStatusKeepsTheWorstPartitionOfEachRange() {
-List<ClusterStatus.Partition> partitions = IntStream.range(0, 20_000).mapToObj(id -> new ClusterStatus.Partition(id, 1, List.of(1, 2, 3), List.of(), List.of(), 3, id == 12_345 ? 3000 : 20, 1, Stage.LOG, id == 7 ? "blocked" : null)).toList();
+  @Test
+  void condensedStatusKeepsTheWorstPartitionOfEachRange() {
+    List<ClusterStatus.Partition> partitions =
+        IntStream.range(0, 20_000)
+            .mapToObj(
+                id ->
+                    new ClusterStatus.Partition(
+                        id,
+                        1,
+                        List.of(1, 2, 3),
+                        List.of(),
+                        List.of(),
+                        3,
+                        id == 12_345 ? 3000 : 20,
+                        1,
+                        Stage.LOG,
+                        id == 7 ? "blocked" : null))
+            .toList();
 
-assertThat(new ClusterStatus.Topology(List.of(), partitions).selectDetail(ClusterStatus.Detail.CONDENSED).partitions()).hasSize(1000).extracting(ClusterStatus.Partition::id).contains(7, 12_345);
-}
+    assertThat(
+            new ClusterStatus.Topology(List.of(), partitions)
+                .selectDetail(ClusterStatus.Detail.CONDENSED)
+                .partitions())
+        .hasSize(1000)
+        .extracting(ClusterStatus.Partition::id)
+        .contains(7, 12_345);
+  }
 }

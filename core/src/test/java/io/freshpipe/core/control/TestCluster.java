@@ -96,7 +96,8 @@ final class TestCluster {
   }
 
   ClusterStatus getStatus(TestNode origin) {
-    return waitForReply(callback -> origin.control.getClusterStatus(ClusterStatus.Detail.FULL, callback));
+    return waitForReply(
+        callback -> origin.control.getClusterStatus(ClusterStatus.Detail.FULL, callback));
   }
 
   void waitUntil(BooleanSupplier condition) {

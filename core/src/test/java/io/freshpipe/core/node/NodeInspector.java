@@ -1,10 +1,10 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.raft.FrameStamp;
-import io.freshpipe.core.indexnode.FeedMessage;
 import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.indexnode.FeedMessage;
 import io.freshpipe.core.indexnode.IndexCopy;
 import io.freshpipe.core.partition.ResourceLimits;
+import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.LeaderEligibility;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rowstore.RowMemory;
@@ -127,10 +127,16 @@ public final class NodeInspector {
     return items;
   }
 
-/** Delivers one progress report from the shard of an index node that would own partition 0. */
-public static void reportIndexShardProgress(Node node, int indexNodeId) {
-for (Shard shard : node.getShards()) {
-long nowNanos = shard.getContext().getNowNanos();
-shard.getFeedService().onMessage(new FeedMessage.Progress(0, List.of()), new FrameStamp(indexNodeId, new ShardId(1, ShardId.MAX_SHARD_COUNT), 0, 0, nowNanos), null);
-} }
+  /** Delivers one progress report from the shard of an index node that would own partition 0. */
+  public static void reportIndexShardProgress(Node node, int indexNodeId) {
+    for (Shard shard : node.getShards()) {
+      long nowNanos = shard.getContext().getNowNanos();
+      shard
+          .getFeedService()
+          .onMessage(
+              new FeedMessage.Progress(0, List.of()),
+              new FrameStamp(indexNodeId, new ShardId(1, ShardId.MAX_SHARD_COUNT), 0, 0, nowNanos),
+              null);
+    }
+  }
 }

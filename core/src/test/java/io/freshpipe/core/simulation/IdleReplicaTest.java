@@ -1,15 +1,17 @@
 package io.freshpipe.core.simulation;
+
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
-
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.junit.jupiter.api.AutoClose;
-import io.freshpipe.core.node.NodeInspector;
-import org.junit.jupiter.api.BeforeEach;
-import io.freshpipe.core.raft.RaftGroup;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** With this many partitions, an idle replica's own tick comes too late for any timeout. */
 class IdleReplicaTest {
   private static final int PARTITION_COUNT = 300;
@@ -17,13 +19,16 @@ class IdleReplicaTest {
   @AutoClose private final DirectedCluster nodes = new DirectedCluster(3, PARTITION_COUNT);
 
   @BeforeEach
-  void waitUntilIdle() { nodes.timeline.runFor(5 * SECOND); }
+  void waitUntilIdle() {
+    nodes.timeline.runFor(5 * SECOND);
+  }
 
   @Test
   void mostReplicasAreNotVisitedInAFifthOfASecond() {
     long minNanos = nodes.cluster.findProcess(1).getClock().getMonotonicNanos() - 200 * MILLISECOND;
 
-    assertThat(streamGroups(1).filter(group -> group.getProofNanos() > minNanos)).hasSizeLessThan(PARTITION_COUNT / 3);
+    assertThat(streamGroups(1).filter(group -> group.getProofNanos() > minNanos))
+        .hasSizeLessThan(PARTITION_COUNT / 3);
     assertThat(nodes.cluster.findProcess(1).getNode().findUnreadyReason()).isNull();
   }
 
@@ -56,9 +61,12 @@ class IdleReplicaTest {
     assertThat(countLeaders(2) + countLeaders(3)).isEqualTo(PARTITION_COUNT);
   }
 
-  private long countLeaders(int nodeId) { return streamGroups(nodeId).filter(RaftGroup::isLeader).count(); }
+  private long countLeaders(int nodeId) {
+    return streamGroups(nodeId).filter(RaftGroup::isLeader).count();
+  }
 
   private Stream<RaftGroup> streamGroups(int nodeId) {
-    return NodeInspector.getGroups(nodes.cluster.findProcess(nodeId).getNode()).stream().filter(group -> group.getGroupId() >= 0);
+    return NodeInspector.getGroups(nodes.cluster.findProcess(nodeId).getNode()).stream()
+        .filter(group -> group.getGroupId() >= 0);
   }
 }

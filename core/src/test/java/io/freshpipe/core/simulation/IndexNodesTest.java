@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import java.util.stream.IntStream;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,6 +34,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -149,7 +149,9 @@ class IndexNodesTest {
     timeline.runFor(10 * SECOND);
 
     List<ClusterStatus> statuses = new ArrayList<>();
-    cluster.findProcess(1).runOnLoop(() -> getNode(1).getClusterStatus(ClusterStatus.Detail.VIEWS, statuses::add));
+    cluster
+        .findProcess(1)
+        .runOnLoop(() -> getNode(1).getClusterStatus(ClusterStatus.Detail.VIEWS, statuses::add));
     waitUntil(() -> !statuses.isEmpty());
 
     ClusterStatus.View view = statuses.getFirst().views().getLast();
@@ -178,7 +180,9 @@ class IndexNodesTest {
     timeline.runFor(5 * SECOND);
 
     List<ClusterStatus> statuses = new ArrayList<>();
-    cluster.findProcess(4).runOnLoop(() -> getNode(4).getClusterStatus(ClusterStatus.Detail.FULL, statuses::add));
+    cluster
+        .findProcess(4)
+        .runOnLoop(() -> getNode(4).getClusterStatus(ClusterStatus.Detail.FULL, statuses::add));
     waitUntil(() -> !statuses.isEmpty());
 
     assertThat(statuses.getFirst().partitions().getFirst().blockedReason())
@@ -283,15 +287,16 @@ class IndexNodesTest {
   }
 
   @Test
-void silentShardOfAnIndexNodeStopsTakingItsFeedersSlack() {
-IntStream.rangeClosed(1, 3).forEach(id -> NodeInspector.reportIndexShardProgress(getNode(id), 4));
+  void silentShardOfAnIndexNodeStopsTakingItsFeedersSlack() {
+    IntStream.rangeClosed(1, 3)
+        .forEach(id -> NodeInspector.reportIndexShardProgress(getNode(id), 4));
 
-timeline.runFor(15 * SECOND);
+    timeline.runFor(15 * SECOND);
 
-assertThat(List.of(1, 2, 3)).allMatch(id -> getNode(id).collectMetrics().slackNanos() > 0);
-}
+    assertThat(List.of(1, 2, 3)).allMatch(id -> getNode(id).collectMetrics().slackNanos() > 0);
+  }
 
-private SimulatedNode getNode(int nodeId) {
+  private SimulatedNode getNode(int nodeId) {
     return cluster.findProcess(nodeId).getNode();
   }
 

@@ -30,7 +30,8 @@ class RejectedStoreCutLinkTest {
         1, "streams: {payments: {retention: 1d, fields: {card: string}, keys: {card: card}}}");
     List<ClusterStatus> statuses = new ArrayList<>();
     SimulatedProcess process = test.cluster.findProcess(1);
-    process.runOnLoop(() -> process.getNode().getClusterStatus(ClusterStatus.Detail.VIEWS, statuses::add));
+    process.runOnLoop(
+        () -> process.getNode().getClusterStatus(ClusterStatus.Detail.VIEWS, statuses::add));
     test.waitUntil(() -> !statuses.isEmpty());
     List<Integer> leaderIds = List.of(statuses.getFirst().metadataLeaderId());
     List<Integer> voterIds = test.cluster.getNewestMetadata().metadataPlacement().hosts();

@@ -83,7 +83,15 @@ final class ScaleSimulation {
     printLine("warm-up: " + workload.takeOutcomeCounts());
     measureTraffic("loaded");
     printLine("loaded: " + workload.takeOutcomeCounts());
+    long routingBytes = workload.getMeanRoutingBytes();
+    long version = cluster.getNewestMetadata().version();
     repairLostNode();
+    printLine(
+        "repair: a client gets %d routing bytes for %d metadata versions, after %d before"
+            .formatted(
+                workload.getMeanRoutingBytes() - routingBytes,
+                cluster.getNewestMetadata().version() - version,
+                routingBytes));
     workload.stop();
     waitUntil("pending requests end", () -> !workload.hasPendingRequests());
     printLine("since the kill: " + workload.takeOutcomeCounts());
@@ -147,6 +155,7 @@ final class ScaleSimulation {
 
   private void printTraffic(String phase, long durationNanos) {
     LongSummaryStatistics frameRates = new LongSummaryStatistics();
+    LongSummaryStatistics byteRates = new LongSummaryStatistics();
     LongSummaryStatistics peerCounts = new LongSummaryStatistics();
     for (SimulatedProcess process : listProcesses()) {
       PeerTraffic traffic = process.takeTraffic();
@@ -164,17 +173,19 @@ final class ScaleSimulation {
                     traffic.getPeerCount()));
       } else {
         frameRates.accept(frameRate);
+        byteRates.accept(traffic.getByteCount() * SECOND / durationNanos);
         peerCounts.accept(traffic.getPeerCount());
       }
     }
     printLine(
-        "%s: other nodes send %.0f frames/s (max %d) to %.1f peers (max %d)"
+        "%s: other nodes send %.0f frames/s (max %d) to %.1f peers (max %d), %.0f bytes/s in all"
             .formatted(
                 phase,
                 frameRates.getAverage(),
                 frameRates.getMax(),
                 peerCounts.getAverage(),
-                peerCounts.getMax()));
+                peerCounts.getMax(),
+                byteRates.getAverage()));
   }
 
   private List<SimulatedProcess> listProcesses() {

@@ -77,6 +77,10 @@ final class ScaleWorkload {
     cluster.getTimeline().schedule(BATCH_INTERVAL_NANOS, this::sendBatches);
   }
 
+  long getMeanRoutingBytes() {
+    return clients.stream().mapToLong(SimulatedClient::getRoutingBytes).sum() / clients.size();
+  }
+
   void stop() {
     isStopped = true;
   }

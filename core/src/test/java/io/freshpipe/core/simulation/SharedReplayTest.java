@@ -406,7 +406,10 @@ class SharedReplayTest {
     ClusterStatus status =
         waitForResult(
             reply ->
-                cluster.findProcess(1).runOnLoop(() -> getNode(1).getClusterStatus(ClusterStatus.Detail.VIEWS, reply)));
+                cluster
+                    .findProcess(1)
+                    .runOnLoop(
+                        () -> getNode(1).getClusterStatus(ClusterStatus.Detail.VIEWS, reply)));
     return status.views().getLast();
   }
 

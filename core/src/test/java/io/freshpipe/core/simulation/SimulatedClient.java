@@ -28,6 +28,7 @@ final class SimulatedClient implements ClientTransport {
   private final RoutingCore core;
   private final Map<Long, SimulatedProcess> connections = new HashMap<>();
   private IntFunction<SimulatedClient> forwarders;
+  private long routingBytes;
   private long timerDueNanos = Long.MAX_VALUE;
 
   SimulatedClient(SimulatedCluster cluster, int id) {
@@ -128,6 +129,9 @@ final class SimulatedClient implements ClientTransport {
               response -> {
                 ByteWriter writer = new ByteWriter();
                 WireCodec.writeResponse(response, writer);
+                if (response instanceof Response.Routing) {
+                  routingBytes += writer.getSize();
+                }
                 transmit(
                     nodeId,
                     id,
@@ -136,6 +140,10 @@ final class SimulatedClient implements ClientTransport {
           requests.removeIf(request -> tryForwardWrite(process, request, reply));
           process.submitRequests(requests, reply);
         });
+  }
+
+  long getRoutingBytes() {
+    return routingBytes;
   }
 
   /** Makes nodes forward this client's writes, each with its client in {@code clientsByNode}. */

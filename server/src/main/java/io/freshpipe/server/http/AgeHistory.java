@@ -89,7 +89,8 @@ final class AgeHistory implements AutoCloseable {
         samples.removeIf(sample -> System.nanoTime() - sample.nanos() > RETENTION_NANOS);
         if (listSamplingNodes().stream().anyMatch(address -> address.id() == node.getNodeId())) {
           var _ =
-              node.getClusterStatus(ClusterStatus.Detail.FULL).thenAcceptBothAsync(node.listSources(), this::addSample);
+              node.getClusterStatus(ClusterStatus.Detail.FULL)
+                  .thenAcceptBothAsync(node.listSources(), this::addSample);
         }
       }
     } catch (InterruptedException _) {

@@ -74,8 +74,7 @@ public final class EventLoopGateway implements NodeGateway {
 
   @Override
   public CompletableFuture<ClusterStatus> getClusterStatus(ClusterStatus.Detail detail) {
-    return callNode(
-        CLUSTER_TIMEOUT_SECONDS, reply -> node.getClusterStatus(detail, reply));
+    return callNode(CLUSTER_TIMEOUT_SECONDS, reply -> node.getClusterStatus(detail, reply));
   }
 
   @Override

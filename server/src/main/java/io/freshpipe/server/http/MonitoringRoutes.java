@@ -1,9 +1,8 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.freshness.SourceWatermarks;
-import tools.jackson.core.JsonGenerator;
-import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import tools.jackson.core.JsonGenerator;
 
 /** The routes for status, health, metrics and the API description. */
 final class MonitoringRoutes {
@@ -44,12 +44,15 @@ final class MonitoringRoutes {
     router.addRoute(
         HttpMethod.GET,
         "/v1/status",
-        request -> node.getClusterStatus(request.getOptionalLong("condensed", 0, 1, 0) == 1 ? ClusterStatus.Detail.CONDENSED : ClusterStatus.Detail.FULL)
+        request ->
+            node.getClusterStatus(
+                    request.getOptionalLong("condensed", 0, 1, 0) == 1
+                        ? ClusterStatus.Detail.CONDENSED
+                        : ClusterStatus.Detail.FULL)
                 .thenCombineAsync(
                     node.listSources(),
                     (status, sources) ->
-                        ApiResponse.createJson(
-                            json -> writeStatus(json, status, sources)),
+                        ApiResponse.createJson(json -> writeStatus(json, status, sources)),
                     workers));
     router.addRoute(
         HttpMethod.GET,
@@ -79,13 +82,15 @@ final class MonitoringRoutes {
         HttpMethod.GET, "/v1/openapi.yaml", _ -> CompletableFuture.completedFuture(description));
   }
 
-  private void writeStatus(JsonGenerator json, ClusterStatus status, List<SourceWatermarks.Status> sources) {
-StatusEncoder.writeStatus(json, status, sources);
-RoutingTable table = ClusterRouting.findCachedTable(client);
-json.writeNumberProperty("partition_count", table == null ? status.partitions().size() : table.replicas().size());
-}
+  private void writeStatus(
+      JsonGenerator json, ClusterStatus status, List<SourceWatermarks.Status> sources) {
+    StatusEncoder.writeStatus(json, status, sources);
+    RoutingTable table = ClusterRouting.findCachedTable(client);
+    json.writeNumberProperty(
+        "partition_count", table == null ? status.partitions().size() : table.replicas().size());
+  }
 
-private static ApiResponse encodeReadiness(Optional<String> unreadyReason) {
+  private static ApiResponse encodeReadiness(Optional<String> unreadyReason) {
     return unreadyReason
         .map(reason -> ApiResponse.createError(HttpResponseStatus.SERVICE_UNAVAILABLE, reason))
         .orElseGet(() -> ApiResponse.createText(HttpResponseStatus.OK, "ready\n"));

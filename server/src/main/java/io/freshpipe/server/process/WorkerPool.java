@@ -41,15 +41,20 @@ public final class WorkerPool {
     final Thread thread = Thread.currentThread();
     final BooleanSupplier isNeeded;
     final AtomicBoolean isParked = new AtomicBoolean();
-    volatile boolean isSuspended; volatile boolean isGuaranteed;
+    volatile boolean isSuspended;
+    volatile boolean isGuaranteed;
 
     Worker(BooleanSupplier isNeeded) {
       this.isNeeded = isNeeded;
     }
 
-    void waitForTask(long waitNanos) { isParked.set(waitNanos > 0); releaseCpu(waitNanos); isParked.set(false); }
+    void waitForTask(long waitNanos) {
+      isParked.set(waitNanos > 0);
+      releaseCpu(waitNanos);
+      isParked.set(false);
+    }
 
-void waitUntilNeeded() {
+    void waitUntilNeeded() {
       while (!isNeeded.getAsBoolean()) {
         isSuspended = true;
         LockSupport.park();
@@ -111,15 +116,21 @@ void waitUntilNeeded() {
   }
 
   /** Wakes a worker of a class for one task. Any thread may call this. */
-public void wakeWorkers(WorkClass workClass) {
-// Most tasks are shorter than the wake-ups of their class's other workers.
-boolean hasWokenWorker = false;
-for (Worker worker : getWorkers(workClass)) {
-if (!hasWokenWorker && worker.isNeeded.getAsBoolean() && worker.isParked.getAndSet(false)) { LockSupport.unpark(worker.thread); hasWokenWorker = true; }
-}
-for (Worker worker : getWorkers(workClass)) {
-if (worker.isGuaranteed || (!hasWokenWorker && worker.isNeeded.getAsBoolean())) { LockSupport.unpark(worker.thread); }
-} }
+  public void wakeWorkers(WorkClass workClass) {
+    // Most tasks are shorter than the wake-ups of their class's other workers.
+    boolean hasWokenWorker = false;
+    for (Worker worker : getWorkers(workClass)) {
+      if (!hasWokenWorker && worker.isNeeded.getAsBoolean() && worker.isParked.getAndSet(false)) {
+        LockSupport.unpark(worker.thread);
+        hasWokenWorker = true;
+      }
+    }
+    for (Worker worker : getWorkers(workClass)) {
+      if (worker.isGuaranteed || (!hasWokenWorker && worker.isNeeded.getAsBoolean())) {
+        LockSupport.unpark(worker.thread);
+      }
+    }
+  }
 
   private ThreadPriority selectPriority(WorkClass workClass) {
     return !usesPriorities
@@ -174,7 +185,9 @@ if (worker.isGuaranteed || (!hasWokenWorker && worker.isNeeded.getAsBoolean())) 
   }
 
   private void runGuaranteedWorker(BackgroundScheduler scheduler, WorkClass workClass) {
-    Worker self = new Worker(() -> true); self.isGuaranteed = true; getWorkers(workClass).add(self);
+    Worker self = new Worker(() -> true);
+    self.isGuaranteed = true;
+    getWorkers(workClass).add(self);
     ThreadPriority.BATCH.applyToCurrentThread();
     while (true) {
       for (Worker worker : getWorkers(workClass)) {
