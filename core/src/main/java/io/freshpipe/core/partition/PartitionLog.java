@@ -45,6 +45,7 @@ public final class PartitionLog implements RaftListener {
   private final LogArchiver archiver;
   private final LogStartTracker starts;
   private final ManifestTracker manifests;
+private final DroppedStreamPurger purger;
   private final @Nullable StoreMaintenance storeMaintenance;
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
@@ -117,6 +118,7 @@ public final class PartitionLog implements RaftListener {
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
     starts = new LogStartTracker(group, host.getLocalHistory(), host.getRuntime().random());
     manifests = new ManifestTracker(group);
+purger = new DroppedStreamPurger(this, host);
     recentEntries = new RecentEntries(group);
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
@@ -269,7 +271,8 @@ public final class PartitionLog implements RaftListener {
     isServing = downstream.isServing();
     sampledProcessedIndex = downstream.getProcessedIndex();
     updateHistoryContext();
-    if (storeMaintenance != null) {
+    purger.runHousekeeping(nowNanos);
+if (storeMaintenance != null) {
       storeMaintenance.runHousekeeping(nowNanos);
     }
     if (recentIds.isLoaded()) {

@@ -29,7 +29,10 @@ public interface WalDevice {
     return false;
   }
 
-  /** Receives a recovered batch. */
+  /** Has the existing files deleted after their release, since a recycled one keeps old bytes. Returns the size of the batches that fill all of them. */
+int stopRecycling();
+
+/** Receives a recovered batch. */
   interface BatchConsumer {
     void accept(long fileNumber, byte[] batch);
   }

@@ -426,6 +426,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
     return 0;
   }
 
-  @Override
+  @Override public int stopRecycling() { return 1; }
+
+@Override
   public void releaseFilesBefore(long fileNumber) {}
 }

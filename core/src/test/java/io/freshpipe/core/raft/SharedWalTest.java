@@ -38,7 +38,9 @@ class SharedWalTest {
       return fileCount;
     }
 
-    @Override
+    @Override public int stopRecycling() { return 1; }
+
+@Override
     public void releaseFilesBefore(long fileNumber) {
       files.headMap(fileNumber).clear();
     }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import java.nio.charset.StandardCharsets;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.WalDevice;
@@ -66,7 +67,9 @@ final class SimulatedDisk {
     appendedBytes = backup.appendedBytes;
   }
 
-  List<String> listHistoryFiles() {
+  boolean hasTextInWal(String text) { return batches.stream().anyMatch(batch -> new String(batch.bytes(), StandardCharsets.ISO_8859_1).contains(text)); }
+
+List<String> listHistoryFiles() {
     return files.listAllFiles().stream()
         .map(FileStore.FileInfo::name)
         .filter(name -> name.contains("/history/"))
@@ -122,7 +125,9 @@ final class SimulatedDisk {
         return fileNumber;
       }
 
-      @Override
+      @Override public int stopRecycling() { return FILE_BYTES; }
+
+@Override
       public boolean isLowOnSpace() {
         return maxSyncedBytes != Long.MAX_VALUE;
       }

@@ -98,7 +98,9 @@ public final class DiskWal implements WalDevice, Closeable {
     requirePipeline().supplier().releaseFilesBefore(fileNumber);
   }
 
-  @Override
+  @Override public int stopRecycling() { return requirePipeline().supplier().stopRecycling(format.getFileNumber(appendPosition)) * format.fileBytes(); }
+
+@Override
   public boolean isLowOnSpace() {
     return requirePipeline().supplier().hasPreparationFailed();
   }

@@ -96,7 +96,9 @@ final class WalDirectory {
     freeFiles(fileNumbers.headSet(fileNumber, false));
   }
 
-  /** Frees the files from {@code fileNumber} on, newest first. */
+  void deleteFreeFiles() throws IOException { while (!freeFiles.isEmpty()) { Files.delete(freeFiles.removeFirst()); } }
+
+/** Frees the files from {@code fileNumber} on, newest first. */
   void discardFilesFrom(long fileNumber) throws IOException {
     freeFiles(fileNumbers.tailSet(fileNumber, true).descendingSet());
   }

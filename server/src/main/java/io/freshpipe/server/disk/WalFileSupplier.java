@@ -24,7 +24,8 @@ final class WalFileSupplier {
   private final Map<Long, Long> saltsByFileNumber = new HashMap<>();
   private long writerFileNumber;
   private long requestedFirstFileNumber;
-  private boolean stopped;
+  private long minRecycledFileNumber;
+private boolean stopped;
 
   // Owned by the supplier's thread.
   private long nextFileNumber;
@@ -66,7 +67,13 @@ final class WalFileSupplier {
     return preparationFailed;
   }
 
-  void requestStop() {
+  /** Deletes, once they are free, the files up to the spares of {@code fileNumber}. Returns the count from that one on. */
+int stopRecycling(long fileNumber) {
+updateState(() -> minRecycledFileNumber = fileNumber + SPARE_FILE_COUNT + 1);
+return SPARE_FILE_COUNT + 1;
+}
+
+void requestStop() {
     updateState(() -> stopped = true);
   }
 
@@ -75,7 +82,7 @@ final class WalFileSupplier {
     while (true) {
       long releasableBefore;
       boolean stopping;
-      boolean needsFile;
+      boolean needsFile; boolean recyclesFiles;
       lock.lock();
       try {
         if (preparationFailed && !stopped) {
@@ -86,7 +93,7 @@ final class WalFileSupplier {
         }
         releasableBefore = getReleasableBefore();
         needsFile = needsFile();
-        stopping = stopped;
+        stopping = stopped; recyclesFiles = firstFileNumber >= minRecycledFileNumber;
       } finally {
         lock.unlock();
       }
@@ -94,7 +101,8 @@ final class WalFileSupplier {
         directory.releaseFilesBefore(releasableBefore);
         firstFileNumber = releasableBefore;
       }
-      if (stopping) {
+      if (!recyclesFiles) { directory.deleteFreeFiles(); }
+if (stopping) {
         return;
       }
       if (needsFile) {
