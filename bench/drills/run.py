@@ -10,6 +10,7 @@ from pathlib import Path
 import backup
 import bursts
 import membership
+import objects
 import overload
 import recovery
 import resources
@@ -22,7 +23,7 @@ from harness import Drill
 
 DRILLS = {
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
-    **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS, **training.DRILLS,
+    **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS, **training.DRILLS, **objects.DRILLS,
 }
 
 

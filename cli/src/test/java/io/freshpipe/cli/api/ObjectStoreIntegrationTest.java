@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.freshpipe.cli.Main;
+import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.cluster.LocalNode;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.server.disk.DirectoryStore;
@@ -100,15 +102,28 @@ class ObjectStoreIntegrationTest {
     }
 
     Path restoredDirectory = directory.resolve("restored");
+    if (!usesLatest) {
+      ClusterOptions options =
+          ClusterOptions.createDefault(
+                  3, ClusterFixture.PARTITION_COUNT, LocalCluster.findFreeBasePort(3))
+              .withNodeConfig(nodeConfig);
+      for (LocalNode node :
+          LocalCluster.createCluster(restoredDirectory, options, (_, _) -> {}).getNodes()) {
+        assertThat(
+                Main.createCommandLine()
+                    .execute("restore", "--config", node.configFile(), "--backup", backupId))
+            .isZero();
+      }
+    }
     String[] arguments = {
       "cluster",
       "up",
       "--data-dir=" + restoredDirectory,
       "--base-port=" + LocalCluster.findFreeBasePort(3),
       "--node-config=" + Files.writeString(directory.resolve("node.yaml"), nodeConfig),
-      "--backup=" + (usesLatest ? "latest" : backupId)
+      "--backup=latest"
     };
-    int exitCode = Main.createCommandLine().execute(arguments);
+    int exitCode = usesLatest ? Main.createCommandLine().execute(arguments) : 0;
     try (ClusterFixture restored =
         new ClusterFixture(directory, LocalCluster.openCluster(restoredDirectory))) {
       assertThat(exitCode).isZero();

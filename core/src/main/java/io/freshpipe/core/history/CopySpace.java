@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.runtime.ShardWeight;
 import java.io.IOException;
 
 /**
@@ -16,6 +17,7 @@ final class CopySpace {
   private static final long MAX_SEALED_FILE_BYTES = 4 << 20;
 
   private final long minFreeBytes;
+  private final ShardWeight weight;
   private long historyBytes;
 
   /** A file above {@code maxExemptBytes} is copied only if {@code reservedBytes} stay free. */
@@ -39,7 +41,8 @@ final class CopySpace {
     }
   }
 
-  CopySpace(long minFreeBytes) {
+  CopySpace(long minFreeBytes, ShardWeight weight) {
+    this.weight = weight;
     this.minFreeBytes = minFreeBytes;
   }
 
@@ -54,7 +57,8 @@ final class CopySpace {
 
   /** A copy that {@code replacesFile} frees as much space as it takes. */
   Limit getBackgroundLimit(boolean replacesFile) {
-    long growthBytes = replacesFile ? 0 : (long) (historyBytes * RESERVED_HISTORY_FRACTION);
+    long growthBytes =
+        replacesFile ? 0 : (long) (historyBytes / weight.getFraction() * RESERVED_HISTORY_FRACTION);
     return new Limit(Math.max(minFreeBytes, growthBytes), 0);
   }
 }

@@ -21,6 +21,8 @@ public final class DamagedObjects {
   // The value is whether the object exists with its size, so that no listing shows the damage.
   private final Map<StoredObject, Boolean> objects = new ConcurrentHashMap<>();
 
+  private final Set<StoredObject> loggedObjects = ConcurrentHashMap.newKeySet();
+
   DamagedObjects(int partition) {
     this.partition = partition;
   }
@@ -29,7 +31,7 @@ public final class DamagedObjects {
   public void setMissingObjects(List<StoredObject> missing) {
     Set<StoredObject> missingSet = Set.copyOf(missing);
     objects.entrySet().removeIf(entry -> !entry.getValue() && !missingSet.contains(entry.getKey()));
-    missing.forEach(object -> addObject(object, false, "a listing lacks it, or has another size"));
+    missing.forEach(object -> objects.putIfAbsent(object, false));
   }
 
   /** Returns the damaged objects of {@code manifest} in offset order, and forgets the others. */
@@ -48,7 +50,7 @@ public final class DamagedObjects {
   void recordFailure(StoredObject object, Exception cause) {
     if (cause instanceof MalformedDataException
         || cause instanceof ObjectStore.MissingObjectException) {
-      addObject(object, cause instanceof MalformedDataException, cause.toString());
+      objects.put(object, cause instanceof MalformedDataException);
     }
   }
 
@@ -56,9 +58,15 @@ public final class DamagedObjects {
     objects.remove(object);
   }
 
-  private void addObject(StoredObject object, boolean exists, String reason) {
-    if (objects.putIfAbsent(object, exists) == null) {
-      LOGGER.warn("Object {} is damaged: {}", object.formatKey(partition), reason);
-    }
+  /**
+   * Logs each damaged object of {@code manifest} once. A slow scan may also miss a replaced one.
+   */
+  public void logDamage(ObjectManifest manifest) {
+    List<StoredObject> damaged = objects.isEmpty() ? List.of() : listObjects(manifest);
+    loggedObjects.retainAll(objects.keySet());
+    damaged.stream()
+        .filter(loggedObjects::add)
+        .forEach(
+            object -> LOGGER.warn("Object {} is missing or corrupt", object.formatKey(partition)));
   }
 }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.concurrent.atomic.LongAdder;
@@ -40,11 +41,16 @@ public final class HistoryResources {
   private final LongAdder slowReadNanos = new LongAdder();
 
   public HistoryResources(TaskExecutor executor) {
-    this(executor, _ -> DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES, () -> Long.MAX_VALUE);
+    this(
+        executor,
+        _ -> DEFAULT_CACHE_BYTES,
+        DEFAULT_MIN_FREE_BYTES,
+        () -> Long.MAX_VALUE,
+        new ShardWeight());
   }
 
   /**
-   * Creates the resources of one node.
+   * Creates a shard's part of the node's resources.
    *
    * @param cacheBytes takes the lookup cache's size, and returns its capacity
    * @param minFreeBytes with less free disk space, merging and copies of old history stop, and
@@ -55,18 +61,19 @@ public final class HistoryResources {
       TaskExecutor executor,
       LongUnaryOperator cacheBytes,
       long minFreeBytes,
-      LongSupplier maxRewriteBytes) {
+      LongSupplier maxRewriteBytes,
+      ShardWeight weight) {
     this.maxRewriteBytes = maxRewriteBytes;
     this.executor = executor;
     this.minFreeBytes = minFreeBytes;
-    rewriteExecutor = new LimitedExecutor(executor, 2);
-    copySpace = new CopySpace(minFreeBytes);
-    urgentFetchExecutor = new LimitedExecutor(executor, CopySpace.MAX_COPY_COUNT);
-    backgroundFetchExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT);
-    scrubExecutor = new LimitedExecutor(executor, 1);
-    scrubber = new Scrubber(scrubExecutor);
-    uploadExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT);
-    downloadExecutor = new LimitedExecutor(executor, MAX_DOWNLOAD_COUNT);
+    rewriteExecutor = new LimitedExecutor(executor, 2, weight);
+    copySpace = new CopySpace(minFreeBytes, weight);
+    urgentFetchExecutor = new LimitedExecutor(executor, CopySpace.MAX_COPY_COUNT, weight);
+    backgroundFetchExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT, weight);
+    scrubExecutor = new LimitedExecutor(executor, 1, weight);
+    scrubber = new Scrubber(scrubExecutor, weight);
+    uploadExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT, weight);
+    downloadExecutor = new LimitedExecutor(executor, MAX_DOWNLOAD_COUNT, weight);
     cache = new LookupCache(cacheBytes);
   }
 

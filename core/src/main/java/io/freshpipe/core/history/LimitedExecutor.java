@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
@@ -13,9 +14,12 @@ final class LimitedExecutor implements TaskExecutor {
   private final TaskExecutor delegate;
   private final int maxRunningCount;
   private final Deque<Submission<?>> waiting = new ArrayDeque<>();
+  private final ShardWeight weight;
   private int runningCount;
 
-  LimitedExecutor(TaskExecutor delegate, int maxRunningCount) {
+  /** Runs a shard's part of {@code maxRunningCount}, rounded up. */
+  LimitedExecutor(TaskExecutor delegate, int maxRunningCount, ShardWeight weight) {
+    this.weight = weight;
     this.delegate = delegate;
     this.maxRunningCount = maxRunningCount;
   }
@@ -38,7 +42,7 @@ final class LimitedExecutor implements TaskExecutor {
   }
 
   private void startWaitingTasks() {
-    while (runningCount < maxRunningCount && !waiting.isEmpty()) {
+    while (runningCount < maxRunningCount * weight.getFraction() && !waiting.isEmpty()) {
       waiting.remove().start();
     }
   }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.LinkedHashMap;
@@ -19,11 +20,13 @@ final class Scrubber {
   private static final long MIN_UNVERIFIED_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   private final TaskExecutor executor;
+  private final ShardWeight weight;
   private final Map<SegmentSet, TaskGroup> tasksByPartition = new LinkedHashMap<>();
   private @Nullable SegmentSet activePartition;
   private long nextStartNanos = Long.MIN_VALUE;
 
-  Scrubber(TaskExecutor executor) {
+  Scrubber(TaskExecutor executor, ShardWeight weight) {
+    this.weight = weight;
     this.executor = executor;
   }
 
@@ -57,7 +60,8 @@ final class Scrubber {
     if (activePartition != null) {
       Segment segment = activePartition.rotateLeastRecentlyVerified(nowMillis);
       double bytesPerSecond =
-          Math.max(MIN_BYTES_PER_SECOND, (double) totalBytes / MAX_PASS_SECONDS);
+          Math.max(
+              MIN_BYTES_PER_SECOND * weight.getFraction(), (double) totalBytes / MAX_PASS_SECONDS);
       nextStartNanos =
           Math.max(
               nextStartNanos, nowNanos + (long) (1e9 * segment.getSizeBytes() / bytesPerSecond));

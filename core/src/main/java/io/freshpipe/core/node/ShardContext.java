@@ -111,7 +111,8 @@ final class ShardContext implements PartitionHost, ServingHost {
               return weight.computePart(lookupCache.computeTargetBytes());
             },
             HistoryResources.DEFAULT_MIN_FREE_BYTES,
-            heapBudget.getAccount(HeapShare.HISTORY_MERGES)::computeIdleLimitBytes);
+            heapBudget.getAccount(HeapShare.HISTORY_MERGES)::computeIdleLimitBytes,
+            weight);
     ObjectStorage storage = this.runtime.objectStorage();
     tailUploader =
         storage == null

@@ -1,8 +1,10 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.protocol.catalog.Catalog;
+
 /**
- * Removes a dropped stream's records from the WAL, where a quiet node would keep them indefinitely. A restart repeats that, since it may have been interrupted.
+ * Removes a dropped stream's records from the WAL, where a quiet node would keep them indefinitely.
+ * A restart repeats that, since it may have been interrupted.
  */
 final class DroppedStreamPurger {
   private final PartitionLog log;
@@ -11,7 +13,10 @@ final class DroppedStreamPurger {
   private long dropNanos = Long.MAX_VALUE;
   private long purgeOffset = Long.MAX_VALUE;
 
-  DroppedStreamPurger(PartitionLog log, PartitionHost host) { this.log = log; this.host = host; }
+  DroppedStreamPurger(PartitionLog log, PartitionHost host) {
+    this.log = log;
+    this.host = host;
+  }
 
   void runHousekeeping(long nowNanos) {
     Catalog catalog = host.getCatalog();

@@ -45,7 +45,7 @@ public final class PartitionLog implements RaftListener {
   private final LogArchiver archiver;
   private final LogStartTracker starts;
   private final ManifestTracker manifests;
-private final DroppedStreamPurger purger;
+  private final DroppedStreamPurger purger;
   private final @Nullable StoreMaintenance storeMaintenance;
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
@@ -118,7 +118,7 @@ private final DroppedStreamPurger purger;
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
     starts = new LogStartTracker(group, host.getLocalHistory(), host.getRuntime().random());
     manifests = new ManifestTracker(group);
-purger = new DroppedStreamPurger(this, host);
+    purger = new DroppedStreamPurger(this, host);
     recentEntries = new RecentEntries(group);
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
@@ -272,7 +272,7 @@ purger = new DroppedStreamPurger(this, host);
     sampledProcessedIndex = downstream.getProcessedIndex();
     updateHistoryContext();
     purger.runHousekeeping(nowNanos);
-if (storeMaintenance != null) {
+    if (storeMaintenance != null) {
       storeMaintenance.runHousekeeping(nowNanos);
     }
     if (recentIds.isLoaded()) {

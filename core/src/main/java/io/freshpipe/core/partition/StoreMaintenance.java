@@ -82,6 +82,9 @@ final class StoreMaintenance {
     }
     // An earlier manifest would evict the segment that the last one has added.
     ObjectManifest durable = log.getManifests().findLastManifest(group.getDurableCommitIndex());
+    if (durable != null) {
+      log.getHistory().getDamagedObjects().logDamage(durable);
+    }
     long timeMillis = host.getTrustedTimeMillis();
     log.getHistory()
         .followManifest(

@@ -32,7 +32,7 @@ public final class SharedWal {
   private static final int ENTRY = 3;
   private static final int REMOVAL = 4;
   private static final int COMMIT = 5;
-private static final int PADDING = 7;
+  private static final int PADDING = 7;
   private static final int START_IDS = 6;
 
   /**
@@ -162,7 +162,7 @@ private static final int PADDING = 7;
   public void releaseOldFiles() {
     long oldestNeededFile = Long.MAX_VALUE;
     long purgedBytes = device.continuePurge(clock.getMonotonicNanos());
-long rewriteLimitBytes = submittedBytes + TARGET_BATCH_BYTES;
+    long rewriteLimitBytes = submittedBytes + TARGET_BATCH_BYTES;
     for (Pin pin : pins.values()) {
       RaftLog log = pin.storage.getLog();
       long tailBytes =
@@ -171,7 +171,8 @@ long rewriteLimitBytes = submittedBytes + TARGET_BATCH_BYTES;
           Math.min(
               MAX_REWRITE_DISTANCE_BYTES,
               MIN_REWRITE_DISTANCE_BYTES + REWRITE_DISTANCE_PER_TAIL_BYTE * tailBytes);
-      if ((device.getSubmittedBytes() - pin.rewrittenAtBytes > distanceBytes || pin.rewrittenAtBytes < purgedBytes)
+      if ((device.getSubmittedBytes() - pin.rewrittenAtBytes > distanceBytes
+              || pin.rewrittenAtBytes < purgedBytes)
           && submittedBytes < rewriteLimitBytes) {
         rewriteGroup(pin.storage);
       }
@@ -181,19 +182,21 @@ long rewriteLimitBytes = submittedBytes + TARGET_BATCH_BYTES;
   }
 
   /** Has all current files deleted soon, with the compacted entries in them. */
-public void requestPurge() { runWhenDurable(device::requestPurge); }
+  public void requestPurge() {
+    runWhenDurable(device::requestPurge);
+  }
 
-/** Returns a batch of more than {@code byteCount} bytes that changes nothing. */
-static byte[] createPadding(int byteCount) {
-ByteWriter padding = new ByteWriter();
-padding.writeByte(FORMAT_VERSION);
-padding.writeByte(PADDING);
-padding.writeSignedVarLong(0);
-padding.writeBytes(new byte[byteCount]);
-return padding.toByteArray();
-}
+  /** Returns a batch of more than {@code byteCount} bytes that changes nothing. */
+  static byte[] createPadding(int byteCount) {
+    ByteWriter padding = new ByteWriter();
+    padding.writeByte(FORMAT_VERSION);
+    padding.writeByte(PADDING);
+    padding.writeSignedVarLong(0);
+    padding.writeBytes(new byte[byteCount]);
+    return padding.toByteArray();
+  }
 
-/** Returns the bytes that are written but not yet durable. */
+  /** Returns the bytes that are written but not yet durable. */
   public long getPendingBytes() {
     return submittedBytes - durableBytes + batch.getSize();
   }
@@ -320,7 +323,7 @@ return padding.toByteArray();
         }
       }
       case PADDING -> reader.readBytes();
-case REMOVAL -> pins.remove(groupId);
+      case REMOVAL -> pins.remove(groupId);
       default -> throw new MalformedDataException("unknown WAL record type " + type);
     }
   }

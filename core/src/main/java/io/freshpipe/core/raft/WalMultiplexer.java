@@ -1,6 +1,5 @@
 package io.freshpipe.core.raft;
 
-import java.util.concurrent.TimeUnit;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.WalDevice;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 
@@ -18,17 +18,22 @@ import java.util.function.IntFunction;
  * Thread-safe.
  */
 public final class WalMultiplexer {
-  /** A node's partitions compact at different times, and each purge writes all of their entries again. */
-private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /**
+   * A node's partitions compact at different times, and each purge writes all of their entries
+   * again.
+   */
+  private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-private static final int MAX_PADDING_BYTES = 128 << 10;
+  private static final int MAX_PADDING_BYTES = 128 << 10;
 
-private final WalDevice device;
+  private final WalDevice device;
   private final Map<SharedWal, Long> oldestNeededFiles = new LinkedHashMap<>();
   private final AtomicLong submittedBytes = new AtomicLong();
   private long releasedBeforeFile;
-private long nextPurgeNanos = Long.MIN_VALUE;
-private boolean isPurgeRequested; private long paddingEndBytes; private long purgedBytes;
+  private long nextPurgeNanos = Long.MIN_VALUE;
+  private boolean isPurgeRequested;
+  private long paddingEndBytes;
+  private long purgedBytes;
 
   public WalMultiplexer(WalDevice device) {
     this.device = device;
@@ -64,22 +69,31 @@ private boolean isPurgeRequested; private long paddingEndBytes; private long pur
     return submittedBytes.get();
   }
 
-  void requestPurge() { isPurgeRequested = true; }
+  void requestPurge() {
+    isPurgeRequested = true;
+  }
 
-/** Fills the existing files in small steps, after a request. Returns the value of {@link #getSubmittedBytes} before which every group must be written again. */
-synchronized long continuePurge(long nowNanos) {
-if (isPurgeRequested && nowNanos >= nextPurgeNanos && !isLowOnSpace()) {
-nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
-isPurgeRequested = false;
-paddingEndBytes = getSubmittedBytes() + device.stopRecycling();
-}
-long remainingBytes = paddingEndBytes - getSubmittedBytes();
-if (remainingBytes <= 0) { purgedBytes = paddingEndBytes; }
-else if (!isLowOnSpace()) { appendBatch(SharedWal.createPadding((int) Math.min(remainingBytes, MAX_PADDING_BYTES)), () -> {}); }
-return purgedBytes;
-}
+  /**
+   * Fills the existing files in small steps, after a request. Returns the value of {@link
+   * #getSubmittedBytes} before which every group must be written again.
+   */
+  synchronized long continuePurge(long nowNanos) {
+    if (isPurgeRequested && nowNanos >= nextPurgeNanos && !isLowOnSpace()) {
+      nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
+      isPurgeRequested = false;
+      paddingEndBytes = getSubmittedBytes() + device.stopRecycling();
+    }
+    long remainingBytes = paddingEndBytes - getSubmittedBytes();
+    if (remainingBytes <= 0) {
+      purgedBytes = paddingEndBytes;
+    } else if (!isLowOnSpace()) {
+      appendBatch(
+          SharedWal.createPadding((int) Math.min(remainingBytes, MAX_PADDING_BYTES)), () -> {});
+    }
+    return purgedBytes;
+  }
 
-boolean isLowOnSpace() {
+  boolean isLowOnSpace() {
     return device.isLowOnSpace();
   }
 

@@ -29,10 +29,13 @@ public interface WalDevice {
     return false;
   }
 
-  /** Has the existing files deleted after their release, since a recycled one keeps old bytes. Returns the size of the batches that fill all of them. */
-int stopRecycling();
+  /**
+   * Has the existing files deleted after their release, since a recycled one keeps old bytes.
+   * Returns the size of the batches that fill all of them.
+   */
+  int stopRecycling();
 
-/** Receives a recovered batch. */
+  /** Receives a recovered batch. */
   interface BatchConsumer {
     void accept(long fileNumber, byte[] batch);
   }

@@ -29,6 +29,7 @@ final class ViewReplica implements LiveRows.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewReplica.class);
   private static final long MAX_JOIN_RECORDS = 512;
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int FAILURES_PER_WARNING = 300;
   private static final long PEER_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Records that a peer has folded count this much as progress, until they are copied here. */
@@ -47,6 +48,7 @@ final class ViewReplica implements LiveRows.Owner {
   private boolean mayHaveBase;
   private boolean hasStartedEarly;
   private long retryNanos;
+  private long failureCount;
   private long nextPeerQueryNanos;
 
   private sealed interface State {}
@@ -513,11 +515,13 @@ final class ViewReplica implements LiveRows.Owner {
               onTaskEnded.run();
             },
             failure -> {
-              LOGGER.warn(
-                  "partition {}: building view {} failed, and will be retried: {}",
-                  stages.partition(),
-                  job.getViewId(),
-                  failure.toString());
+              if (failureCount++ % FAILURES_PER_WARNING == 0) {
+                LOGGER.warn(
+                    "partition {}: building view {} failed, and will be retried: {}",
+                    stages.partition(),
+                    job.getViewId(),
+                    failure.toString());
+              }
               setState(new Unlocated());
               retryNanos = host.getNowNanos() + RETRY_NANOS;
             });

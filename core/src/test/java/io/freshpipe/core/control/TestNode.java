@@ -426,8 +426,11 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
     return 0;
   }
 
-  @Override public int stopRecycling() { return 1; }
+  @Override
+  public int stopRecycling() {
+    return 1;
+  }
 
-@Override
+  @Override
   public void releaseFilesBefore(long fileNumber) {}
 }

@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.runtime.ShardWeight;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -67,7 +68,7 @@ class CopySpaceTest {
 
   @Test
   void reserveGrowsWithHistoryUnlessTheCopyReplacesAFile() {
-    CopySpace space = new CopySpace(1L << 30);
+    CopySpace space = new CopySpace(1L << 30, new ShardWeight());
     space.addHistoryBytes(2_000_000_000_000L);
 
     assertThat(space.getBackgroundLimit(false).reservedBytes()).isEqualTo(100_000_000_000L);

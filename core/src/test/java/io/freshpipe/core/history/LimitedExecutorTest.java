@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.ManualTaskExecutor;
+import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class LimitedExecutorTest {
   private final ManualTaskExecutor delegate = new ManualTaskExecutor();
-  private final LimitedExecutor executor = new LimitedExecutor(delegate, 1);
+  private final LimitedExecutor executor = new LimitedExecutor(delegate, 1, new ShardWeight());
   private final List<String> events = new ArrayList<>();
 
   @Test

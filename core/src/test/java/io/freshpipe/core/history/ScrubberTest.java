@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.ManualTaskExecutor;
 import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.runtime.ShardWeight;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +39,7 @@ class ScrubberTest {
   @Test
   void verifiesEveryFileOfUnevenPartitionsWithinEightDays() {
     ManualTaskExecutor executor = new ManualTaskExecutor();
-    Scrubber scrubber = new Scrubber(executor);
+    Scrubber scrubber = new Scrubber(executor, new ShardWeight());
     List<Segment> allSegments = new ArrayList<>();
     for (int partition = 0; partition < 60; partition++) {
       SegmentSet segments = new SegmentSet(new SegmentDirectory(new MemoryFileStore(), partition));

@@ -8,6 +8,7 @@ import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.RemoteFiles;
+import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.ValueTag;
@@ -33,7 +34,8 @@ final class TestReplica implements NodeClock, RemoteFiles {
   final MemoryFileStore files;
   final ManualTaskExecutor executor = new ManualTaskExecutor();
   final HistoryResources resources =
-      new HistoryResources(executor, _ -> 1 << 20, MIN_FREE_BYTES, () -> MAX_REWRITE_BYTES);
+      new HistoryResources(
+          executor, _ -> 1 << 20, MIN_FREE_BYTES, () -> MAX_REWRITE_BYTES, new ShardWeight());
   final PartitionHistory history;
 
   /** A null store stands for an unreachable peer. */

@@ -38,9 +38,12 @@ class SharedWalTest {
       return fileCount;
     }
 
-    @Override public int stopRecycling() { return 1; }
+    @Override
+    public int stopRecycling() {
+      return 1;
+    }
 
-@Override
+    @Override
     public void releaseFilesBefore(long fileNumber) {
       files.headMap(fileNumber).clear();
     }

@@ -1,11 +1,13 @@
 package io.freshpipe.core.simulation;
 
-import org.junit.jupiter.api.Test;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.AdminCommand;
 import java.util.List;
 import java.util.Map;
-import io.freshpipe.core.control.AdminCommand;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.freshpipe.core.simulation.Timeline.SECOND;
+import org.junit.jupiter.api.Test;
+
 class DroppedStreamPurgeTest {
   private static final String CARD = "card-4111111111111111";
 
@@ -13,8 +15,13 @@ class DroppedStreamPurgeTest {
   void droppedStreamLeavesEveryWal() {
     try (DirectedCluster test = new DirectedCluster(3, 4)) {
       List<SimulatedMachine> machines = test.cluster.getMachines();
-      test.applyPipeline(1, "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
-      test.writeEvents(test.connectClient(), "payments", List.of(Map.of("event_id", "e", "event_time", test.timeline.getWallMillis(), "card", CARD)));
+      test.applyPipeline(
+          1, "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
+      test.writeEvents(
+          test.connectClient(),
+          "payments",
+          List.of(
+              Map.of("event_id", "e", "event_time", test.timeline.getWallMillis(), "card", CARD)));
       test.timeline.runFor(SECOND);
       assertThat(machines).allMatch(machine -> machine.getDisk().hasTextInWal(CARD));
       machines.getLast().killProcess();

@@ -1,9 +1,9 @@
 package io.freshpipe.core.simulation;
 
-import java.nio.charset.StandardCharsets;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.WalDevice;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -67,9 +67,12 @@ final class SimulatedDisk {
     appendedBytes = backup.appendedBytes;
   }
 
-  boolean hasTextInWal(String text) { return batches.stream().anyMatch(batch -> new String(batch.bytes(), StandardCharsets.ISO_8859_1).contains(text)); }
+  boolean hasTextInWal(String text) {
+    return batches.stream()
+        .anyMatch(batch -> new String(batch.bytes(), StandardCharsets.ISO_8859_1).contains(text));
+  }
 
-List<String> listHistoryFiles() {
+  List<String> listHistoryFiles() {
     return files.listAllFiles().stream()
         .map(FileStore.FileInfo::name)
         .filter(name -> name.contains("/history/"))
@@ -125,9 +128,12 @@ List<String> listHistoryFiles() {
         return fileNumber;
       }
 
-      @Override public int stopRecycling() { return FILE_BYTES; }
+      @Override
+      public int stopRecycling() {
+        return FILE_BYTES;
+      }
 
-@Override
+      @Override
       public boolean isLowOnSpace() {
         return maxSyncedBytes != Long.MAX_VALUE;
       }

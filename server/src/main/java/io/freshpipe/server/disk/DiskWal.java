@@ -98,9 +98,13 @@ public final class DiskWal implements WalDevice, Closeable {
     requirePipeline().supplier().releaseFilesBefore(fileNumber);
   }
 
-  @Override public int stopRecycling() { return requirePipeline().supplier().stopRecycling(format.getFileNumber(appendPosition)) * format.fileBytes(); }
+  @Override
+  public int stopRecycling() {
+    return requirePipeline().supplier().stopRecycling(format.getFileNumber(appendPosition))
+        * format.fileBytes();
+  }
 
-@Override
+  @Override
   public boolean isLowOnSpace() {
     return requirePipeline().supplier().hasPreparationFailed();
   }

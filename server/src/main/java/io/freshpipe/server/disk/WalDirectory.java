@@ -96,9 +96,13 @@ final class WalDirectory {
     freeFiles(fileNumbers.headSet(fileNumber, false));
   }
 
-  void deleteFreeFiles() throws IOException { while (!freeFiles.isEmpty()) { Files.delete(freeFiles.removeFirst()); } }
+  void deleteFreeFiles() throws IOException {
+    while (!freeFiles.isEmpty()) {
+      Files.delete(freeFiles.removeFirst());
+    }
+  }
 
-/** Frees the files from {@code fileNumber} on, newest first. */
+  /** Frees the files from {@code fileNumber} on, newest first. */
   void discardFilesFrom(long fileNumber) throws IOException {
     freeFiles(fileNumbers.tailSet(fileNumber, true).descendingSet());
   }

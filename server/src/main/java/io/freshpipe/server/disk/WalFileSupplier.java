@@ -25,7 +25,7 @@ final class WalFileSupplier {
   private long writerFileNumber;
   private long requestedFirstFileNumber;
   private long minRecycledFileNumber;
-private boolean stopped;
+  private boolean stopped;
 
   // Owned by the supplier's thread.
   private long nextFileNumber;
@@ -67,13 +67,16 @@ private boolean stopped;
     return preparationFailed;
   }
 
-  /** Deletes, once they are free, the files up to the spares of {@code fileNumber}. Returns the count from that one on. */
-int stopRecycling(long fileNumber) {
-updateState(() -> minRecycledFileNumber = fileNumber + SPARE_FILE_COUNT + 1);
-return SPARE_FILE_COUNT + 1;
-}
+  /**
+   * Deletes, once they are free, the files up to the spares of {@code fileNumber}. Returns the
+   * count from that one on.
+   */
+  int stopRecycling(long fileNumber) {
+    updateState(() -> minRecycledFileNumber = fileNumber + SPARE_FILE_COUNT + 1);
+    return SPARE_FILE_COUNT + 1;
+  }
 
-void requestStop() {
+  void requestStop() {
     updateState(() -> stopped = true);
   }
 
@@ -82,7 +85,8 @@ void requestStop() {
     while (true) {
       long releasableBefore;
       boolean stopping;
-      boolean needsFile; boolean recyclesFiles;
+      boolean needsFile;
+      boolean recyclesFiles;
       lock.lock();
       try {
         if (preparationFailed && !stopped) {
@@ -93,7 +97,8 @@ void requestStop() {
         }
         releasableBefore = getReleasableBefore();
         needsFile = needsFile();
-        stopping = stopped; recyclesFiles = firstFileNumber >= minRecycledFileNumber;
+        stopping = stopped;
+        recyclesFiles = firstFileNumber >= minRecycledFileNumber;
       } finally {
         lock.unlock();
       }
@@ -101,8 +106,10 @@ void requestStop() {
         directory.releaseFilesBefore(releasableBefore);
         firstFileNumber = releasableBefore;
       }
-      if (!recyclesFiles) { directory.deleteFreeFiles(); }
-if (stopping) {
+      if (!recyclesFiles) {
+        directory.deleteFreeFiles();
+      }
+      if (stopping) {
         return;
       }
       if (needsFile) {

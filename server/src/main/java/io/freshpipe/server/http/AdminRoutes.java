@@ -39,8 +39,8 @@ final class AdminRoutes {
         this::applyPipeline,
         "max_rate",
         "rebuild",
-        "dry_run",
-        "force");
+        "force",
+        "dry_run");
     router.addRoute(
         HttpMethod.POST, VERSION_PATH + "/pause", createViewHandler(AdminCommand.Pause::new));
     router.addRoute(

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -164,18 +165,25 @@ public final class BackupService {
         offsets);
   }
 
-  /** Returns the offset of a log watermark whose proof is from after {@code startNanos}. */
+  /**
+   * Returns an offset that is proven after {@code startNanos}, by two clocks, since one may have
+   * been suspended.
+   */
   private long readOffset(int partition, long startNanos) throws IOException {
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    return client.inspectPartition(partition).join().stream()
-        .flatMap(replica -> Stream.ofNullable(replica.status()))
-        .flatMap(status -> status.watermarks().stream())
-        .filter(watermark -> watermark.ageMillis() >= 0 && watermark.ageMillis() < elapsedMillis)
-        .mapToLong(Response.StageWatermark::offset)
-        .max()
-        .orElseThrow(
-            () ->
-                new IOException("no replica of partition " + partition + " has a fresh watermark"));
+    LongSummaryStatistics offsets =
+        client.inspectPartition(partition).join().stream()
+            .flatMap(replica -> Stream.ofNullable(replica.status()))
+            .map(status -> status.watermarks().getFirst())
+            .filter(
+                watermark -> watermark.ageMillis() >= 0 && watermark.ageMillis() < elapsedMillis)
+            .mapToLong(Response.StageWatermark::offset)
+            .summaryStatistics();
+    if (offsets.getCount() < 2) {
+      throw new IOException(
+          "fewer than two replicas of partition " + partition + " have a fresh watermark");
+    }
+    return offsets.getMax();
   }
 
   private ClusterMetadata confirmMetadata() throws IOException {

@@ -1,13 +1,16 @@
 package io.freshpipe.server.disk;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class WalRecyclingTest {
   private static final String CARD = "4111111111111111";
 
@@ -25,7 +28,16 @@ class WalRecyclingTest {
     }
 
     for (Path file : FileOperations.listDirectory(directory)) {
-      assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).indexOf(CARD)).as("%s", file).isNegative();
+      assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).indexOf(CARD))
+          .as("%s", file)
+          .isNegative();
     }
+  }
+
+  private static long appendDurably(DiskWal wal, byte[] batch) {
+    CompletableFuture<Boolean> durable = new CompletableFuture<>();
+    long fileNumber = wal.appendBatch(batch, () -> durable.complete(true));
+    durable.join();
+    return fileNumber;
   }
 }
