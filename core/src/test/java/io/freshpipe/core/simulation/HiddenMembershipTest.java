@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.List;
@@ -52,6 +53,41 @@ class HiddenMembershipTest {
     nodes.timeline.runFor(3 * SECOND);
 
     assertThat(List.of(leaderId, voterId)).noneMatch(id -> findGroup(id).isLeader());
+  }
+
+  /** Every report would call the holder of such a commit a learner, which sets no vote floor. */
+  @Test
+  void newVoterCommitsNothingUntilItHasStoredItsPromotion() {
+    nodes.timeline.runFor(3 * SECOND);
+    int leaderId = findGroup(1).getLeaderId();
+    int voterId = nodes.listNodesExcept(List.of(leaderId)).getFirst();
+    int learnerId = nodes.listNodesExcept(List.of(leaderId)).getLast();
+    RaftGroup leader = findGroup(leaderId);
+    getMachine(learnerId).killProcess();
+    nodes.timeline.runFor(3 * SECOND);
+    getMachine(learnerId).startProcess();
+    nodes.timeline.runUntil(
+        () ->
+            !leader.getMembership().learners().isEmpty()
+                && leader.getCommitIndex() == leader.getLastIndex(),
+        5 * SECOND,
+        MILLISECOND);
+    long commitIndex = leader.getCommitIndex();
+
+    nodes.cluster.findProcess(voterId).setWalStalled(true);
+    nodes
+        .cluster
+        .findProcess(leaderId)
+        .runOnLoop(() -> leader.propose(LogEntry.Kind.EMPTY, new byte[0]));
+    nodes.timeline.runUntil(
+        () -> findGroup(learnerId).getLastIndex() > commitIndex, SECOND, MILLISECOND);
+    getMachine(leaderId).setCongested(true);
+    nodes.timeline.runFor(200 * MILLISECOND);
+
+    assertThat(leader.getMembership().voters()).contains(learnerId);
+    assertThat(findGroup(learnerId).getLastIndex()).isEqualTo(commitIndex + 1);
+    assertThat(leader.getCommitIndex()).isEqualTo(commitIndex);
+    assertThat(findGroup(learnerId).getCommitIndex()).isEqualTo(commitIndex);
   }
 
   /** Only the former leader has the removal, and the other two commit without it. */
