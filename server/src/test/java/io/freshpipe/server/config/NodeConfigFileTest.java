@@ -1,4 +1,5 @@
 package io.freshpipe.server.config;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,7 +36,7 @@ class NodeConfigFileTest {
                 List.of(),
                 NodeConfigFile.getMachineMemoryBytes() / 2,
                 512L << 20,
-                NodeConfigFile.computeDefaultShardCount(Runtime.getRuntime().availableProcessors()),
+                NodeConfigFile.computeDefaultShardCount(Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory()),
                 false,
                 AdmissionPolicy.SLACK,
                 Duration.ofMinutes(10),
@@ -64,6 +65,12 @@ class NodeConfigFileTest {
   }
 
   @Test
+void defaultShardCountFollowsTheCpusAndTheHeap() {
+assertThat(IntStream.of(1, 3, 4, 7, 8, 64).map(cpuCount -> NodeConfigFile.computeDefaultShardCount(cpuCount, 24L << 30))).containsExactly(1, 1, 3, 6, 6, 16);
+assertThat(NodeConfigFile.computeDefaultShardCount(64, 400 << 20)).isOne();
+}
+
+@Test
   void readsEveryKey() throws IOException {
     NodeConfig config =
         readConfig(
