@@ -1,4 +1,5 @@
 package io.freshpipe.core.simulation;
+import java.util.function.Predicate;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
@@ -222,10 +223,12 @@ class SharedReplayTest {
     startCluster(1, 10);
     startReplay(2000);
     int builderId = waitForBuilder();
-    assertThat(timeline.runUntil(() -> !listBases(builderId).isEmpty(), 10 * SECOND, 50_000))
-        .isTrue();
-    FileStore.FileInfo base = listBases(builderId).getFirst();
-    getFiles(builderId).corruptByte(base.name(), base.sizeBytes() / 2);
+    // An earlier base only saves progress, and no peer needs it.
+String suffix = "-" + cluster.getObserver().getRecords(0).size() + ".base";
+Predicate<FileStore.FileInfo> isFinal = file -> file.name().endsWith(suffix);
+assertThat(timeline.runUntil(() -> listBases(builderId).stream().anyMatch(isFinal), 10 * SECOND, 50_000)).isTrue();
+FileStore.FileInfo base = listBases(builderId).stream().filter(isFinal).findAny().orElseThrow();
+getFiles(builderId).corruptByte(base.name(), base.sizeBytes() / 2);
     waitUntilReady(20);
 
     assertThat(sumFoldedCounts()).isGreaterThanOrEqualTo(2L * EVENT_COUNT);

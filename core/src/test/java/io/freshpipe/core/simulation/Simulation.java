@@ -135,7 +135,8 @@ final class Simulation {
                   successCount[0]++;
                 }));
     requireProgress("reads are answered", () -> successCount[0] == reads.size());
-    workload.probeAllReplicas();
+    // The faults may have kept every earlier decision from its position.
+workload.decideOnNewPayment(); requireProgress("a decision is answered", () -> !workload.hasPendingWrites()); workload.probeAllReplicas();
   }
 
   private boolean isHealthy(SimulatedMachine machine) {

@@ -287,7 +287,10 @@ final class Workload {
   }
 
   /** Decides on concurrent payments of one card, and sends some of them again later. */
-  private void decideOnPayments() {
+  /** Sends one decision with a new payment, even after {@link #stop}. */
+void decideOnNewPayment() { decideOnPayment(createEvent(timeline.getWallMillis()), false); }
+
+private void decideOnPayments() {
     String card = "c-" + random.nextInt(CARD_COUNT);
     for (int count = random.nextInt(4) == 0 ? 4 : 1; count > 0 && !isPingBackfillOnly; count--) {
       long lagMillis = random.nextInt(10) == 0 ? random.nextLong(-200_000, 3_000_000) : 0;
