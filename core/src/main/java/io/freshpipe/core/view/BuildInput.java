@@ -50,6 +50,7 @@ final class BuildInput {
   long estimateKnownCount() {
     if (estimatedCount == UNKNOWN && isUsable()) {
       estimatedCount = countInputs(job.getProgram());
+      recordCappedOffset(log.getMark().getOffset());
     }
     return Math.max(0, estimatedCount);
   }
@@ -113,9 +114,7 @@ final class BuildInput {
    * the build's offset.
    */
   BuildTask createBuildTask(ViewBuild build, IndexedWatermark mark, boolean endsWithBase) {
-    if (cappedThroughOffset == UNKNOWN) {
-      cappedThroughOffset = mark.getOffset();
-    }
+    recordCappedOffset(mark.getOffset());
     long offset = build.getOffset();
     long historyEndOffset =
         offset < log.getSnapshotWatermark().getOffset() ? log.getSealedMark().getOffset() : offset;
@@ -156,6 +155,15 @@ final class BuildInput {
   /** Returns whether a build task keeps a segment that would otherwise be deleted. */
   boolean isDelayingDeletion() {
     return pinnedHistory != null && pinnedHistory.isDelayingDeletion();
+  }
+
+  /**
+   * The cap covers the input at the replay's start, also on a replica that first waits for a peer.
+   */
+  private void recordCappedOffset(long offset) {
+    if (cappedThroughOffset == UNKNOWN) {
+      cappedThroughOffset = offset;
+    }
   }
 
   private LocateBaseTask createSearch(List<Integer> peerIds, long minPeerGain) {

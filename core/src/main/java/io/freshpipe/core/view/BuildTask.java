@@ -53,6 +53,8 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   private @Nullable SlicedTask<RowBase> merge;
   private long durableNanos;
   private boolean isHandedOver;
+  // The build's offset does not advance within a fold, which may end far beyond the capped offset.
+  private long remainingCappedCount;
 
   /**
    * What a task does.
@@ -77,6 +79,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     this.job = job;
     this.build = build;
     this.plan = plan;
+    remainingCappedCount = Math.max(0, plan.cappedThroughOffset() - build.getOffset());
     rows = build.getRows();
     // A fold and a rewriter each have a workspace.
     minStepBytes = BUFFER_BYTES + 2 * rows.getProgram().estimateWorkspaceBytes();
@@ -319,7 +322,9 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   private void chargeRecords(long recordCount) {
     job.addFoldedCount(recordCount);
     if (build.getOffset() <= plan.cappedThroughOffset()) {
-      job.chargeRecords(recordCount * build.getCapWeight());
+      long cappedCount = Math.min(recordCount, remainingCappedCount);
+      remainingCappedCount -= cappedCount;
+      job.chargeRecords(cappedCount * build.getCapWeight());
     }
   }
 }

@@ -1,5 +1,4 @@
 package io.freshpipe.core.simulation;
-import java.util.function.Predicate;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +123,26 @@ class SharedReplayTest {
       assertThat(status.throttleReason()).endsWith("the rate cap");
       assertThat(status.eventsPerSecond()).isLessThan(600);
     }
+  }
+
+  @Test
+  void eventsThatArriveDuringAReplayDoNotCountAgainstItsCap() {
+    startCluster(3, 60);
+    startReplay(1000);
+    long startNanos = timeline.getNowNanos();
+
+    for (int first = EVENT_COUNT;
+        getViewState(2) != ViewState.READY && first < 4 * EVENT_COUNT;
+        first += 50) {
+      List<EncodedEvent> events =
+          IntStream.range(first, first + 50)
+              .mapToObj(index -> encodePayment(index, "c" + index % 60))
+              .toList();
+      client.runOnLoop(() -> client.getCore().write(events, WriteOptions.DEFAULT, _ -> {}));
+      timeline.runFor(100 * MILLISECOND);
+    }
+
+    assertThat(timeline.getNowNanos() - startNanos).isBetween(5 * SECOND, 7 * SECOND);
   }
 
   @Test
@@ -224,11 +244,14 @@ class SharedReplayTest {
     startReplay(2000);
     int builderId = waitForBuilder();
     // An earlier base only saves progress, and no peer needs it.
-String suffix = "-" + cluster.getObserver().getRecords(0).size() + ".base";
-Predicate<FileStore.FileInfo> isFinal = file -> file.name().endsWith(suffix);
-assertThat(timeline.runUntil(() -> listBases(builderId).stream().anyMatch(isFinal), 10 * SECOND, 50_000)).isTrue();
-FileStore.FileInfo base = listBases(builderId).stream().filter(isFinal).findAny().orElseThrow();
-getFiles(builderId).corruptByte(base.name(), base.sizeBytes() / 2);
+    String suffix = "-" + cluster.getObserver().getRecords(0).size() + ".base";
+    Predicate<FileStore.FileInfo> isFinal = file -> file.name().endsWith(suffix);
+    assertThat(
+            timeline.runUntil(
+                () -> listBases(builderId).stream().anyMatch(isFinal), 10 * SECOND, 50_000))
+        .isTrue();
+    FileStore.FileInfo base = listBases(builderId).stream().filter(isFinal).findAny().orElseThrow();
+    getFiles(builderId).corruptByte(base.name(), base.sizeBytes() / 2);
     waitUntilReady(20);
 
     assertThat(sumFoldedCounts()).isGreaterThanOrEqualTo(2L * EVENT_COUNT);

@@ -136,7 +136,9 @@ final class Simulation {
                 }));
     requireProgress("reads are answered", () -> successCount[0] == reads.size());
     // The faults may have kept every earlier decision from its position.
-workload.decideOnNewPayment(); requireProgress("a decision is answered", () -> !workload.hasPendingWrites()); workload.probeAllReplicas();
+    workload.decideOnNewPayment();
+    requireProgress("a decision is answered", () -> !workload.hasPendingWrites());
+    workload.probeAllReplicas();
   }
 
   private boolean isHealthy(SimulatedMachine machine) {

@@ -287,10 +287,7 @@ final class Workload {
   }
 
   /** Decides on concurrent payments of one card, and sends some of them again later. */
-  /** Sends one decision with a new payment, even after {@link #stop}. */
-void decideOnNewPayment() { decideOnPayment(createEvent(timeline.getWallMillis()), false); }
-
-private void decideOnPayments() {
+  private void decideOnPayments() {
     String card = "c-" + random.nextInt(CARD_COUNT);
     for (int count = random.nextInt(4) == 0 ? 4 : 1; count > 0 && !isPingBackfillOnly; count--) {
       long lagMillis = random.nextInt(10) == 0 ? random.nextLong(-200_000, 3_000_000) : 0;
@@ -307,6 +304,11 @@ private void decideOnPayments() {
             });
       }
     }
+  }
+
+  /** Sends one decision with a new payment, even after {@link #stop}. */
+  void decideOnNewPayment() {
+    decideOnPayment(createEvent(timeline.getWallMillis()), false);
   }
 
   private void decideOnPayment(Map<String, Object> payment, boolean isRetry) {

@@ -35,7 +35,8 @@ public final class NodeConfigFile {
   public static final long MIN_MEMORY_LIMIT_BYTES = 64L << 20;
 
   private static final String DEFAULT_ZONE = "default";
-  private static final int MAX_DEFAULT_SHARD_COUNT = 16; private static final long HEAP_BYTES_PER_SHARD = 512 << 20;
+  private static final int MAX_DEFAULT_SHARD_COUNT = 16;
+  private static final long HEAP_BYTES_PER_SHARD = 512 << 20;
   private static final long DEFAULT_DISK_RESERVE_BYTES = 512L << 20;
   private static final int MAX_NODE_ID = 1_000_000;
   private static final long MAX_FILE_BYTES = 1 << 20;
@@ -191,7 +192,8 @@ public final class NodeConfigFile {
         section.getSize("disk_reserve", 0, DEFAULT_DISK_RESERVE_BYTES),
         section.hasKey("shards")
             ? section.getInteger("shards", 1, ShardId.MAX_SHARD_COUNT)
-            : computeDefaultShardCount(Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory()),
+            : computeDefaultShardCount(
+                Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory()),
         section.getFlag("fault_injection"),
         parseAdmissionPolicy(section.getString("admission_policy", "slack")),
         section.hasKey("replacement_delay_seconds")
@@ -313,9 +315,15 @@ public final class NodeConfigFile {
   }
 
   /**
- * A loop's latency rises steeply above half of a CPU, so the loops may outnumber the CPUs that they
- * fill (journal/shards.md). Each has buffers that no heap share counts.
- */
-static int computeDefaultShardCount(int cpuCount, long heapBytes) {
-return cpuCount < 4 ? 1 : Math.clamp(Math.min(Math.ceilDiv(3 * cpuCount, 4), heapBytes / HEAP_BYTES_PER_SHARD), 1, MAX_DEFAULT_SHARD_COUNT); }
+   * A loop's latency rises steeply above half of a CPU, so the loops may outnumber the CPUs that
+   * they fill (journal/shards.md). Each has buffers that no heap share counts.
+   */
+  static int computeDefaultShardCount(int cpuCount, long heapBytes) {
+    return cpuCount < 4
+        ? 1
+        : Math.clamp(
+            Math.min(Math.ceilDiv(3 * cpuCount, 4), heapBytes / HEAP_BYTES_PER_SHARD),
+            1,
+            MAX_DEFAULT_SHARD_COUNT);
+  }
 }

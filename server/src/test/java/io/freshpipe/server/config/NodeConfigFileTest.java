@@ -1,5 +1,4 @@
 package io.freshpipe.server.config;
-import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +36,8 @@ class NodeConfigFileTest {
                 List.of(),
                 NodeConfigFile.getMachineMemoryBytes() / 2,
                 512L << 20,
-                NodeConfigFile.computeDefaultShardCount(Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory()),
+                NodeConfigFile.computeDefaultShardCount(
+                    Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory()),
                 false,
                 AdmissionPolicy.SLACK,
                 Duration.ofMinutes(10),
@@ -65,12 +66,15 @@ class NodeConfigFileTest {
   }
 
   @Test
-void defaultShardCountFollowsTheCpusAndTheHeap() {
-assertThat(IntStream.of(1, 3, 4, 7, 8, 64).map(cpuCount -> NodeConfigFile.computeDefaultShardCount(cpuCount, 24L << 30))).containsExactly(1, 1, 3, 6, 6, 16);
-assertThat(NodeConfigFile.computeDefaultShardCount(64, 400 << 20)).isOne();
-}
+  void defaultShardCountFollowsTheCpusAndTheHeap() {
+    assertThat(
+            IntStream.of(1, 3, 4, 7, 8, 64)
+                .map(cpuCount -> NodeConfigFile.computeDefaultShardCount(cpuCount, 24L << 30)))
+        .containsExactly(1, 1, 3, 6, 6, 16);
+    assertThat(NodeConfigFile.computeDefaultShardCount(64, 400 << 20)).isOne();
+  }
 
-@Test
+  @Test
   void readsEveryKey() throws IOException {
     NodeConfig config =
         readConfig(
