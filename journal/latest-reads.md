@@ -52,3 +52,6 @@ simulator showed a bound of 48 ms without an event that was over 250 ms old. The
 ## Polls without a leader
 
 Reports also carry the last index. If a majority has no entry beyond the replica's commits, nothing else can have committed. That releases reads during an election, and beside a dead voter.
+
+In one run of `kestrel.yaml` over HTTP with a leader isolated, 657 decisions were not fresh in the second of the cut. About 610 in each later second were those sent to the isolated node's own gateway.
+Reads still wait for the election if the leader's last entry was not yet durable when it sent it.

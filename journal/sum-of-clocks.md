@@ -1,33 +1,58 @@
-# A bound is the sum of two clocks
+# A bound is a sum of clocks
 
 **Problem.** A `session` read compared its node's clock with a peer's. [Consecutive suspensions cancel](bug-consecutive-suspensions-cancel.md)
-in any comparison, and an independent tester (a model) got a false `FRESH` that way. Each repair had added a detector: offset histories,
-a frame tag, refused readings, and a monitor in the client.
+in any comparison, and an independent tester (a model) got a false `FRESH` that way. Each repair had added a detector.
 
-**Decision.** If one machine is suspended at a time, one of any two clocks runs. So the true age is at most the sum of two elapsed times, each from
-a reading before the proof to one after the start of the read. Nothing is subtracted, and nothing has to be detected.
+**Rule.** If one machine is suspended at a time, the true age is at most the sum of `n` machines' elapsed times, divided by `n - 1` (`ClockSum`). Each time runs from
+a reading before the proof to one after the start of the read. Nothing has to be detected.
 
-1. A node keeps each peer's clock readings by their arrival (`ClockHistory`). An answer has the last ones that arrived strictly before its proof instant.
-2. The client reads those clocks in parallel with the read, and adds the difference.
-3. A client with no reading repeats the read as `latest`. So it does if only the sum makes a replica without lag stale.
+**Floor.** [No system can give less](bug-suspensions-hide-a-sources-age.md#no-system-can-give-a-lower-bound) than 1.5 times the proof's age on three machines, or twice beside a dead one.
+So the ages of a56d9d96, which used one clock, need younger proofs. Its 2 s until a leaderless partition is stale, or for a decision's retry, cannot return.
+
+## Readings without frames
+
+The first version asked both other replicas of every key for their clocks: 8.7 frames a decision on 100 nodes. Now every answer carries a reading, and the client keeps them (`RemoteClocks`).
+
+1. An earlier request that reached the node before its proof was also sent before it. That places the proof on the client's clock, and after every reading that the client had by then.
+2. If the client has a machine of its own, it is the second clock. If it shares the node's, their clocks stop together, and another answer of the decision is the second clock.
+3. The client cannot know which holds, so `ProofAge` takes the larger limit.
+4. Where those contacts are over 45 ms old, it asks one replica, whose baseline is in the answer. A client with few reads asks both.
+5. While proofs are over 35 ms old, it asks for a third clock.
+
+These are simulated, for one client with 750 decisions of three keys a second, on an idle cluster:
+
+| rule | frames a decision on 3; 48; 100 nodes | bound on 100 nodes, median; maximum, ms |
+| --- | --- | --- |
+| Ask both replicas. | 3.0; 8.4; 8.7 | 42; 137 |
+| Use contacts up to 40 ms old. | 2.0; 3.05; 3.64 | 47; 82 |
+| Up to 60 ms | 3.25 on 100 | 56; 123 |
+| Up to 40 ms, and prefer a replica with such a contact. | 2.0; 3.0; 3.46 | 48; 82 |
+| **Up to 45 ms, that preference, and one replica first after a loose bound.** | 2.0; 2.91; 3.27 | 51; 100 |
+
+The gain falls with a client's reads for each node. On 1,000 nodes it should need about two frames a key; that was not simulated. Reads from an index node with a machine name of its own still ask three replicas.
+
+`kestrel.yaml` ran for 20 s on three nodes with 6 cores, alternately before and after, with flushes every 10 ms:
+
+| | factor 1, before | after | factor 4, before | after |
+| --- | --- | --- | --- | --- |
+| age p50, ms | 40; 40; 39 | 36; 35; 35 | 59; 48; 48 | 42; 39; 38 |
+| age p99.9, ms | 101; 79; 79 | 71; 73; 70 | 327; 104; 139 | 110; infinite; 97 |
+| frames a decision | 2.7-2.8 | 2.0 | 2.4 | 2.0-2.1 |
+| server cores | 2.34-2.65 | 2.27-2.47 | 3.81-4.24 | 3.70-4.04 |
+
+The first run waited for its host's CPUs. The infinite one had 552 late decisions, whose cause was not found. No gain in CPU time shows on three nodes.
+
+## What was rejected
 
 | option | why not |
 | --- | --- |
-| The client is the second machine, with no frames. | A client in a container cannot know that it shares the node's host. It needs a second node's reading anyway, and on a large cluster its last contact with that node is old. Not built. |
-| Keep the node's own check as the fallback, with the sum. | It needed waits, echo listeners and timeouts in the read queue. It serves one more case: a client that reaches only one node while the partition has no leader. |
-| Half the sum of three clocks. | It gives 1.5 times the age, but waits for the slowest replica. |
+| A follower's proof counts from the creation of its leader's frame. | Built and simulated with 10 ms flushes: the median fell from 39 to 35 ms, but the maximum only from 68 to 67. |
+| The same, and reads prefer followers. | The median was 38 ms. |
+| Always wait for three clocks. | 30 and 51 ms, but for a third frame and the slowest replica's latency. Users notice only the tail. |
+| The leader's last index in place of a clock. | A hot key always has an accepted record in flight, so its read would wait for a commit. Not built. |
+| The node waits for the next peer frame that echoes the read's arrival. | It adds up to two flush intervals to each read. Not built. |
+| Requests carry other nodes' readings to a node. | One faulty client could lower every other's bounds. Not built. |
 
-**Costs.** Reads go stale 1 s after the last proof, not 2 s. Readiness and the lag allowed to inactive groups follow that limit.
-With no second machine in reach, a read takes one more round trip than the node's check did.
-An old baseline adds its whole age, where it added 0.1% before. Two followers, or an index node and a replica that does not feed it, could
-be silent for seconds. A node now requests a frame from such a peer after 50 to 100 ms.
+`SuspensionDetector` remains only to correct cluster time.
 
-`SuspensionDetector` remains, at a quarter of its size, because cluster time and source reports must notice a loss.
-
-**Measured.** One 10 s run each of `card-only` at load factor 0.3, with nodes and generator on three cores, just after their start. The context age's median
-rose from 23 to 48 ms. Both runs were saturated: 412 and 745 of 5,312 decisions were late, so they say nothing about the tail.
-
-**Not done.** The frames for each decision are unchanged. A follower could use the reading in the frame that proves its watermark, which is one frame newer.
-
-**Tests.** `ClientClockCheckTest`, `SuspendedNodeTest`, `SuspendedIndexNodeTest`, and the scenario `CONSECUTIVE_SUSPENSIONS`.
-`SUSPENDED_MACHINE` no longer has its tolerance of 15 ms. `scripts/mutate suspension clock-readings` removes each rule.
+**Tests.** `ClockEvidenceTest` has random schedules on five layouts, with the client on either kind of machine. `scripts/mutate suspension clock-readings` removes each rule.

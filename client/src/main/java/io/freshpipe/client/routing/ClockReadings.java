@@ -20,7 +20,9 @@ final class ClockReadings {
   /** Leaves a margin for the error in the expected age of a proof. */
   private static final long MAX_EXPECTED_GAP_NANOS = 45 * MILLISECOND;
 
-  /** A reading that takes longer is also requested from the other replicas. */
+  /**
+   * A reading that is this much later than its answer is also requested from the other replicas.
+   */
   static final long HEDGE_DELAY_NANOS = 3 * MILLISECOND;
 
   /** A client with less frequent reads asks all replicas, since its frames cost little. */
@@ -35,9 +37,11 @@ final class ClockReadings {
   private final CoreContext context;
   private final RemoteClocks clocks;
   private final long sentAt;
+  private final long hedgeDelayNanos;
   private final List<RemoteClock> sharedClocks = new ArrayList<>(MAX_SHARED_CLOCKS);
 
-  ClockReadings(CoreContext context, long now) {
+  ClockReadings(CoreContext context, long now, long hedgeDelayNanos) {
+    this.hedgeDelayNanos = hedgeDelayNanos;
     this.context = context;
     clocks = context.remoteClocks();
     sentAt = clocks.createInstant(now);
@@ -102,7 +106,7 @@ final class ClockReadings {
     }
     boolean isBusy = sentAt - clocks.getLastAttemptAt() < MAX_BUSY_INTERVAL_NANOS;
     for (RemoteClock peer : peers) {
-      boolean isFast = peer.estimateRoundTripNanos(sentAt) < HEDGE_DELAY_NANOS;
+      boolean isFast = peer.estimateRoundTripNanos(sentAt) < hedgeDelayNanos;
       if (peer.getRequestedAt() < sentAt) {
         clocks.requestReading(peer, sentAt);
       }

@@ -356,7 +356,7 @@ final class Decision {
         candidates.forEach(nodeId -> keyCountByNode.merge(nodeId, 1, Integer::sum));
       }
     }
-    ClockReadings readings = new ClockReadings(context, now);
+    ClockReadings readings = new ClockReadings(context, now, selector.getHedgeDelay(false));
     Comparator<Integer> order = selector.createOrder(keyCountByNode, readings, now);
     candidatesByRead.forEach(
         (read, candidates) ->

@@ -330,7 +330,7 @@ final class PendingRead {
       BiConsumer<BoundArguments, Response> handler) {
     long now = context.scheduler().getNow();
     BoundArguments sentArguments = arguments;
-    ClockReadings readings = new ClockReadings(context, now);
+    ClockReadings readings = new ClockReadings(context, now, selector.getHedgeDelay(false));
 
     ReadAttempt attempt =
         new ReadAttempt(
