@@ -59,6 +59,10 @@ final class Coverage {
         .anyMatch(range -> range.getSegment().equals(segment));
   }
 
+  long getMaxEventTime() {
+    return tree == null ? Long.MIN_VALUE : tree.bounds.maxEventTime();
+  }
+
   /** Returns the number of stored records. It is an upper bound while segments overlap. */
   long getRecordCount() {
     return tree == null ? 0 : tree.bounds.recordCount();

@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -98,12 +99,15 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   }
 
   private void collectProbes() {
+    // Most records of a sorted import are later than all of history.
+    long maxStoredTime = Math.max(maxMissingEventTime, snapshot.getCoverage().getMaxEventTime());
     int endIndex = Math.min(candidates.length(), recordIndex + RECORDS_PER_SLICE);
     for (; recordIndex < endIndex; recordIndex++) {
       if (!cursor.next()) {
         throw new MalformedDataException("a candidate exceeds the record count " + recordIndex);
       }
-      if (candidates.get(recordIndex)) {
+      if (candidates.get(recordIndex)
+          && RecordTimes.computeMinCopyTime(cursor.getTimeMillis()) <= maxStoredTime) {
         long id = SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId());
         EventProbe probe = new EventProbe(cursor, recordIndex);
         probesBySection.computeIfAbsent(id, _ -> new ArrayList<>()).add(probe);

@@ -7,8 +7,10 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the ids of log entries to a table that is not yet in use, one batch in each slice. */
+/** Adds the ids of log entries to a table that the event loop does not use meanwhile. */
 final class IdLoadTask implements SlicedTask<RecentIds> {
+  private static final int RECORDS_PER_SLICE = 256;
+
   private final RecordCursor cursor = new RecordCursor();
   private final Iterator<RecordBatch> batches;
   private final RecentIds ids;
@@ -19,11 +21,28 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
   }
 
   @Override
-  public @Nullable RecentIds runSlice() {
+  public synchronized @Nullable RecentIds runSlice() {
     if (!batches.hasNext()) {
       return ids;
     }
-    RecentIdsMaintainer.addIds(batches.next(), cursor, ids);
-    return null;
+    for (int recordCount = 0; recordCount < RECORDS_PER_SLICE && batches.hasNext(); ) {
+      RecordBatch batch = batches.next();
+      batch.resetCursor(cursor);
+      for (int i = 0; cursor.next(); i++) {
+        ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime(), batch.getBatchIdOrTag(i));
+      }
+      recordCount += batch.recordCount();
+    }
+    ids.flushBuffer();
+    return batches.hasNext() ? null : ids;
+  }
+
+  /**
+   * Adds the remaining ids on the calling thread. A worker's later slice leaves the table alone.
+   */
+  synchronized void finishTask() {
+    while (batches.hasNext()) {
+      var _ = runSlice();
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -13,11 +14,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Loads a replica's {@link RecentIds} from history, and keeps it in step with the log. */
+/**
+ * Loads a replica's {@link RecentIds} from history, and keeps it in step with the log. No answer
+ * waits for a follower's table, so a worker adds its ids in bulk.
+ */
 final class RecentIdsMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecentIdsMaintainer.class);
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long URGENT_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final int MIN_TASK_RECORDS = 1024;
+
+  /** If the workers fall this far behind, the event loop adds the ids. */
+  private static final int MAX_PENDING_RECORDS = 16 * MIN_TASK_RECORDS;
+
+  /** Pending batches keep their payloads in the heap. */
+  private static final int MAX_PENDING_BYTES = 2 << 20;
 
   private final PartitionLog log;
   private final PartitionHost host;
@@ -28,6 +40,12 @@ final class RecentIdsMaintainer {
   // The table that a worker is filling.
   private @Nullable RecentIds loadingTable;
   private long sweepDeadlineNanos;
+
+  // A follower's batches that are not yet in the table: those of the task, and then these.
+  private @Nullable IdLoadTask insertTask;
+  private List<RecordBatch> pendingBatches = new ArrayList<>();
+  private int pendingRecordCount;
+  private long pendingBytes;
   // The source times of the records that the node's RecentIdPacer has not counted.
   private long uncountedAfterTime = Long.MAX_VALUE;
   private long uncountedThroughTime = Long.MIN_VALUE;
@@ -45,10 +63,16 @@ final class RecentIdsMaintainer {
     uncountedThroughTime = Math.max(uncountedThroughTime, throughTime);
   }
 
-  /** Returns the table, or null until it is loaded. */
+  /** Returns the table with the ids of all entries, or null until it is loaded. */
   @Nullable RecentIds getTable() {
     if (table != null) {
-      table.flushBuffer();
+      if (insertTask != null) {
+        insertTask.finishTask();
+        insertTask = null;
+      }
+      if (!pendingBatches.isEmpty()) {
+        takePendingBatches(table).finishTask();
+      }
     }
     return table;
   }
@@ -72,9 +96,38 @@ final class RecentIdsMaintainer {
   }
 
   void addBatch(RecordBatch batch) {
-    if (table != null) {
-      addIds(batch, cursor, table);
+    if (table == null) {
+      return;
     }
+    pendingBatches.add(batch);
+    pendingRecordCount += batch.recordCount();
+    pendingBytes += batch.payload().length;
+    if (pendingRecordCount >= MAX_PENDING_RECORDS || pendingBytes >= MAX_PENDING_BYTES) {
+      var _ = getTable();
+    } else if (insertTask == null && pendingRecordCount >= MIN_TASK_RECORDS) {
+      startInsertTask(table);
+    }
+  }
+
+  private void startInsertTask(RecentIds ids) {
+    IdLoadTask task = takePendingBatches(ids);
+    insertTask = task;
+    executor.submitTask(
+        WorkClass.SEALING,
+        TaskExecutor.URGENT_JOB_ID,
+        task,
+        _ -> insertTask = task.equals(insertTask) ? null : insertTask,
+        failure -> {
+          throw new IllegalStateException("adding recent event ids failed", failure);
+        });
+  }
+
+  private IdLoadTask takePendingBatches(RecentIds ids) {
+    IdLoadTask task = new IdLoadTask(pendingBatches, ids);
+    pendingBatches = new ArrayList<>();
+    pendingRecordCount = 0;
+    pendingBytes = 0;
+    return task;
   }
 
   void discardBatch(RecordBatch batch) {
@@ -88,13 +141,19 @@ final class RecentIdsMaintainer {
 
   /** Sets the loaded table's eviction limit, and sweeps a shard if one is due. */
   void evictIds(RecentIds.EvictionLimit limit, long nowNanos) {
-    RecentIds ids = Objects.requireNonNull(getTable());
+    if (insertTask != null && nowNanos < sweepDeadlineNanos + SWEEP_INTERVAL_NANOS) {
+      return;
+    }
+    RecentIds ids = Objects.requireNonNull(insertTask == null ? table : getTable());
     ids.setEvictionLimit(limit);
     if (nowNanos >= sweepDeadlineNanos) {
       sweepDeadlineNanos =
           nowNanos
               + (limits.isIdSweepUrgent() ? URGENT_SWEEP_INTERVAL_NANOS : SWEEP_INTERVAL_NANOS);
       ids.sweepNextShard();
+      if (!pendingBatches.isEmpty()) {
+        startInsertTask(ids);
+      }
     }
   }
 
@@ -103,6 +162,8 @@ final class RecentIdsMaintainer {
   }
 
   void dropTable() {
+    // No pending batch may reach the next table.
+    var _ = getTable();
     table = null;
     cancelLoad();
   }
@@ -175,8 +236,7 @@ final class RecentIdsMaintainer {
     long byteCount = group.getBytesBetween(afterIndex, commitIndex);
     List<RecordBatch> batches = log.collectBatches(afterOffset, commitIndex);
     if (batches.isEmpty() || byteCount > previousBytes / 2) {
-      log.collectBatches(afterOffset, group.getLastIndex())
-          .forEach(batch -> addIds(batch, cursor, ids));
+      new IdLoadTask(log.collectBatches(afterOffset, group.getLastIndex()), ids).finishTask();
       table = ids;
       loadingTable = null;
       countLoadedIds(ids);
@@ -196,7 +256,6 @@ final class RecentIdsMaintainer {
   }
 
   private void countLoadedIds(RecentIds ids) {
-    ids.flushBuffer();
     long nowMillis = Math.max(log.getLastSourceTime(), host.getWriteTimeMillis());
     ids.finishCounting()
         .forEach(
@@ -229,12 +288,5 @@ final class RecentIdsMaintainer {
   private long computeRecentMinTime() {
     return Math.max(log.getMark().getSourceTime(), host.getWriteTimeMillis())
         - RecentIds.RESEND_WINDOW_MILLIS;
-  }
-
-  static void addIds(RecordBatch batch, RecordCursor cursor, RecentIds ids) {
-    batch.resetCursor(cursor);
-    for (int i = 0; cursor.next(); i++) {
-      ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime(), batch.getBatchIdOrTag(i));
-    }
   }
 }

@@ -1,0 +1,46 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.runtime.WorkClass;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A worker adds a follower's recent ids. */
+class FollowerIdsTest {
+  @AutoClose private final DirectedCluster test = new DirectedCluster(3, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newLeaderFindsEveryDuplicate(boolean areWorkersStalled) {
+    test.applyPipeline(
+        1, "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
+    test.timeline.runFor(5 * SECOND);
+    SimulatedClient client = test.connectClient();
+    for (SimulatedMachine machine : test.cluster.getMachines()) {
+      machine.getProcess().setWorkersStalled(WorkClass.SEALING, areWorkersStalled);
+    }
+    long eventTime = test.timeline.getWallMillis();
+    List<Map<String, Object>> events =
+        IntStream.range(0, 3000)
+            .mapToObj(
+                i -> Map.<String, Object>of("event_id", i, "event_time", eventTime, "card", "c"))
+            .toList();
+    test.writeEvents(client, "payments", events);
+
+    test.cluster.getMachines().getFirst().killProcess();
+
+    assertThat(
+            test.writeEvents(client, "payments", events).stream()
+                .map(WriteResult::status)
+                .distinct())
+        .containsExactly(WriteStatus.DUPLICATE);
+  }
+}
