@@ -28,6 +28,7 @@ class OverloadTest {
   private DirectedCluster test;
   private Timeline timeline;
   private SimulatedClient client;
+  private long acknowledgedCount;
 
   @BeforeEach
   void startCluster() {
@@ -115,15 +116,14 @@ class OverloadTest {
                     .contains("recent event ids"));
     ReadResult read = test.readKey(client, new KeyRead("card", "c"));
     assertThat(read.status()).isEqualTo(ReadStatus.FRESH);
-    assertThat(read.features().getValues())
-        .containsEntry("payment_count", (long) batchCount * BATCH_EVENT_COUNT);
+    assertThat(read.features().getValues()).containsEntry("payment_count", acknowledgedCount);
 
     timeline.runFor(140 * SECOND);
     assertThat(writeBatch(batchCount, eventTime).status()).isEqualTo(WriteStatus.ACCEPTED);
     assertThat(writeBatch(0, eventTime).status()).isEqualTo(WriteStatus.DUPLICATE);
   }
 
-  /** Writes the numbered batch to one card, and returns the result of its first event. */
+  /** Writes the numbered batch to one card, and returns the result of its last event. */
   private WriteResult writeBatch(int batchIndex, long eventTime) {
     List<Map<String, Object>> events =
         IntStream.range(0, BATCH_EVENT_COUNT)
@@ -139,6 +139,8 @@ class OverloadTest {
             events,
             WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)));
     test.waitUntil(() -> !results.isEmpty());
-    return results.getFirst();
+    // A leader may take only a prefix of a backlog's batch.
+    acknowledgedCount += results.stream().filter(WriteResult::isAcknowledged).count();
+    return results.getLast();
   }
 }
