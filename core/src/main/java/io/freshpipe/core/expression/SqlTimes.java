@@ -1,5 +1,6 @@
 package io.freshpipe.core.expression;
 
+import java.util.function.LongUnaryOperator;
 import static io.freshpipe.protocol.catalog.FieldType.LONG;
 import static io.freshpipe.protocol.catalog.FieldType.STRING;
 
@@ -69,11 +70,18 @@ public final class SqlTimes {
               + " must be one of the string literals "
               + new TreeSet<>(units.keySet()));
     }
-    if (arguments.getLast() instanceof Term.Literal(_, String zone)
-        && !ZONES.containsKey(zone.toLowerCase(Locale.ROOT))) {
-      throw new ExpressionException(
-          Suggestions.quoteText(zone)
-              + " is not an IANA time zone, such as 'Europe/Berlin' or 'UTC'");
+    if (arguments.getLast() instanceof Term.Literal(_, String zoneName)) {
+      ZoneId zone = ZONES.get(zoneName.toLowerCase(Locale.ROOT));
+      if (zone == null) {
+        throw new ExpressionException(
+            Suggestions.quoteText(zoneName)
+                + " is not an IANA time zone, such as 'Europe/Berlin' or 'UTC'");
+      }
+      return new Term.Call(
+          LONG,
+          "((java.util.function.LongUnaryOperator) $c).applyAsLong($0)",
+          List.of(Terms.coerceTerm(name, arguments.get(1), LONG)),
+          (LongUnaryOperator) millis -> function.applyAsLong(Instant.ofEpochMilli(millis).atZone(zone)));
     }
     return new Term.Call(
         LONG,

@@ -29,25 +29,35 @@ final class CountTable {
   private int indexedCount;
   private int[] sortedIndexes = NO_SLOTS;
 
-  /** Adds to the count of a value. A new string is copied. */
-  void addCount(long key, byte[] array, int start, int length, long count) {
+  /** Returns the index of a value. A new one is added with the count 0, and its string copied. */
+  int openValue(long key, byte[] array, int start, int length) {
     int index = findIndex(key, array, start, length);
     if (index >= 0) {
-      zeroCount -= counts[index] == 0 ? 1 : 0;
-      counts[index] += count;
-      zeroCount += counts[index] == 0 ? 1 : 0;
-    } else {
-      appendValue(
-          key,
-          length == 0 ? Updates.NO_BYTES : Arrays.copyOfRange(array, start, start + length),
-          count);
+      return index;
     }
+    appendValue(key, length == 0 ? Updates.NO_BYTES : Arrays.copyOfRange(array, start, start + length), 0);
+    zeroCount++;
+    return size - 1;
+  }
+
+  int openValue(long key) {
+    return openValue(key, Updates.NO_BYTES, 0, 0);
+  }
+
+  int openValue(CountTable other, int index) {
+    return openValue(other.keys[index], other.strings[index], 0, other.strings[index].length);
+  }
+
+  void addCount(int index, long count) {
+    zeroCount -= counts[index] == 0 ? 1 : 0;
+    counts[index] += count;
+    zeroCount += counts[index] == 0 ? 1 : 0;
   }
 
   /** Adds each count of {@code other}, multiplied by {@code sign}. */
   void addTable(CountTable other, int sign) {
     for (int i = 0; i < other.size; i++) {
-      addCount(other.keys[i], other.strings[i], 0, other.strings[i].length, sign * other.counts[i]);
+      addCount(openValue(other, i), sign * other.counts[i]);
     }
   }
 
@@ -69,7 +79,8 @@ final class CountTable {
     size = 0;
     zeroCount = 0;
     stringBytes = 0;
-    slots = NO_SLOTS;
+slots = NO_SLOTS;
+indexedCount = 0;
     sortedIndexes = NO_SLOTS;
   }
 
@@ -86,7 +97,11 @@ final class CountTable {
   }
 
   long estimateHeapBytes() {
-    return TABLE_BYTES + (long) size * ENTRY_BYTES + stringBytes;
+    return estimateHeapBytes(size, stringBytes);
+  }
+
+  static long estimateHeapBytes(int valueCount, long stringBytes) {
+    return TABLE_BYTES + (long) valueCount * ENTRY_BYTES + stringBytes;
   }
 
   private int findIndex(long key, byte[] array, int start, int length) {
@@ -98,8 +113,10 @@ final class CountTable {
       }
       return -1;
     }
-    updateIndex();
-    int slot = computeSlot(key);
+    if (indexedCount < size) {
+updateIndex();
+}
+int slot = computeSlot(key);
     while (slots[slot] != 0 && !hasValue(slots[slot] - 1, key, array, start, length)) {
       slot = (slot + 1) & (slots.length - 1);
     }
@@ -108,7 +125,7 @@ final class CountTable {
 
   private boolean hasValue(int index, long key, byte[] array, int start, int length) {
     return keys[index] == key
-        && Arrays.equals(strings[index], 0, strings[index].length, array, start, start + length);
+        && ((length | stringBytes) == 0 || Arrays.equals(strings[index], 0, strings[index].length, array, start, start + length));
   }
 
   private void updateIndex() {

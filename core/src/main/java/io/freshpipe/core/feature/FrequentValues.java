@@ -41,34 +41,25 @@ final class FrequentValues extends ValueCounts {
   }
 
   @Override
-  void addUpdate(long bucket, CountTable counts, Updates updates, int index) {
-    long bits = updates.values[input.valueIndex()][index];
-    if (input.type() == FieldType.STRING) {
-      countValue(
-          bucket,
-          counts,
-          updates.computeFingerprint(input, index),
-          updates.stringArrays[input.valueIndex()],
-          Updates.extractStringStart(bits),
-          Updates.extractStringLength(bits));
-    } else {
-      // This makes both zeros equal, and all NaNs.
-      long key =
-          input.type() == FieldType.DOUBLE
-              ? Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0)
-              : bits;
-      countValue(bucket, counts, key, Updates.NO_BYTES, 0, 0);
-    }
-    if (counts.size > MAX_VALUE_COUNT) {
-      addToTotal(bucket, counts, -1);
-      removeRareValues(counts);
-      addToTotal(bucket, counts, 1);
-    }
+  int openValue(CountTable counts, Updates updates, int index) {
+    return openValue(counts, updates.values[input.valueIndex()][index], updates.stringArrays[input.valueIndex()]);
+  }
+
+  /** {@code value} is an element of {@link Updates#values}, and a string is in {@code array}. */
+  private int openValue(CountTable counts, long value, byte[] array) {
+    long key = Fingerprints.computeFingerprint(input.type(), value, array);
+    return input.type() == FieldType.STRING
+        ? counts.openValue(key, array, Updates.extractStringStart(value), Updates.extractStringLength(value))
+        : counts.openValue(key);
   }
 
   @Override
-  void writeState(CountTable counts, ByteWriter output) {
-    output.writeVarLong(counts.size);
+  int getMaxValueCount() {
+    return MAX_VALUE_COUNT;
+  }
+
+  @Override
+  void writeEntries(CountTable counts, ByteWriter output) {
     for (int i = 0; i < counts.size; i++) {
       output.writeVarLong(counts.counts[i]);
       if (input.type() == FieldType.STRING) {
@@ -80,24 +71,32 @@ final class FrequentValues extends ValueCounts {
   }
 
   @Override
-  void readState(CountTable counts, ByteReader source) {
-    for (int remainingCount = source.readVarInt(); remainingCount > 0; remainingCount--) {
+  void readEntries(ByteReader source, CountTable counts, int sign) {
+    while (source.hasRemaining()) {
       long count = source.readVarLong();
-      if (input.type() == FieldType.STRING) {
-        byte[] string = source.readBytes();
-        counts.appendValue(
-            Fingerprints.computeFingerprint(
-                FieldType.STRING, Updates.packString(0, string.length), string),
-            string,
-            count);
-      } else {
-        counts.appendValue(ValueCodec.readBits(input.type(), source), Updates.NO_BYTES, count);
-      }
+      counts.addCount(openValue(counts, readValue(source), source.getArray()), sign * count);
     }
   }
 
+  @Override
+  void skipEntries(ByteReader source, int entryCount) {
+    for (int i = 0; i < entryCount; i++) {
+      source.readVarLong();
+      readValue(source);
+    }
+  }
+
+  private long readValue(ByteReader source) {
+    if (input.type() != FieldType.STRING) {
+      return ValueCodec.readBits(input.type(), source);
+    }
+    int length = source.readVarInt();
+    return Updates.packString(source.skipBytes(length), length);
+  }
+
   /** Lowering the kept counts lets a value that becomes frequent later displace them. */
-  private void removeRareValues(CountTable counts) {
+  @Override
+void removeRareValues(CountTable counts) {
     List<Integer> indexes = selectMostFrequent(counts, KEPT_VALUE_COUNT + 1);
     long decrement = counts.counts[indexes.getLast()];
     CountTable kept = new CountTable();

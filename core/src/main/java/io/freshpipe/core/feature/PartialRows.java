@@ -31,6 +31,15 @@ public final class PartialRows {
   private int projectedEnd;
   private long failedEventCount;
 
+  /** A row needs the order of updates that are already combined, so they must be folded again. */
+  public static final class OrderRequiredException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    OrderRequiredException() {
+      super("a top_k has too many values in one bucket for partial aggregates");
+    }
+  }
+
   /** Creates aggregates that may omit what no answer from {@code evictionTime} on needs. */
   public PartialRows(ViewProgram program, long evictionTime) {
     this.program = program;
@@ -74,14 +83,7 @@ public final class PartialRows {
    * {@code end} if their strings are large.
    */
   public int addRun(int keyId, int start, int end) {
-    StreamProjector source = Objects.requireNonNull(projector);
-    Updates updates = source.updates;
-    if (start >= projectedEnd) {
-      projectedEnd = source.projectRecords(start, blockRecordCount);
-      for (int i = 0; i < blockCombinerCount; i++) {
-        blockCombiners[i].prepareUpdates(updates, start, projectedEnd);
-      }
-    }
+    Updates updates = projectFrom(start).updates;
     int addedEnd = Math.min(end, projectedEnd);
     for (int i = 0; i < blockCombinerCount; i++) {
       blockCombiners[i].addRun(keyId, updates, start, addedEnd, scratch);
@@ -92,12 +94,37 @@ public final class PartialRows {
     return addedEnd;
   }
 
+  /**
+   * With {@code group_by}, returns the key of a record's row, or null if it affects none. Its
+   * entity's key is {@code keyLength} bytes of {@code keyArray}. Call it for ascending records.
+   */
+  public @Nullable ByteWriter findRowKey(RecordBlock block, int record, byte[] keyArray, int keyStart, int keyLength) {
+    StreamProjector source = projectFrom(record);
+    return source.updates.hasAnyInput(record)
+        ? source.groups.findRowKey(keyArray, keyStart, keyLength, block.selectRecord(record))
+        : null;
+  }
+
+  private StreamProjector projectFrom(int start) {
+    StreamProjector source = Objects.requireNonNull(projector);
+    if (start >= projectedEnd) {
+      projectedEnd = source.projectRecords(start, blockRecordCount);
+      for (int i = 0; i < blockCombinerCount; i++) {
+        blockCombiners[i].prepareUpdates(source.updates, start, projectedEnd);
+      }
+    }
+    return source;
+  }
+
   /** Returns whether {@code end} ends the records that were evaluated together. */
   public boolean isEndOfProjection(int end) {
     return end == projectedEnd;
   }
 
-  /** Moves some of a key's aggregates to its row, and returns their number: 0 if none is left. */
+  /** Moves some of a key's aggregates to its row, and returns their cost: 0 if none is left.
+ *
+ * @throws OrderRequiredException after which the row is invalid
+ */
   public int moveToRow(int keyId, RowState row) {
     int movedCount = 0;
     // Capped values come first, since the combined values may supersede them.
@@ -115,7 +142,7 @@ public final class PartialRows {
           && movedCount < MAX_MOVED_COUNT
           && combiner.movePartial(keyId, () -> row.openSection(index), scratch)) {
         row.supersedeCappedValues(index);
-        movedCount++;
+movedCount += combiner.getMoveCost();
       }
     }
     if (movedCount > 0) {

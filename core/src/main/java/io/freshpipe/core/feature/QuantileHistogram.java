@@ -56,15 +56,14 @@ final class QuantileHistogram extends ValueCounts {
   }
 
   @Override
-  void addUpdate(long bucket, CountTable counts, Updates updates, int index) {
+  int openValue(CountTable counts, Updates updates, int index) {
     long bits = updates.values[input.valueIndex()][index];
     double value = input.type() == FieldType.LONG ? (double) bits : Double.longBitsToDouble(bits);
-    countValue(bucket, counts, computeBin(value), Updates.NO_BYTES, 0, 0);
+    return counts.openValue(computeBin(value));
   }
 
   @Override
-  void writeState(CountTable counts, ByteWriter output) {
-    output.writeVarLong(counts.size);
+  void writeEntries(CountTable counts, ByteWriter output) {
     for (int i = 0; i < counts.size; i++) {
       output.writeSignedVarLong(counts.keys[i] - (i == 0 ? 0 : counts.keys[i - 1]));
       output.writeVarLong(counts.counts[i]);
@@ -72,12 +71,22 @@ final class QuantileHistogram extends ValueCounts {
   }
 
   @Override
-  void readState(CountTable counts, ByteReader source) {
-    long bin = 0;
-    for (int remainingCount = source.readVarInt(); remainingCount > 0; remainingCount--) {
+  void readEntries(ByteReader source, CountTable counts, int sign) {
+    for (long bin = 0; source.hasRemaining(); ) {
       bin += source.readSignedVarLong();
-      counts.appendValue(bin, Updates.NO_BYTES, source.readVarLong());
+      counts.addCount(counts.openValue(bin), sign * source.readVarLong());
     }
+  }
+
+  @Override
+  void skipEntries(ByteReader source, int entryCount) {
+    byte[] array = source.getArray();
+    int end = source.getPosition();
+    // Only the last byte of a varint is not negative.
+    for (int varintCount = 2 * entryCount; varintCount > 0; end++) {
+      varintCount -= ~array[end] >>> (Integer.SIZE - 1);
+    }
+    source.skipBytes(end - source.getPosition());
   }
 
   private static long computeBin(double value) {

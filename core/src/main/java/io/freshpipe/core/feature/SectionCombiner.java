@@ -16,5 +16,10 @@ interface SectionCombiner {
    */
   boolean movePartial(int keyId, Supplier<RowSection> section, SectionScratch scratch);
 
+  /** Returns the mean time of {@link #movePartial}, relative to that of a bucket of sums. */
+  default int getMoveCost() {
+    return 1;
+  }
+
   long getHeapBytes();
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.view;
 
+import io.freshpipe.core.feature.PartialRows;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.rowstore.BaseRewriter;
 import io.freshpipe.core.rowstore.LayeredRows;
@@ -46,7 +47,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   // Becomes the fold once it has scanned its ranges.
   private @Nullable CombinedFold scan;
   private long scanDeadlineNanos;
-  private boolean isCombiningUseful;
+  private boolean isCombiningUseful = true;
   private @Nullable HistoryFold fold;
   private @Nullable RowSink chainSink;
   private @Nullable BaseRewriter rewriter;
@@ -83,8 +84,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     rows = build.getRows();
     // A fold and a rewriter each have a workspace.
     minStepBytes = BUFFER_BYTES + 2 * rows.getProgram().estimateWorkspaceBytes();
-    // Partial rows take runs of one row, which history has only for whole keys.
-    isCombiningUseful = rows.getProgram().getDefinition().groupBy().isEmpty();
+    
     rows.raiseEvictionTime(plan.evictionTime());
     ranges = new ArrayDeque<>(plan.ranges());
     batches = plan.batches().iterator();
@@ -209,8 +209,8 @@ final class BuildTask implements SlicedTask<ViewBuild> {
       rewriter = rows.startRewrite(current.getLastOffset(), isDurable);
     }
     if (!current.isFinished()) {
-      foldSlice(current, rewriter);
-      return;
+      continueRewrite(current, rewriter);
+return;
     }
     RowBase base = rewriter.tryFinishBase(rows.getFoldedCount());
     if (base != null) {
@@ -222,15 +222,31 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     }
   }
 
+  private void continueRewrite(HistoryFold current, BaseRewriter target) throws IOException {
+    try {
+      foldSlice(current, target);
+    } catch (PartialRows.OrderRequiredException _) {
+      try (target) {
+        rewriter = null;
+        fold = null;
+        cancelCombining((CombinedFold) current);
+      }
+    }
+  }
+
+  private void cancelCombining(CombinedFold current) throws IOException {
+    scan = null;
+    isCombiningUseful = false;
+    rows.addFoldedCount(-current.cancelScan());
+    stepSize = null;
+  }
+
   private void continueScan(CombinedFold current) throws IOException {
     addFoldedRecords(
         current.scanSlice(getMaxSliceCount(), clock.getMonotonicNanos() < scanDeadlineNanos));
     if (current.hasOverflowed()) {
-      scan = null;
-      isCombiningUseful = false;
-      rows.addFoldedCount(-current.cancelScan());
-      stepSize = null;
-    } else if (!current.isScanning()) {
+cancelCombining(current);
+} else if (!current.isScanning()) {
       scan = null;
       isCombiningUseful = !current.hasFilledEarly();
       fold = current;

@@ -1,5 +1,6 @@
 package io.freshpipe.core.view;
 
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.core.feature.PartialRows;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.RunScanner;
@@ -28,6 +29,7 @@ final class CombinedFold implements HistoryFold {
 
   private final ViewProgram program;
   private final int[] streamIds;
+private final boolean hasGroups;
   private final Deque<SegmentRange> ranges;
   private final long targetBytes;
   private final long evictionTime;
@@ -55,6 +57,7 @@ final class CombinedFold implements HistoryFold {
     targetBytes = memory.getMaxRowBytes() / TARGET_BYTES_DIVISOR;
     this.evictionTime = evictionTime;
     streamIds = program.getStreamIds();
+hasGroups = !program.getDefinition().groupBy().isEmpty();
     partials = new PartialRows(program, evictionTime);
   }
 
@@ -189,8 +192,7 @@ final class CombinedFold implements HistoryFold {
         partials.startBlock(section.streamId(), run);
       }
       int start = isInRun ? nextRecord : run.getRunStart();
-      int keyId = keys.addKey(run.getKeyArray(), run.getKeyStart(), run.getKeyLength());
-      nextRecord = partials.addRun(keyId, start, run.getRunEnd());
+      nextRecord = addRecords(run, start);
       isInRun = nextRecord < run.getRunEnd();
       recordCount += nextRecord - start;
       work += RUN_WORK + (long) (nextRecord - start) * recordWork;
@@ -201,6 +203,19 @@ final class CombinedFold implements HistoryFold {
       }
     }
     return recordCount;
+  }
+
+  /** Adds records of one row from {@code start} on, and returns their end. */
+  private int addRecords(RunScanner run, int start) {
+    if (!hasGroups) {
+      int keyId = keys.addKey(run.getKeyArray(), run.getKeyStart(), run.getKeyLength());
+      return partials.addRun(keyId, start, run.getRunEnd());
+    }
+    ByteWriter rowKey = partials.findRowKey(run, start, run.getKeyArray(), run.getKeyStart(), run.getKeyLength());
+    if (rowKey != null) {
+      partials.addRun(keys.addUnorderedKey(rowKey.getArray(), 0, rowKey.getSize()), start, start + 1);
+    }
+    return start + 1;
   }
 
   private boolean canTakeNextRange() {

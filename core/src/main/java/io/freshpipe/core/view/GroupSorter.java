@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.TreeSet;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,11 @@ final class GroupSorter implements Closeable {
   private final FileStore files;
   private final String spillFileName;
   private final int maxBufferBytes;
-  private final TreeSet<GroupUpdates> buffer = new TreeSet<>();
+  // In descending order during a merge.
+  private final List<GroupUpdates> buffer = new ArrayList<>();
+  // Each row's newest entry of the buffer, by its id in rowKeys.
+  private final List<GroupUpdates> newestEntries = new ArrayList<>();
+  private KeyDictionary rowKeys = new KeyDictionary();
   // The open files, oldest first.
   private final List<SpillFile> spillFiles = new ArrayList<>();
   private final PriorityQueue<MergeInput> mergeInputs =
@@ -54,20 +58,23 @@ final class GroupSorter implements Closeable {
 
   /** Copies both arguments. No merge may be in progress. */
   void addUpdate(ByteWriter rowKey, ByteWriter update) {
-    GroupUpdates entry =
-        new GroupUpdates(rowKey.toByteArray(), nextSequence++, new ByteWriter(update.getSize()));
-    GroupUpdates previous = buffer.floor(entry);
-    if (previous != null
-        && Arrays.equals(previous.rowKey(), entry.rowKey())
-        && previous.updates().getSize() < TARGET_ENTRY_BYTES) {
-      entry = previous;
-    } else {
-      buffer.add(entry);
-      bufferBytes += ENTRY_OVERHEAD_BYTES + rowKey.getSize();
+    int rowId = rowKeys.addUnorderedKey(rowKey.getArray(), 0, rowKey.getSize());
+    if (rowId == newestEntries.size()) {
+      newestEntries.add(addEntry(rowKey, update.getSize()));
+    } else if (newestEntries.get(rowId).updates().getSize() >= TARGET_ENTRY_BYTES) {
+      newestEntries.set(rowId, addEntry(rowKey, update.getSize()));
     }
+    GroupUpdates entry = newestEntries.get(rowId);
     entry.updates().writeRaw(update.getArray(), 0, update.getSize());
     // The array grows by doubling.
     bufferBytes += 2L * update.getSize();
+  }
+
+  private GroupUpdates addEntry(ByteWriter rowKey, int capacity) {
+    buffer.add(new GroupUpdates(rowKey.toByteArray(), nextSequence++, new ByteWriter(capacity)));
+    // The dictionary has another copy of the key, in an array that grows by doubling.
+    bufferBytes += ENTRY_OVERHEAD_BYTES + 3L * rowKey.getSize();
+    return buffer.getLast();
   }
 
   /** Starts to move a full buffer to a file. Each {@link #FAN_IN} files of one size become one. */
@@ -129,6 +136,9 @@ final class GroupSorter implements Closeable {
   /** Merges the buffer with the newest {@code fileCount} files. */
   private void startMerge(int fileCount) throws IOException {
     bufferBytes = 0;
+newestEntries.clear();
+rowKeys = new KeyDictionary();
+buffer.sort(Comparator.reverseOrder());
     advanceInput(null);
     for (int i = 1; i <= fileCount; i++) {
       advanceInput(spillFiles.get(spillFiles.size() - i));
@@ -136,7 +146,7 @@ final class GroupSorter implements Closeable {
   }
 
   private void advanceInput(@Nullable SpillFile file) throws IOException {
-    GroupUpdates head = file == null ? buffer.pollFirst() : file.readEntry();
+    GroupUpdates head = file != null ? file.readEntry() : buffer.isEmpty() ? null : buffer.removeLast();
     if (head != null) {
       mergeInputs.add(new MergeInput(head, file));
     } else if (file != null) {

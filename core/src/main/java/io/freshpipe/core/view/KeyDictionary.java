@@ -34,6 +34,15 @@ final class KeyDictionary {
         return id;
       }
     }
+    return addByHash(hash, array, start, length);
+  }
+
+  /** Like {@link #addKey}, for keys that do not recur in one order. */
+  int addUnorderedKey(byte[] array, int start, int length) {
+    return addByHash(HASHER.hashBytesToLong(array, start, length), array, start, length);
+  }
+
+  private int addByHash(long hash, byte[] array, int start, int length) {
     int slot = findSlot(hash, array, start, length);
     if (slots[slot] != 0) {
       previousId = slots[slot] - 1;

@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import java.util.stream.Stream;
 import static io.freshpipe.core.feature.TestView.HOUR;
 import static io.freshpipe.core.feature.TestView.MINUTE;
 import static io.freshpipe.core.feature.TestView.NOW;
@@ -139,6 +140,38 @@ class DenseReplayTest {
             createFeature(FeatureFunction.COUNT_DISTINCT, "amount", null));
     assertThat(replayAndCompare(features, 32L << 20)).isZero();
     assertThat(replayAndCompare(features, 4L << 30)).isPositive();
+  }
+
+  @Test
+  void combinesQuantilesAndFrequentValues() throws IOException {
+    for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
+      long time = START_TIME + segment * MINUTE;
+      sealSegment(40, i -> TestEvent.createLive(formatKey(i / 38), time, events.size() % 97 % 60));
+    }
+
+    assertThat(replayAndCompare(listCountingFeatures(), 4L << 30)).isPositive();
+  }
+
+  @Test
+  void foldsInOrderAgainIfCombinedCountsOverflowABucketOfAnEarlierPass() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int segment = 0; segment < 2 * SEGMENT_COUNT; segment++) {
+      // The first pass has 64 segments and 400 values, and the second has 400 other values.
+      int minValue = segment < 64 ? 0 : 400;
+      // Only an event in the window of the `first` keeps a pass from being combined.
+      long time = segment == 0 ? NOW : START_TIME;
+      sealSegment(50, _ -> TestEvent.createLive(formatKey(0), time, minValue + random.nextInt(400)));
+    }
+    List<Feature> features = new ArrayList<>(listCountingFeatures());
+    features.add(TestView.createFeature(FeatureFunction.FIRST, "amount", 5 * MINUTE));
+
+    assertThat(replayAndCompare(features, 4L << 30)).isZero();
+  }
+
+  private static List<Feature> listCountingFeatures() {
+    return Stream.of(FeatureFunction.QUANTILE, FeatureFunction.TOP_K)
+        .map(function -> new Feature(function.name(), 1, function, "amount", null, 3 * HOUR, 10 * MINUTE, 200, false, 0, 0.9, 0))
+        .toList();
   }
 
   /** Omits the last event, so that a range is partial. Returns the first pass's combined offset. */

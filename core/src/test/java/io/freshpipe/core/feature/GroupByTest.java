@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.Features;
@@ -46,21 +47,27 @@ class GroupByTest {
         "event_time % 7",
         "10 % (amount % 4)"
       })
-  void liveAndReplayedRowsMatchTheEvents(String groupBy) {
+  void liveAndReplayedRowsMatchTheEvents(String groupBy) throws IOException {
+    // With a group for each amount, the busiest key exceeds the sorter's buffer.
+    assertThat(replayAndCompare(groupBy, 3, groupBy.equals("amount") ? 15_000 : 1000)).isZero();
+    assertThat(replayAndCompare(groupBy, 70, 50)).isPositive();
+  }
+
+  /** Returns the offset through which the first pass uses partial aggregates. */
+  private static long replayAndCompare(String groupBy, int segmentCount, int segmentEventCount) throws IOException {
     Random random = new Random(1);
     Map<Row, List<TestEvent>> eventsByRow = new HashMap<>();
     SegmentReplay segments = new SegmentReplay();
     // Without an order, a replay skips the event times that it finds equivalent.
-    boolean hasOrder = !groupBy.contains("event_time");
+    boolean hasOrder = !groupBy.contains("event_time") && segmentCount < 64;
     ViewProgram program = compileProgram(groupBy, hasOrder);
     try (TestView live = new TestView(program);
         TestRows replayed = new TestRows(program, 1L << 30, 4L << 30)) {
       int offset = 0;
-      for (int segment = 0; segment < 3; segment++) {
-        // With a group for each amount, the busiest key exceeds the sorter's buffer.
+      for (int segment = 0; segment < segmentCount; segment++) {
         List<TestEvent> events =
             Stream.generate(() -> createEvent(random))
-                .limit(groupBy.equals("amount") ? 15_000 : 1000)
+                .limit(segmentEventCount)
                 .toList();
         List<RecordBatch> batches = new ArrayList<>();
         for (TestEvent event : events) {
@@ -85,7 +92,8 @@ class GroupByTest {
                 .as("%s", row)
                 .isEqualTo(computeFeatures(events, hasOrder))
                 .isEqualTo(readFeatures(replayed, row));
-          });
+});
+return segments.findCombinedOffset(replayed, offset, TestView.NOW);
     }
   }
 
