@@ -8,7 +8,8 @@ import java.util.Arrays;
 /** Iterates over the rows of consecutive blocks of a base. The fields describe the current row. */
 final class BlockCursor {
   byte[] array = new byte[0];
-  int keyStart;
+  int rowStart;
+int keyStart;
   int keyLength;
   int stateLength;
   int dataStart;
@@ -25,7 +26,8 @@ final class BlockCursor {
     if (!reader.hasRemaining()) {
       return false;
     }
-    keyLength = reader.readVarInt();
+    rowStart = reader.getPosition();
+keyLength = reader.readVarInt();
     keyStart = reader.skipBytes(keyLength);
     stateLength = reader.readVarInt();
     dataLength = reader.readVarInt();

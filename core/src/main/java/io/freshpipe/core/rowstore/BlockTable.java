@@ -16,7 +16,7 @@ final class BlockTable implements AutoCloseable {
   private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
   private static final long ENTRY_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
 
-  private static final int PREFETCHED_STEP_COUNT = 3;
+  
 
   private final PagedBuffer keys;
   private final PagedBuffer entries;
@@ -24,9 +24,7 @@ final class BlockTable implements AutoCloseable {
   private final long startPosition;
   private int blockCount;
 
-  // Keeps the compiler from removing the loads of prefetchKeys. Nothing reads it.
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchChecksum;
+  
 
   BlockTable(RowMemory memory, long startPosition) {
     this.memory = memory;
@@ -114,11 +112,8 @@ final class BlockTable implements AutoCloseable {
   int findBlock(byte[] key) {
     int low = 0;
     int high = blockCount;
-    for (int step = 0; low < high; step++) {
-      if (step % PREFETCHED_STEP_COUNT == 0 && high - low > 2) {
-        prefetchKeys(low, high);
-      }
-      int middle = (low + high) >>> 1;
+    while (low < high) {
+int middle = (low + high) >>> 1;
       long keyStart = getKeyStart(middle);
       int keyLength = (int) (getKeyStart(middle + 1) - keyStart);
       int order = keys.compareBytes(keyStart, key, 0, Math.min(keyLength, key.length));
@@ -131,21 +126,7 @@ final class BlockTable implements AutoCloseable {
     return low - 1;
   }
 
-  /**
-   * Loads the entries and keys that the next steps of a search may need, so their misses overlap.
-   */
-  private void prefetchKeys(int low, int high) {
-    int pivotCount = 1 << PREFETCHED_STEP_COUNT;
-    long checksum = 0;
-    for (long i = 1; i < pivotCount; i++) {
-      checksum += entries.getInt((low + (high - low) * i / pivotCount) * ENTRY_BYTES);
-    }
-    for (long i = 1; i < pivotCount; i++) {
-      checksum +=
-          keys.getInt(getKeyStart((int) (low + (high - low) * i / pivotCount)) & -Integer.BYTES);
-    }
-    prefetchChecksum = checksum;
-  }
+  
 
   private long getKeyStart(int block) {
     return block == 0 ? 0 : getEntryField(block - 1, KEY_END_OFFSET);

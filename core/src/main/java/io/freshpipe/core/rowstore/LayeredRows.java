@@ -247,9 +247,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     if (cache.hasRowWithin(hash, key, prefixes)) {
       return true;
     }
-    BlockTable leaves = base.getLeaves();
-    long blockBytes =
-        leaves == null ? base.getSizeBytes() : leaves.getLength(base.findBlock(hash, key));
+    long blockBytes = base.getLeaves() == null ? base.getSizeBytes() : base.findRows(hash, key).length();
     return (blockBytes == 0 || base.isResident())
         && blockBytes <= MAX_INLINE_ROW_BYTES
         && countBytes(prefixes) <= MAX_INLINE_CHAIN_BYTES;
@@ -266,15 +264,10 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     }
     BlockCursor cursor = new BlockCursor();
     // Without its leaves, only an empty base passes prepareRow.
-    BlockTable leaves = base.getSizeBytes() == 0 ? null : Objects.requireNonNull(base.getLeaves());
-    int block = leaves == null ? BlockTable.NO_BLOCK : base.findBlock(hash, key);
-    int blockLength = leaves == null ? 0 : leaves.getLength(block);
-    cursor.reset(
-        workspace.getBuffer(Math.toIntExact(blockLength + countBytes(prefixes))), blockLength);
-    if (leaves != null && blockLength > 0) {
-      base.copyBlocks(leaves, block, block + 1, cursor.array);
-      cursor.seekRow(key);
-    }
+    RowBase.Extent extent = base.getSizeBytes() == 0 ? RowBase.Extent.EMPTY : base.findRows(hash, key);
+    cursor.reset(workspace.getBuffer(Math.toIntExact(extent.length() + countBytes(prefixes))), extent.length());
+    base.copyRows(extent, cursor.array);
+    cursor.seekRow(key);
     // The chains replace the block's later rows, so that all updates are folded together.
     for (Prefix prefix : prefixes) {
       prefix.getRange(0).copyTo(cursor.array, cursor.dataStart + cursor.dataLength);

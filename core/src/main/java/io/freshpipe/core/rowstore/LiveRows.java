@@ -34,6 +34,9 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   private static final double PRIOR_READ_COUNT = 16;
 
+  /** With a recent read for this many rows, a {@link RowLocator} repays its cost in a minute. */
+  private static final int MAX_LOCATED_ROWS_PER_READ = 64;
+
   private final LayeredRows rows;
   private final Owner owner;
   private final RowStoreManager manager;
@@ -43,6 +46,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private TaskExecutor.@Nullable Handle merge;
   private @Nullable MergeResult mergeResult;
   private TaskExecutor.@Nullable Handle imageLoad;
+private TaskExecutor.@Nullable Handle locatorTask;
   private long mergeDeadlineNanos;
   private long compactionDeadlineNanos;
   private long retryNanos;
@@ -195,6 +199,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   @Override
   public void close() {
     manager.removeStore(this);
+cancelLocatorTask();
     cancelImageLoad();
     if (merge != null) {
       merge.cancel();
@@ -314,10 +319,44 @@ public final class LiveRows implements RowStore, AutoCloseable {
     rows.discardExpiredOffsets(nowNanos);
     pastRows.evictUnusedRows(nowNanos);
     finishMergeIfDue(nowNanos);
-    if (nowNanos > cacheExpiryNanos) {
+    updateLocator();
+if (nowNanos > cacheExpiryNanos) {
       cacheExpiryNanos = Long.MAX_VALUE;
       getCache().evictExpiredRows();
       loader.queueLargeRows();
+    }
+  }
+
+  private void updateLocator() {
+    RowBase base = getBase();
+    if (!base.lacksLocator()) {
+      // The task would keep an evicted image in memory.
+      cancelLocatorTask();
+    } else if (locatorTask == null
+        && (recentReadCount - PRIOR_READ_COUNT) * MAX_LOCATED_ROWS_PER_READ > base.getRowCount()
+        && manager.hasSpareMemory(RowLocator.computeSizeBytes(base.getRowCount()))) {
+      locatorTask =
+          manager
+              .getExecutor()
+              .submitTask(
+                  WorkClass.REPAIR,
+                  programId,
+                  new LocateRowsTask(base.duplicate()),
+                  locator -> {
+                    locatorTask = null;
+                    base.adoptLocator(locator);
+                  },
+                  failure -> {
+                    locatorTask = null;
+                    handleFailure("indexing the base", failure);
+                  });
+    }
+  }
+
+  private void cancelLocatorTask() {
+    if (locatorTask != null) {
+      locatorTask.cancel();
+      locatorTask = null;
     }
   }
 
@@ -378,7 +417,8 @@ public final class LiveRows implements RowStore, AutoCloseable {
     mergeResult = null;
     RowBase base = result.base();
     hasFailed = false;
-    rows.replaceBase(base);
+    cancelLocatorTask();
+rows.replaceBase(base);
     cacheExpiryNanos = manager.getNowNanos() + CACHE_EXPIRY_NANOS;
     if (result.isPeriodic()) {
       mergeDeadlineNanos = manager.drawMergeDeadline();

@@ -21,7 +21,14 @@ public final class RowBase implements AutoCloseable {
   // The last search, since a read prepares its row and then opens it.
   private byte @Nullable [] searchedKey;
   private int searchedHash;
-  private int foundBlock;
+  private Extent foundExtent = Extent.EMPTY;
+  // Belongs to this handle alone.
+  private @Nullable RowLocator locator;
+
+  /** Consecutive whole rows of the image. */
+  record Extent(long position, int length) {
+    static final Extent EMPTY = new Extent(0, 0);
+  }
 
   /** Takes over {@code index}, {@code leaves} and {@code image}. An image needs the leaves. */
   RowBase(
@@ -133,7 +140,7 @@ public final class RowBase implements AutoCloseable {
   }
 
   long getImageBytes() {
-    return image == null ? 0 : image.getCapacity();
+    return (image == null ? 0 : image.getCapacity()) + (locator == null ? 0 : locator.getMemoryBytes());
   }
 
   /** Returns all blocks, or null if the leaves of the index are only in the file. */
@@ -141,14 +148,43 @@ public final class RowBase implements AutoCloseable {
     return leaves;
   }
 
-  /** See {@link BlockTable#findBlock}. It needs the leaves. */
-  int findBlock(int hash, byte[] key) {
+  /** Returns rows among which that of {@code key} is, if it has one. It needs the leaves. */
+  Extent findRows(int hash, byte[] key) {
     if (hash != searchedHash || !Arrays.equals(key, searchedKey)) {
+      Extent row = locator == null || image == null ? null : locator.findRow(hash, key, image);
+      foundExtent = row == null || row.length() == RowLocator.MAX_LENGTH ? findBlock(key) : row;
       searchedHash = hash;
-      foundBlock = Objects.requireNonNull(leaves).findBlock(key);
       searchedKey = key;
     }
-    return foundBlock;
+    return foundExtent;
+  }
+
+  private Extent findBlock(byte[] key) {
+    BlockTable blocks = Objects.requireNonNull(leaves);
+    int block = blocks.findBlock(key);
+    return block == BlockTable.NO_BLOCK
+        ? Extent.EMPTY
+        : new Extent(blocks.getPosition(block), blocks.getLength(block));
+  }
+
+  void copyRows(Extent rows, byte[] destination) {
+    if (rows.length() > 0) {
+      Objects.requireNonNull(image).readBytes(rows.position(), destination, 0, rows.length());
+    }
+  }
+
+  /** Returns whether a {@link LocateRowsTask} could speed up {@link #findRows}. */
+  boolean lacksLocator() {
+    return locator == null && image != null && sizeBytes > 0 && sizeBytes <= Integer.MAX_VALUE;
+  }
+
+  /** Takes over {@code newLocator}, which it keeps as long as the image. */
+  void adoptLocator(RowLocator newLocator) {
+    if (lacksLocator()) {
+      locator = newLocator;
+    } else {
+      newLocator.close();
+    }
   }
 
   /**
@@ -224,6 +260,10 @@ public final class RowBase implements AutoCloseable {
   }
 
   private void releasePages(boolean includesLeaves) {
+if (locator != null) {
+locator.close();
+locator = null;
+}
     if (image != null) {
       image.release();
       image = null;

@@ -22,6 +22,7 @@ public final class RowStoreManager {
   // Fractions of memory_limit. The rest is left to the bases that merges and replays are writing.
   private static final double EVICTION_FRACTION = 0.92;
   private static final double LOAD_FRACTION = 0.85;
+private static final double SPARE_FRACTION = 0.75;
 
   /** Cached rows keep this fraction even if active bases do not fit, since they are read most. */
   private static final double CACHED_ROW_FRACTION = 0.125;
@@ -205,6 +206,11 @@ public final class RowStoreManager {
   /** Returns whether memory that is kept only for recent offsets would displace other rows. */
   boolean isMemoryLow() {
     return memory.hasChainBacklog() || memory.getFreeImageBytes() < 0;
+  }
+
+  /** Returns whether {@code byteCount} can be spent on speed, far from displacing any base. */
+  boolean hasSpareMemory(long byteCount) {
+    return memory.getUsedBytes() + byteCount <= memory.getLimitBytes() * SPARE_FRACTION;
   }
 
   void recordRebuild() {

@@ -1,0 +1,49 @@
+package io.freshpipe.core.feature;
+
+import static io.freshpipe.core.feature.TestView.HOUR;
+import static io.freshpipe.core.feature.TestView.NOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RowLocatorTest {
+  // Enough for absent keys to share the 16 stored bits of a hash with a row.
+  private static final int KEY_COUNT = 100_000;
+
+  @Test
+  void baseThatIsReadOftenGetsALocatorThatFindsExactlyItsRows() {
+    try (TestView view = new TestView(TestView.createFeature(FeatureFunction.LAST, "merchant", HOUR))) {
+      view.applyEvents(
+          NOW,
+          IntStream.range(0, KEY_COUNT)
+              .filter(index -> createValue(index) != null)
+              .mapToObj(index -> TestEvent.createLive(formatKey(index), NOW, 0, createValue(index)))
+              .toList());
+      view.rows.compactRows(NOW);
+      view.rows.runHousekeeping(1);
+      long unreadBytes = view.rows.getMemoryBytes();
+
+      assertAllKeys(view);
+      view.rows.runHousekeeping(1);
+
+      assertThat(view.rows.getMemoryBytes()).isGreaterThan(unreadBytes + KEY_COUNT / 4 * 12L);
+      assertAllKeys(view);
+    }
+  }
+
+  private static void assertAllKeys(TestView view) {
+    for (int index = 0; index < KEY_COUNT; index++) {
+      assertThat(view.readFeatures(formatKey(index), NOW).getFirst()).isEqualTo(createValue(index));
+    }
+  }
+
+  private static String formatKey(int index) {
+    return index + (index % 100 == 0 ? "k".repeat(200) : "");
+  }
+
+  private static String createValue(int index) {
+    return index % 4 != 0 ? null : index + "v".repeat(index % 20_000 == 0 ? index : 1);
+  }
+}
