@@ -1,6 +1,5 @@
 package io.freshpipe.core.expression;
 
-import java.util.function.LongUnaryOperator;
 import static io.freshpipe.protocol.catalog.FieldType.LONG;
 import static io.freshpipe.protocol.catalog.FieldType.STRING;
 
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -81,7 +81,8 @@ public final class SqlTimes {
           LONG,
           "((java.util.function.LongUnaryOperator) $c).applyAsLong($0)",
           List.of(Terms.coerceTerm(name, arguments.get(1), LONG)),
-          (LongUnaryOperator) millis -> function.applyAsLong(Instant.ofEpochMilli(millis).atZone(zone)));
+          (LongUnaryOperator)
+              millis -> function.applyAsLong(Instant.ofEpochMilli(millis).atZone(zone)));
     }
     return new Term.Call(
         LONG,

@@ -158,31 +158,32 @@ final class BinnedSum {
     return Math.abs(value) < Double.MIN_NORMAL ? fraction : fraction | 1L << FRACTION_WIDTH;
   }
 
-  /** Adds a term whose magnitude is {@code (high * 2^64 + low) * 2^unitExponent}, and not 0. */
+  /**
+   * Adds a term whose magnitude is {@code (high * 2^64 + low) * 2^unitExponent}, of 1 to 106 bits.
+   */
   private static void addTerm(
       long[] cells, int index, boolean isNegative, long high, long low, long unitExponent) {
-    int highestBit =
-        high == 0
-            ? Long.SIZE - 1 - Long.numberOfLeadingZeros(low)
-            : 2 * Long.SIZE - 1 - Long.numberOfLeadingZeros(high);
-    long unitPosition = unitExponent - ORIGIN_EXPONENT;
-    long binNumber = Math.floorDiv(unitPosition + highestBit, BIN_WIDTH);
-    // The bit of the term that is the lowest of the bin.
-    int shift = (int) (binNumber * BIN_WIDTH - unitPosition);
-    for (int bin = openBin(cells, index, binNumber);
-        bin < BIN_COUNT && shift > -BIN_WIDTH;
-        bin++, shift -= BIN_WIDTH) {
-      long bits = shiftRight(high, low, shift) & BIN_MASK;
-      LongSum.addTerm(cells, index + 1 + 2 * bin, isNegative ? -bits : bits);
-    }
+    // The term's leading bit becomes the highest of two words.
+    int zeroCount = Long.numberOfLeadingZeros(high == 0 ? low : high);
+    long upper = high == 0 ? low << zeroCount : high << zeroCount | low >>> (Long.SIZE - zeroCount);
+    long lower = high == 0 ? 0 : low << zeroCount;
+    long leadingPosition =
+        unitExponent - ORIGIN_EXPONENT + (high == 0 ? 0 : Long.SIZE) + Long.SIZE - 1 - zeroCount;
+    long binNumber = Math.floorDiv(leadingPosition, BIN_WIDTH);
+    int firstWidth = (int) (leadingPosition - binNumber * BIN_WIDTH) + 1;
+    long middle = upper << firstWidth | lower >>> (Long.SIZE - firstWidth);
+    long last = middle << BIN_WIDTH | lower << firstWidth >>> (Long.SIZE - BIN_WIDTH);
+    long sign = isNegative ? -1 : 1;
+    int bin = openBin(cells, index, binNumber);
+    addToBin(cells, index, bin, sign * (upper >>> (Long.SIZE - firstWidth)));
+    addToBin(cells, index, bin + 1, sign * (middle >>> (Long.SIZE - BIN_WIDTH)));
+    addToBin(cells, index, bin + 2, sign * (last >>> (Long.SIZE - BIN_WIDTH)));
   }
 
-  /** Returns the low word of an unsigned 128-bit number after a shift from -63 to 127. */
-  private static long shiftRight(long high, long low, int shift) {
-    if (shift <= 0) {
-      return low << -shift;
+  private static void addToBin(long[] cells, int index, int bin, long bits) {
+    if (bin < BIN_COUNT) {
+      LongSum.addTerm(cells, index + 1 + 2 * bin, bits);
     }
-    return shift < Long.SIZE ? low >>> shift | high << (Long.SIZE - shift) : high >>> shift;
   }
 
   /**

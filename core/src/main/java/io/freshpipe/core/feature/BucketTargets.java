@@ -13,4 +13,8 @@ final class BucketTargets {
   final int[] presentBases = new int[CAPACITY];
   final long[] previousCounts = new long[CAPACITY];
   int presentCount;
+
+  // The weight of each present target in a DecayedSum, as a factor and a power of two.
+  final double[] factors = new double[CAPACITY];
+  final long[] exponents = new long[CAPACITY];
 }

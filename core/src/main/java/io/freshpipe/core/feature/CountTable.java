@@ -35,7 +35,8 @@ final class CountTable {
     if (index >= 0) {
       return index;
     }
-    appendValue(key, length == 0 ? Updates.NO_BYTES : Arrays.copyOfRange(array, start, start + length), 0);
+    appendValue(
+        key, length == 0 ? Updates.NO_BYTES : Arrays.copyOfRange(array, start, start + length), 0);
     zeroCount++;
     return size - 1;
   }
@@ -79,8 +80,8 @@ final class CountTable {
     size = 0;
     zeroCount = 0;
     stringBytes = 0;
-slots = NO_SLOTS;
-indexedCount = 0;
+    slots = NO_SLOTS;
+    indexedCount = 0;
     sortedIndexes = NO_SLOTS;
   }
 
@@ -114,9 +115,9 @@ indexedCount = 0;
       return -1;
     }
     if (indexedCount < size) {
-updateIndex();
-}
-int slot = computeSlot(key);
+      updateIndex();
+    }
+    int slot = computeSlot(key);
     while (slots[slot] != 0 && !hasValue(slots[slot] - 1, key, array, start, length)) {
       slot = (slot + 1) & (slots.length - 1);
     }
@@ -125,7 +126,9 @@ int slot = computeSlot(key);
 
   private boolean hasValue(int index, long key, byte[] array, int start, int length) {
     return keys[index] == key
-        && ((length | stringBytes) == 0 || Arrays.equals(strings[index], 0, strings[index].length, array, start, start + length));
+        && ((length | stringBytes) == 0
+            || Arrays.equals(
+                strings[index], 0, strings[index].length, array, start, start + length));
   }
 
   private void updateIndex() {

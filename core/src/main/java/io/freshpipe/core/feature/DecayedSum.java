@@ -5,6 +5,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
+import java.util.stream.IntStream;
 
 /**
  * The state of {@code decayed_sum}: a {@link BinnedSum} of each value times {@code 2 ^ (event_time
@@ -12,6 +13,13 @@ import io.freshpipe.protocol.catalog.FieldType;
  */
 final class DecayedSum extends Accumulator {
   private static final double LOG_TWO = StrictMath.log(2);
+
+  // The weights at equal steps of one half-life. StrictMath.exp for each event would be slow.
+  private static final int STEP_COUNT = 256;
+  private static final double[] STEP_FACTORS =
+      IntStream.rangeClosed(0, STEP_COUNT)
+          .mapToDouble(step -> StrictMath.pow(2, (double) step / STEP_COUNT))
+          .toArray();
 
   private final long halfLifeMillis;
 
@@ -27,16 +35,23 @@ final class DecayedSum extends Accumulator {
 
   @Override
   void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
+    // In a loop of their own, the long computations of several weights overlap.
+    for (int i = 0; i < targets.presentCount; i++) {
+      long time = Updates.extractEventTime(updates.ranks[targets.presentIndexes[i]]);
+      targets.exponents[i] = Math.floorDiv(time, halfLifeMillis);
+      targets.factors[i] = computeFactor(time, targets.exponents[i]);
+    }
     addValues(
         page,
         updates,
         targets,
         (cells, index, bits, target) ->
-            addValue(
+            BinnedSum.addProduct(
                 cells,
                 index,
                 input.type() == FieldType.LONG ? (double) bits : Double.longBitsToDouble(bits),
-                Updates.extractEventTime(updates.ranks[targets.presentIndexes[target]])));
+                targets.factors[target],
+                targets.exponents[target]));
   }
 
   @Override
@@ -95,6 +110,11 @@ final class DecayedSum extends Accumulator {
 
   /** Returns the weight at {@code time}, divided by {@code 2^exponent}. */
   private double computeFactor(long time, long exponent) {
-    return StrictMath.exp(LOG_TWO * (time - exponent * halfLifeMillis) / halfLifeMillis);
+    double steps = (double) (time - exponent * halfLifeMillis) * STEP_COUNT / halfLifeMillis;
+    int step = (int) steps;
+    // The Taylor series of exp, whose next term is below 1e-18.
+    double x = (steps - step) * (LOG_TWO / STEP_COUNT);
+    double growth = x + x * x * (1.0 / 2 + x * (1.0 / 6) + x * x * (1.0 / 24 + x * (1.0 / 120)));
+    return STEP_FACTORS[step] + STEP_FACTORS[step] * growth;
   }
 }

@@ -42,14 +42,18 @@ final class FrequentValues extends ValueCounts {
 
   @Override
   int openValue(CountTable counts, Updates updates, int index) {
-    return openValue(counts, updates.values[input.valueIndex()][index], updates.stringArrays[input.valueIndex()]);
+    return openValue(
+        counts,
+        updates.values[input.valueIndex()][index],
+        updates.stringArrays[input.valueIndex()]);
   }
 
   /** {@code value} is an element of {@link Updates#values}, and a string is in {@code array}. */
   private int openValue(CountTable counts, long value, byte[] array) {
     long key = Fingerprints.computeFingerprint(input.type(), value, array);
     return input.type() == FieldType.STRING
-        ? counts.openValue(key, array, Updates.extractStringStart(value), Updates.extractStringLength(value))
+        ? counts.openValue(
+            key, array, Updates.extractStringStart(value), Updates.extractStringLength(value))
         : counts.openValue(key);
   }
 
@@ -96,7 +100,7 @@ final class FrequentValues extends ValueCounts {
 
   /** Lowering the kept counts lets a value that becomes frequent later displace them. */
   @Override
-void removeRareValues(CountTable counts) {
+  void removeRareValues(CountTable counts) {
     List<Integer> indexes = selectMostFrequent(counts, KEPT_VALUE_COUNT + 1);
     long decrement = counts.counts[indexes.getLast()];
     CountTable kept = new CountTable();

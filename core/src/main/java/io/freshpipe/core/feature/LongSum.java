@@ -116,8 +116,7 @@ final class LongSum extends Accumulator implements Accumulator.RunAdder {
     long low = cells[index];
     long sum = low + term;
     cells[index] = sum;
-    if (((low ^ sum) & (term ^ sum)) < 0) {
-      cells[index + 1] += Long.signum(term);
-    }
+    // A bin of a BinnedSum overflows too often for a branch.
+    cells[index + 1] += (((low ^ sum) & (term ^ sum)) >> (Long.SIZE - 1)) & Long.signum(term);
   }
 }

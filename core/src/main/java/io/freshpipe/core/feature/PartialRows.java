@@ -98,7 +98,8 @@ public final class PartialRows {
    * With {@code group_by}, returns the key of a record's row, or null if it affects none. Its
    * entity's key is {@code keyLength} bytes of {@code keyArray}. Call it for ascending records.
    */
-  public @Nullable ByteWriter findRowKey(RecordBlock block, int record, byte[] keyArray, int keyStart, int keyLength) {
+  public @Nullable ByteWriter findRowKey(
+      RecordBlock block, int record, byte[] keyArray, int keyStart, int keyLength) {
     StreamProjector source = projectFrom(record);
     return source.updates.hasAnyInput(record)
         ? source.groups.findRowKey(keyArray, keyStart, keyLength, block.selectRecord(record))
@@ -121,10 +122,11 @@ public final class PartialRows {
     return end == projectedEnd;
   }
 
-  /** Moves some of a key's aggregates to its row, and returns their cost: 0 if none is left.
- *
- * @throws OrderRequiredException after which the row is invalid
- */
+  /**
+   * Moves some of a key's aggregates to its row, and returns their cost: 0 if none is left.
+   *
+   * @throws OrderRequiredException after which the row is invalid
+   */
   public int moveToRow(int keyId, RowState row) {
     int movedCount = 0;
     // Capped values come first, since the combined values may supersede them.
@@ -142,7 +144,7 @@ public final class PartialRows {
           && movedCount < MAX_MOVED_COUNT
           && combiner.movePartial(keyId, () -> row.openSection(index), scratch)) {
         row.supersedeCappedValues(index);
-movedCount += combiner.getMoveCost();
+        movedCount += combiner.getMoveCost();
       }
     }
     if (movedCount > 0) {

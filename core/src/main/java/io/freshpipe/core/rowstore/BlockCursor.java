@@ -9,7 +9,7 @@ import java.util.Arrays;
 final class BlockCursor {
   byte[] array = new byte[0];
   int rowStart;
-int keyStart;
+  int keyStart;
   int keyLength;
   int stateLength;
   int dataStart;
@@ -27,7 +27,7 @@ int keyStart;
       return false;
     }
     rowStart = reader.getPosition();
-keyLength = reader.readVarInt();
+    keyLength = reader.readVarInt();
     keyStart = reader.skipBytes(keyLength);
     stateLength = reader.readVarInt();
     dataLength = reader.readVarInt();

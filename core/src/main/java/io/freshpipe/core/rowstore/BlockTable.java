@@ -16,15 +16,11 @@ final class BlockTable implements AutoCloseable {
   private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
   private static final long ENTRY_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
 
-  
-
   private final PagedBuffer keys;
   private final PagedBuffer entries;
   private final RowMemory memory;
   private final long startPosition;
   private int blockCount;
-
-  
 
   BlockTable(RowMemory memory, long startPosition) {
     this.memory = memory;
@@ -113,7 +109,7 @@ final class BlockTable implements AutoCloseable {
     int low = 0;
     int high = blockCount;
     while (low < high) {
-int middle = (low + high) >>> 1;
+      int middle = (low + high) >>> 1;
       long keyStart = getKeyStart(middle);
       int keyLength = (int) (getKeyStart(middle + 1) - keyStart);
       int order = keys.compareBytes(keyStart, key, 0, Math.min(keyLength, key.length));
@@ -125,8 +121,6 @@ int middle = (low + high) >>> 1;
     }
     return low - 1;
   }
-
-  
 
   private long getKeyStart(int block) {
     return block == 0 ? 0 : getEntryField(block - 1, KEY_END_OFFSET);

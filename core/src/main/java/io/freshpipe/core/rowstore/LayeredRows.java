@@ -247,7 +247,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     if (cache.hasRowWithin(hash, key, prefixes)) {
       return true;
     }
-    long blockBytes = base.getLeaves() == null ? base.getSizeBytes() : base.findRows(hash, key).length();
+    long blockBytes =
+        base.getLeaves() == null ? base.getSizeBytes() : base.findRows(hash, key).length();
     return (blockBytes == 0 || base.isResident())
         && blockBytes <= MAX_INLINE_ROW_BYTES
         && countBytes(prefixes) <= MAX_INLINE_CHAIN_BYTES;
@@ -264,8 +265,11 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     }
     BlockCursor cursor = new BlockCursor();
     // Without its leaves, only an empty base passes prepareRow.
-    RowBase.Extent extent = base.getSizeBytes() == 0 ? RowBase.Extent.EMPTY : base.findRows(hash, key);
-    cursor.reset(workspace.getBuffer(Math.toIntExact(extent.length() + countBytes(prefixes))), extent.length());
+    RowBase.Extent extent =
+        base.getSizeBytes() == 0 ? RowBase.Extent.EMPTY : base.findRows(hash, key);
+    cursor.reset(
+        workspace.getBuffer(Math.toIntExact(extent.length() + countBytes(prefixes))),
+        extent.length());
     base.copyRows(extent, cursor.array);
     cursor.seekRow(key);
     // The chains replace the block's later rows, so that all updates are folded together.

@@ -46,7 +46,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private TaskExecutor.@Nullable Handle merge;
   private @Nullable MergeResult mergeResult;
   private TaskExecutor.@Nullable Handle imageLoad;
-private TaskExecutor.@Nullable Handle locatorTask;
+  private TaskExecutor.@Nullable Handle locatorTask;
   private long mergeDeadlineNanos;
   private long compactionDeadlineNanos;
   private long retryNanos;
@@ -199,7 +199,7 @@ private TaskExecutor.@Nullable Handle locatorTask;
   @Override
   public void close() {
     manager.removeStore(this);
-cancelLocatorTask();
+    cancelLocatorTask();
     cancelImageLoad();
     if (merge != null) {
       merge.cancel();
@@ -320,7 +320,7 @@ cancelLocatorTask();
     pastRows.evictUnusedRows(nowNanos);
     finishMergeIfDue(nowNanos);
     updateLocator();
-if (nowNanos > cacheExpiryNanos) {
+    if (nowNanos > cacheExpiryNanos) {
       cacheExpiryNanos = Long.MAX_VALUE;
       getCache().evictExpiredRows();
       loader.queueLargeRows();
@@ -418,7 +418,7 @@ if (nowNanos > cacheExpiryNanos) {
     RowBase base = result.base();
     hasFailed = false;
     cancelLocatorTask();
-rows.replaceBase(base);
+    rows.replaceBase(base);
     cacheExpiryNanos = manager.getNowNanos() + CACHE_EXPIRY_NANOS;
     if (result.isPeriodic()) {
       mergeDeadlineNanos = manager.drawMergeDeadline();

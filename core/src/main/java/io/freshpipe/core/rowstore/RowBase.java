@@ -140,7 +140,8 @@ public final class RowBase implements AutoCloseable {
   }
 
   long getImageBytes() {
-    return (image == null ? 0 : image.getCapacity()) + (locator == null ? 0 : locator.getMemoryBytes());
+    return (image == null ? 0 : image.getCapacity())
+        + (locator == null ? 0 : locator.getMemoryBytes());
   }
 
   /** Returns all blocks, or null if the leaves of the index are only in the file. */
@@ -260,10 +261,10 @@ public final class RowBase implements AutoCloseable {
   }
 
   private void releasePages(boolean includesLeaves) {
-if (locator != null) {
-locator.close();
-locator = null;
-}
+    if (locator != null) {
+      locator.close();
+      locator = null;
+    }
     if (image != null) {
       image.release();
       image = null;

@@ -3,8 +3,8 @@ package io.freshpipe.core.rowstore;
 import io.freshpipe.protocol.ByteWriter;
 
 /**
- * An off-heap hash table of the rows in a base's image. It finds a row in two cache misses, where
- * a search of the blocks takes ten or more. A slot is the low half of the key's hash and the row's
+ * An off-heap hash table of the rows in a base's image. It finds a row in two cache misses, where a
+ * search of the blocks takes ten or more. A slot is the low half of the key's hash and the row's
  * length, in 16 bits each, and then its position.
  */
 final class RowLocator implements AutoCloseable {
@@ -46,9 +46,12 @@ final class RowLocator implements AutoCloseable {
     ByteWriter rowStart = new ByteWriter(key.length + 2 * Long.BYTES);
     rowStart.writeBytes(key);
     int entry;
-    for (long slot = getFirstSlot(hash); (entry = slots.getInt(slot)) != 0; slot = getNextSlot(slot)) {
+    for (long slot = getFirstSlot(hash);
+        (entry = slots.getInt(slot)) != 0;
+        slot = getNextSlot(slot)) {
       int length = entry & MAX_LENGTH;
-      if (entry - length == hash << Character.SIZE && length >= Math.min(rowStart.getSize(), MAX_LENGTH)) {
+      if (entry - length == hash << Character.SIZE
+          && length >= Math.min(rowStart.getSize(), MAX_LENGTH)) {
         int position = slots.getInt(slot + Integer.BYTES);
         if (image.compareBytes(position, rowStart.getArray(), 0, rowStart.getSize()) == 0) {
           return new RowBase.Extent(position, length);
@@ -68,7 +71,8 @@ final class RowLocator implements AutoCloseable {
   }
 
   private long getFirstSlot(int hash) {
-    return (Integer.toUnsignedLong(hash) * (sizeBytes / SLOT_BYTES) >>> Integer.SIZE) * SLOT_BYTES;
+    return ((Integer.toUnsignedLong(hash) * (sizeBytes / SLOT_BYTES)) >>> Integer.SIZE)
+        * SLOT_BYTES;
   }
 
   private long getNextSlot(long slot) {

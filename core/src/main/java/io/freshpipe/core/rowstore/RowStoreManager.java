@@ -22,7 +22,7 @@ public final class RowStoreManager {
   // Fractions of memory_limit. The rest is left to the bases that merges and replays are writing.
   private static final double EVICTION_FRACTION = 0.92;
   private static final double LOAD_FRACTION = 0.85;
-private static final double SPARE_FRACTION = 0.75;
+  private static final double SPARE_FRACTION = 0.75;
 
   /** Cached rows keep this fraction even if active bases do not fit, since they are read most. */
   private static final double CACHED_ROW_FRACTION = 0.125;

@@ -84,7 +84,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     rows = build.getRows();
     // A fold and a rewriter each have a workspace.
     minStepBytes = BUFFER_BYTES + 2 * rows.getProgram().estimateWorkspaceBytes();
-    
+
     rows.raiseEvictionTime(plan.evictionTime());
     ranges = new ArrayDeque<>(plan.ranges());
     batches = plan.batches().iterator();
@@ -210,7 +210,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     }
     if (!current.isFinished()) {
       continueRewrite(current, rewriter);
-return;
+      return;
     }
     RowBase base = rewriter.tryFinishBase(rows.getFoldedCount());
     if (base != null) {
@@ -245,8 +245,8 @@ return;
     addFoldedRecords(
         current.scanSlice(getMaxSliceCount(), clock.getMonotonicNanos() < scanDeadlineNanos));
     if (current.hasOverflowed()) {
-cancelCombining(current);
-} else if (!current.isScanning()) {
+      cancelCombining(current);
+    } else if (!current.isScanning()) {
       scan = null;
       isCombiningUseful = !current.hasFilledEarly();
       fold = current;

@@ -1,12 +1,12 @@
 package io.freshpipe.core.view;
 
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.core.feature.PartialRows;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.RunScanner;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowSink;
+import io.freshpipe.protocol.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class CombinedFold implements HistoryFold {
 
   private final ViewProgram program;
   private final int[] streamIds;
-private final boolean hasGroups;
+  private final boolean hasGroups;
   private final Deque<SegmentRange> ranges;
   private final long targetBytes;
   private final long evictionTime;
@@ -57,7 +57,7 @@ private final boolean hasGroups;
     targetBytes = memory.getMaxRowBytes() / TARGET_BYTES_DIVISOR;
     this.evictionTime = evictionTime;
     streamIds = program.getStreamIds();
-hasGroups = !program.getDefinition().groupBy().isEmpty();
+    hasGroups = !program.getDefinition().groupBy().isEmpty();
     partials = new PartialRows(program, evictionTime);
   }
 
@@ -211,9 +211,11 @@ hasGroups = !program.getDefinition().groupBy().isEmpty();
       int keyId = keys.addKey(run.getKeyArray(), run.getKeyStart(), run.getKeyLength());
       return partials.addRun(keyId, start, run.getRunEnd());
     }
-    ByteWriter rowKey = partials.findRowKey(run, start, run.getKeyArray(), run.getKeyStart(), run.getKeyLength());
+    ByteWriter rowKey =
+        partials.findRowKey(run, start, run.getKeyArray(), run.getKeyStart(), run.getKeyLength());
     if (rowKey != null) {
-      partials.addRun(keys.addUnorderedKey(rowKey.getArray(), 0, rowKey.getSize()), start, start + 1);
+      partials.addRun(
+          keys.addUnorderedKey(rowKey.getArray(), 0, rowKey.getSize()), start, start + 1);
     }
     return start + 1;
   }

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,9 +135,9 @@ final class GroupSorter implements Closeable {
   /** Merges the buffer with the newest {@code fileCount} files. */
   private void startMerge(int fileCount) throws IOException {
     bufferBytes = 0;
-newestEntries.clear();
-rowKeys = new KeyDictionary();
-buffer.sort(Comparator.reverseOrder());
+    newestEntries.clear();
+    rowKeys = new KeyDictionary();
+    buffer.sort(Comparator.reverseOrder());
     advanceInput(null);
     for (int i = 1; i <= fileCount; i++) {
       advanceInput(spillFiles.get(spillFiles.size() - i));
@@ -146,7 +145,8 @@ buffer.sort(Comparator.reverseOrder());
   }
 
   private void advanceInput(@Nullable SpillFile file) throws IOException {
-    GroupUpdates head = file != null ? file.readEntry() : buffer.isEmpty() ? null : buffer.removeLast();
+    GroupUpdates head =
+        file != null ? file.readEntry() : buffer.isEmpty() ? null : buffer.removeLast();
     if (head != null) {
       mergeInputs.add(new MergeInput(head, file));
     } else if (file != null) {

@@ -1,6 +1,5 @@
 package io.freshpipe.core.feature;
 
-import java.util.stream.Stream;
 import static io.freshpipe.core.feature.TestView.HOUR;
 import static io.freshpipe.core.feature.TestView.MINUTE;
 import static io.freshpipe.core.feature.TestView.NOW;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -160,7 +160,8 @@ class DenseReplayTest {
       int minValue = segment < 64 ? 0 : 400;
       // Only an event in the window of the `first` keeps a pass from being combined.
       long time = segment == 0 ? NOW : START_TIME;
-      sealSegment(50, _ -> TestEvent.createLive(formatKey(0), time, minValue + random.nextInt(400)));
+      sealSegment(
+          50, _ -> TestEvent.createLive(formatKey(0), time, minValue + random.nextInt(400)));
     }
     List<Feature> features = new ArrayList<>(listCountingFeatures());
     features.add(TestView.createFeature(FeatureFunction.FIRST, "amount", 5 * MINUTE));
@@ -170,7 +171,21 @@ class DenseReplayTest {
 
   private static List<Feature> listCountingFeatures() {
     return Stream.of(FeatureFunction.QUANTILE, FeatureFunction.TOP_K)
-        .map(function -> new Feature(function.name(), 1, function, "amount", null, 3 * HOUR, 10 * MINUTE, 200, false, 0, 0.9, 0))
+        .map(
+            function ->
+                new Feature(
+                    function.name(),
+                    1,
+                    function,
+                    "amount",
+                    null,
+                    3 * HOUR,
+                    10 * MINUTE,
+                    200,
+                    false,
+                    0,
+                    0.9,
+                    0))
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package io.freshpipe.core.feature;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.Features;
@@ -13,6 +12,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -54,7 +54,8 @@ class GroupByTest {
   }
 
   /** Returns the offset through which the first pass uses partial aggregates. */
-  private static long replayAndCompare(String groupBy, int segmentCount, int segmentEventCount) throws IOException {
+  private static long replayAndCompare(String groupBy, int segmentCount, int segmentEventCount)
+      throws IOException {
     Random random = new Random(1);
     Map<Row, List<TestEvent>> eventsByRow = new HashMap<>();
     SegmentReplay segments = new SegmentReplay();
@@ -66,9 +67,7 @@ class GroupByTest {
       int offset = 0;
       for (int segment = 0; segment < segmentCount; segment++) {
         List<TestEvent> events =
-            Stream.generate(() -> createEvent(random))
-                .limit(segmentEventCount)
-                .toList();
+            Stream.generate(() -> createEvent(random)).limit(segmentEventCount).toList();
         List<RecordBatch> batches = new ArrayList<>();
         for (TestEvent event : events) {
           batches.add(event.createBatch(++offset));
@@ -92,8 +91,8 @@ class GroupByTest {
                 .as("%s", row)
                 .isEqualTo(computeFeatures(events, hasOrder))
                 .isEqualTo(readFeatures(replayed, row));
-});
-return segments.findCombinedOffset(replayed, offset, TestView.NOW);
+          });
+      return segments.findCombinedOffset(replayed, offset, TestView.NOW);
     }
   }
 

@@ -14,7 +14,8 @@ class RepeatedReadTest {
   void answerFollowsTheKeyTheTimeAndUpdates(int valueLength) {
     String first = "a".repeat(valueLength);
     String second = "b".repeat(valueLength);
-    try (TestView view = new TestView(TestView.createFeature(FeatureFunction.LAST, "merchant", HOUR))) {
+    try (TestView view =
+        new TestView(TestView.createFeature(FeatureFunction.LAST, "merchant", HOUR))) {
       view.applyEvents(NOW, TestEvent.createLive("k", NOW, 0, first));
       assertRepeatedReads(view, "k", NOW, first);
       view.applyEvents(NOW, TestEvent.createLive("k", NOW, 0, second));

@@ -14,7 +14,8 @@ class RowLocatorTest {
 
   @Test
   void baseThatIsReadOftenGetsALocatorThatFindsExactlyItsRows() {
-    try (TestView view = new TestView(TestView.createFeature(FeatureFunction.LAST, "merchant", HOUR))) {
+    try (TestView view =
+        new TestView(TestView.createFeature(FeatureFunction.LAST, "merchant", HOUR))) {
       view.applyEvents(
           NOW,
           IntStream.range(0, KEY_COUNT)
