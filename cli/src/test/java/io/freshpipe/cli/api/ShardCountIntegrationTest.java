@@ -20,7 +20,7 @@ class ShardCountIntegrationTest {
       writeToAllCards(fixture, "a");
 
       fixture.getCluster().killAllNodes();
-      setShardCounts(fixture, 3, 3, 1);
+      setShardCounts(fixture, 3, 3, 0);
       fixture.startNodes();
       writeToAllCards(fixture, "b");
       fixture.getCluster().killNode(2);

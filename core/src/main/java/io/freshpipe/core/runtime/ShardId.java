@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One event loop of a node, and the groups that it owns. The only shard of a node owns all groups.
+ * One event loop of a node, and the groups that it owns. With a {@code shardCount} of 0, one loop owns all groups.
  * Otherwise shards 1 to {@code shardCount} each own an equal range of the partitions' hashes, and
  * shard 0 owns the metadata group. See journal/shards.md.
  */
 public record ShardId(int index, int shardCount) {
   public static final int MAX_SHARD_COUNT = 64;
-  public static final ShardId SINGLE = new ShardId(0, 1);
+  public static final ShardId SINGLE = new ShardId(0, 0);
 
   // The fractional parts of the golden ratio and of the square root of 2, times 2^32.
   private static final int GOLDEN_RATIO = 0x9E3779B9;
@@ -28,8 +28,7 @@ public record ShardId(int index, int shardCount) {
 
   public static ShardId readFrom(ByteReader reader) {
     ShardId shard = new ShardId(reader.readVarInt(), reader.readVarInt());
-    if (shard.shardCount < 1
-        || shard.shardCount > MAX_SHARD_COUNT
+    if ( shard.shardCount > MAX_SHARD_COUNT
         || shard.index >= countLoops(shard.shardCount)) {
       throw new MalformedDataException(
           "a node of " + shard.shardCount + " shards has no shard " + shard.index);
@@ -42,7 +41,7 @@ public record ShardId(int index, int shardCount) {
    * id.
    */
   public static int selectOwnerIndex(int groupId, int shardCount) {
-    return shardCount == 1 || groupId < 0
+    return shardCount == 0 || groupId < 0
         ? 0
         : 1 + (int) ((hashPartition(groupId) * shardCount) >>> Integer.SIZE);
   }
@@ -57,7 +56,7 @@ public record ShardId(int index, int shardCount) {
   }
 
   public boolean hasPartitions() {
-    return shardCount == 1 || index > 0;
+    return shardCount == 0 || index > 0;
   }
 
   public boolean ownsGroup(int groupId) {
@@ -66,7 +65,7 @@ public record ShardId(int index, int shardCount) {
 
   /** Returns whether this shard and one of another node can own replicas of the same group. */
   public boolean overlaps(ShardId other) {
-    if (shardCount == 1 || other.shardCount == 1) {
+    if (shardCount == 0 || other.shardCount == 0) {
       return true;
     }
     if (hasControlPlane() || other.hasControlPlane()) {
@@ -91,6 +90,6 @@ public record ShardId(int index, int shardCount) {
   }
 
   private static int countLoops(int shardCount) {
-    return shardCount == 1 ? 1 : shardCount + 1;
+    return shardCount == 0 ? 1 : shardCount + 1;
   }
 }

@@ -48,6 +48,8 @@ public final class ViewManager {
   private final Map<Integer, LocalView> unattachedViews = new TreeMap<>();
   private List<LocalView> inactiveViews = List.of();
   private final Set<Integer> deferredViewIds = new TreeSet<>();
+// By partition. Freeing all rows of a version in one step would take tens of milliseconds.
+private final Map<Integer, List<ViewReplica>> droppedReplicas = new TreeMap<>();
   // Sampled by housekeeping.
   private boolean isRecoveryRunning;
   private boolean isStarting = true;
@@ -106,7 +108,7 @@ public final class ViewManager {
   }
 
   public void removePartition(int partition) {
-    partitions.remove(partition);
+    releaseDroppedReplicas(partition); partitions.remove(partition);
     for (LocalView view : views.values()) {
       Objects.requireNonNull(view.replicas().remove(partition)).release();
     }
@@ -120,16 +122,11 @@ public final class ViewManager {
     List<Integer> removedIds =
         views.keySet().stream().filter(viewId -> !needsRows(catalog.findGroup(viewId))).toList();
     for (int viewId : removedIds) {
-      Objects.requireNonNull(views.remove(viewId))
-          .replicas()
-          .values()
-          .forEach(ViewReplica::release);
+      LocalView view = Objects.requireNonNull(views.remove(viewId)); view.job().setDetachmentListener(() -> {}); view.replicas().forEach(this::dropReplica);
       unattachedViews.remove(viewId);
       host.getScheduler().setReplayThrottle(viewId, null);
     }
-    if (!removedIds.isEmpty()) {
-      partitions.keySet().forEach(this::deleteObsoleteBases);
-    }
+    
     firstNewGroupId = Math.min(firstNewGroupId, catalog.nextViewId());
     for (FeatureGroup entry : catalog.groups()) {
       if (programs.getViewIds().contains(entry.definition().id())) {
@@ -249,6 +246,8 @@ public final class ViewManager {
 
   /** Runs the passes that {@link #requestBuildPass} has deferred, each as one of {@code steps}. */
   public void onTick(Executor steps) {
+droppedReplicas.keySet().forEach(partition -> steps.execute(() -> releaseDroppedReplicas(partition)));
+if (deferredViewIds.isEmpty()) { return; }
     List<Integer> viewIds = List.copyOf(deferredViewIds);
     deferredViewIds.clear();
     viewIds.stream()
@@ -258,7 +257,7 @@ public final class ViewManager {
   }
 
   /** Takes a partition's views off the live path, because its processor must skip entries. */
-  public void detachViews(int partition) {
+  public void detachViews(int partition) { releaseDroppedReplicas(partition);
     views.values().forEach(view -> getReplica(view, partition).leaveLivePath());
   }
 
@@ -447,7 +446,17 @@ public final class ViewManager {
     job.update(entry.state(), entry.maxReplayRate() * share);
   }
 
-  private void trackIfUnattached(LocalView view) {
+  private void dropReplica(int partition, ViewReplica replica) {
+droppedReplicas.computeIfAbsent(partition, _ -> new ArrayList<>()).add(replica);
+if (!replica.isAttached()) { replica.release(); }
+}
+
+private void releaseDroppedReplicas(int partition) {
+List<ViewReplica> replicas = droppedReplicas.remove(partition);
+if (replicas != null) { replicas.forEach(ViewReplica::release); deleteObsoleteBases(partition); }
+}
+
+private void trackIfUnattached(LocalView view) {
     if (!view.isAttached()) {
       unattachedViews.put(view.job().getViewId(), view);
     }

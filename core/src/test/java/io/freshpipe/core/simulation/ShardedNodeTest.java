@@ -60,7 +60,7 @@ class ShardedNodeTest {
     writeToAllPartitions("a");
     test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
     shardCounts[1] = 5;
-    shardCounts[2] = 1;
+    shardCounts[2] = 0;
     shardCounts[3] = 2;
     test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
 

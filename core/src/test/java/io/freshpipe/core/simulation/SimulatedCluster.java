@@ -60,7 +60,7 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** {@code machineNumbers} maps a node id to the number in its {@code machine} setting. */
   SimulatedCluster(RandomGenerator random, Shape shape, IntUnaryOperator machineNumbers) {
-    this(random, shape, machineNumbers, _ -> Integer.getInteger("shards", 1), null, null);
+    this(random, shape, machineNumbers, _ -> Integer.getInteger("shards", 0), null, null);
   }
 
   /**

@@ -43,7 +43,7 @@ final class SimulatedLoop implements Executor {
 
   /** Runs {@code action} after the earlier ones, and then a duty cycle. */
   void submitAction(Runnable action) {
-    if (shard.shardCount() == 1) {
+    if (shard.getLoopCount() == 1) {
       process.runInProcess(() -> runStep(action));
       return;
     }

@@ -55,14 +55,14 @@ final class Simulation {
   static Summary runScenario(Scenario scenario, long seed, Consumer<String> output) {
     RandomGenerator random = new SplittableRandom(seed);
     SimulatedCluster.Shape shape = scenario.createShape(random, seed % 5 == 0);
-    int maxShardCount = Integer.getInteger("shards", seed % 3 == 0 ? 3 : 1);
+    int maxShardCount = Integer.getInteger("shards", seed % 3 == 0 ? 3 : 0);
     output.accept(scenario + " with up to " + maxShardCount + " shards on " + shape);
     try (SimulatedCluster cluster =
         new SimulatedCluster(
             random,
             shape,
             IntUnaryOperator.identity(),
-            _ -> maxShardCount == 1 ? 1 : 1 + random.nextInt(maxShardCount),
+            _ -> maxShardCount == 0 ? 0 : random.nextInt(maxShardCount + 1),
             scenario.createObjectStorage(random),
             null)) {
       return new Simulation(cluster, output).run(scenario);

@@ -50,7 +50,7 @@ final class StoreFixture implements AutoCloseable {
                 new SplittableRandom(seed),
                 shape,
                 IntUnaryOperator.identity(),
-                _ -> Integer.getInteger("shards", 1),
+                _ -> Integer.getInteger("shards", 0),
                 storage,
                 point));
     store = test.cluster.getStore();

@@ -73,8 +73,7 @@ public final class ShardLoops {
    * that a request never waits for a shard that it does not need.
    */
   public NodeLoop createClientLoop() {
-    if (loops.size() == 1) {
-      return getControlLoop();
+    if (hasOnePartitionLoop()) { return loops.getLast();
     }
     NodeLoop loop = createLoop("connections");
     loop.startNode(() -> Long.MAX_VALUE);
@@ -84,14 +83,14 @@ public final class ShardLoops {
   /** Returns a handler that only {@code callerLoop} may call, and that replies on that loop. */
   public BiConsumer<Request, Consumer<Response>> createRequestHandler(
       Node node, EventLoop callerLoop) {
-    return loops.size() == 1 && callerLoop.equals(getControlLoop().getEventLoop())
-        ? node.getShards().getFirst()::onClientRequest
-        : new RequestDispatcher(
-            callerLoop,
-            loops,
-            request -> node.selectShard(request).getId().index(),
-            index -> node.getShards().get(index)::onClientRequest);
-  }
+    RequestDispatcher dispatcher = new RequestDispatcher(callerLoop, loops, request -> node.selectShard(request).getId().index(), index -> node.getShards().get(index)::onClientRequest);
+if (!callerLoop.equals(loops.getLast().getEventLoop())) { return dispatcher; }
+Shard ownShard = node.getShards().getLast();
+return (request, reply) -> {
+if (node.selectShard(request).equals(ownShard)) { ownShard.onClientRequest(request, reply); } else { dispatcher.accept(request, reply); }
+}; }
+
+private boolean hasOnePartitionLoop() { return loops.size() <= 2; }
 
   private NodeLoop createLoop(String threadName) {
     return new NodeLoop(
