@@ -43,7 +43,7 @@ public final class LiveGroups {
   private final Index index;
   private final UpdateBatchPool pool;
   private final ProjectionWorkers workers;
-  private final Runnable onWorkerFinished;
+  private final Runnable onWorkAdded;
   private final Map<Integer, Group> groups = new LinkedHashMap<>();
   // Only these need work of their own, so no tick visits the others.
   private final List<Group> deferredGroups = new ArrayList<>();
@@ -91,8 +91,8 @@ public final class LiveGroups {
       Index index,
       UpdateBatchPool pool,
       ProjectionWorkers workers,
-      Runnable onWorkerFinished) {
-    this.onWorkerFinished = onWorkerFinished;
+      Runnable onWorkAdded) {
+    this.onWorkAdded = onWorkAdded;
     this.workers = workers;
     this.log = log;
     this.processor = processor;
@@ -126,7 +126,7 @@ public final class LiveGroups {
     groups.put(projection.getViewId(), group);
     reserveCostIfInactive(group);
     projection.setFailureListener(() -> failedProjections.add(projection));
-    updateGroup(group, nowNanos);
+    updateGroup(group, nowNanos); onWorkAdded.run();
   }
 
   public void detachGroup(int groupId) {
@@ -265,7 +265,7 @@ public final class LiveGroups {
     if (hasWork(group)) {
       tryAdvance(group, () -> false);
     }
-    onWorkerFinished.run();
+    onWorkAdded.run();
   }
 
   private void updateGroup(Group group, long nowNanos) {
