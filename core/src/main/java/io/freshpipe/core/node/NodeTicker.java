@@ -170,8 +170,12 @@ final class NodeTicker {
       metadataGroup.onTick(nowNanos);
     }
     context.getReplication().getHeartbeats().onTick(nowNanos, tick.latenessNanos());
-    boolean isOnReplayPath = context.getShardId().hasPartitions() || (metadataGroup != null && metadataGroup.isLeader());
-if (isOnReplayPath && (context.hasIndexNodes() || context.getCatalog().views().stream().anyMatch(view -> view.state() == ViewState.REPLAYING))) {
+    boolean isOnReplayPath =
+        context.getShardId().hasPartitions() || (metadataGroup != null && metadataGroup.isLeader());
+    if (isOnReplayPath
+        && (context.hasIndexNodes()
+            || context.getCatalog().views().stream()
+                .anyMatch(view -> view.state() == ViewState.REPLAYING))) {
       pacer.recordActivity();
     }
     node.sources().onTick(nowNanos);

@@ -126,7 +126,8 @@ public final class LiveGroups {
     groups.put(projection.getViewId(), group);
     reserveCostIfInactive(group);
     projection.setFailureListener(() -> failedProjections.add(projection));
-    updateGroup(group, nowNanos); onWorkAdded.run();
+    updateGroup(group, nowNanos);
+    onWorkAdded.run();
   }
 
   public void detachGroup(int groupId) {

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One event loop of a node, and the groups that it owns. With a {@code shardCount} of 0, one loop owns all groups.
- * Otherwise shards 1 to {@code shardCount} each own an equal range of the partitions' hashes, and
- * shard 0 owns the metadata group. See journal/shards.md.
+ * One event loop of a node, and the groups that it owns. With a {@code shardCount} of 0, one loop
+ * owns all groups. Otherwise shards 1 to {@code shardCount} each own an equal range of the
+ * partitions' hashes, and shard 0 owns the metadata group. See journal/shards.md.
  */
 public record ShardId(int index, int shardCount) {
   public static final int MAX_SHARD_COUNT = 64;
@@ -28,8 +28,7 @@ public record ShardId(int index, int shardCount) {
 
   public static ShardId readFrom(ByteReader reader) {
     ShardId shard = new ShardId(reader.readVarInt(), reader.readVarInt());
-    if ( shard.shardCount > MAX_SHARD_COUNT
-        || shard.index >= countLoops(shard.shardCount)) {
+    if (shard.shardCount > MAX_SHARD_COUNT || shard.index >= countLoops(shard.shardCount)) {
       throw new MalformedDataException(
           "a node of " + shard.shardCount + " shards has no shard " + shard.index);
     }

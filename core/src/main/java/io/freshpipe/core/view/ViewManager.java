@@ -48,8 +48,8 @@ public final class ViewManager {
   private final Map<Integer, LocalView> unattachedViews = new TreeMap<>();
   private List<LocalView> inactiveViews = List.of();
   private final Set<Integer> deferredViewIds = new TreeSet<>();
-// By partition. Freeing all rows of a version in one step would take tens of milliseconds.
-private final Map<Integer, List<ViewReplica>> droppedReplicas = new TreeMap<>();
+  // By partition. Freeing all rows of a version in one step would take tens of milliseconds.
+  private final Map<Integer, List<ViewReplica>> droppedReplicas = new TreeMap<>();
   // Sampled by housekeeping.
   private boolean isRecoveryRunning;
   private boolean isStarting = true;
@@ -108,7 +108,8 @@ private final Map<Integer, List<ViewReplica>> droppedReplicas = new TreeMap<>();
   }
 
   public void removePartition(int partition) {
-    releaseDroppedReplicas(partition); partitions.remove(partition);
+    releaseDroppedReplicas(partition);
+    partitions.remove(partition);
     for (LocalView view : views.values()) {
       Objects.requireNonNull(view.replicas().remove(partition)).release();
     }
@@ -122,11 +123,13 @@ private final Map<Integer, List<ViewReplica>> droppedReplicas = new TreeMap<>();
     List<Integer> removedIds =
         views.keySet().stream().filter(viewId -> !needsRows(catalog.findGroup(viewId))).toList();
     for (int viewId : removedIds) {
-      LocalView view = Objects.requireNonNull(views.remove(viewId)); view.job().setDetachmentListener(() -> {}); view.replicas().forEach(this::dropReplica);
+      LocalView view = Objects.requireNonNull(views.remove(viewId));
+      view.job().setDetachmentListener(() -> {});
+      view.replicas().forEach(this::dropReplica);
       unattachedViews.remove(viewId);
       host.getScheduler().setReplayThrottle(viewId, null);
     }
-    
+
     firstNewGroupId = Math.min(firstNewGroupId, catalog.nextViewId());
     for (FeatureGroup entry : catalog.groups()) {
       if (programs.getViewIds().contains(entry.definition().id())) {
@@ -246,8 +249,12 @@ private final Map<Integer, List<ViewReplica>> droppedReplicas = new TreeMap<>();
 
   /** Runs the passes that {@link #requestBuildPass} has deferred, each as one of {@code steps}. */
   public void onTick(Executor steps) {
-droppedReplicas.keySet().forEach(partition -> steps.execute(() -> releaseDroppedReplicas(partition)));
-if (deferredViewIds.isEmpty()) { return; }
+    droppedReplicas
+        .keySet()
+        .forEach(partition -> steps.execute(() -> releaseDroppedReplicas(partition)));
+    if (deferredViewIds.isEmpty()) {
+      return;
+    }
     List<Integer> viewIds = List.copyOf(deferredViewIds);
     deferredViewIds.clear();
     viewIds.stream()
@@ -257,7 +264,8 @@ if (deferredViewIds.isEmpty()) { return; }
   }
 
   /** Takes a partition's views off the live path, because its processor must skip entries. */
-  public void detachViews(int partition) { releaseDroppedReplicas(partition);
+  public void detachViews(int partition) {
+    releaseDroppedReplicas(partition);
     views.values().forEach(view -> getReplica(view, partition).leaveLivePath());
   }
 
@@ -447,16 +455,21 @@ if (deferredViewIds.isEmpty()) { return; }
   }
 
   private void dropReplica(int partition, ViewReplica replica) {
-droppedReplicas.computeIfAbsent(partition, _ -> new ArrayList<>()).add(replica);
-if (!replica.isAttached()) { replica.release(); }
-}
+    droppedReplicas.computeIfAbsent(partition, _ -> new ArrayList<>()).add(replica);
+    if (!replica.isAttached()) {
+      replica.release();
+    }
+  }
 
-private void releaseDroppedReplicas(int partition) {
-List<ViewReplica> replicas = droppedReplicas.remove(partition);
-if (replicas != null) { replicas.forEach(ViewReplica::release); deleteObsoleteBases(partition); }
-}
+  private void releaseDroppedReplicas(int partition) {
+    List<ViewReplica> replicas = droppedReplicas.remove(partition);
+    if (replicas != null) {
+      replicas.forEach(ViewReplica::release);
+      deleteObsoleteBases(partition);
+    }
+  }
 
-private void trackIfUnattached(LocalView view) {
+  private void trackIfUnattached(LocalView view) {
     if (!view.isAttached()) {
       unattachedViews.put(view.job().getViewId(), view);
     }

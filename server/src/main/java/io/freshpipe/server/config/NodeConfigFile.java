@@ -191,7 +191,7 @@ public final class NodeConfigFile {
         section.getSize("memory_limit", MIN_MEMORY_LIMIT_BYTES, getMachineMemoryBytes() / 2),
         section.getSize("disk_reserve", 0, DEFAULT_DISK_RESERVE_BYTES),
         section.hasKey("shards")
-            ? section.getInteger("shards", 1, ShardId.MAX_SHARD_COUNT)
+            ? section.getInteger("shards", 0, ShardId.MAX_SHARD_COUNT)
             : computeDefaultShardCount(
                 Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory()),
         section.getFlag("fault_injection"),
@@ -320,7 +320,7 @@ public final class NodeConfigFile {
    */
   static int computeDefaultShardCount(int cpuCount, long heapBytes) {
     return cpuCount < 4
-        ? 1
+        ? 0
         : Math.clamp(
             Math.min(Math.ceilDiv(3 * cpuCount, 4), heapBytes / HEAP_BYTES_PER_SHARD),
             1,

@@ -73,7 +73,8 @@ public final class ShardLoops {
    * that a request never waits for a shard that it does not need.
    */
   public NodeLoop createClientLoop() {
-    if (hasOnePartitionLoop()) { return loops.getLast();
+    if (hasOnePartitionLoop()) {
+      return loops.getLast();
     }
     NodeLoop loop = createLoop("connections");
     loop.startNode(() -> Long.MAX_VALUE);
@@ -83,14 +84,28 @@ public final class ShardLoops {
   /** Returns a handler that only {@code callerLoop} may call, and that replies on that loop. */
   public BiConsumer<Request, Consumer<Response>> createRequestHandler(
       Node node, EventLoop callerLoop) {
-    RequestDispatcher dispatcher = new RequestDispatcher(callerLoop, loops, request -> node.selectShard(request).getId().index(), index -> node.getShards().get(index)::onClientRequest);
-if (!callerLoop.equals(loops.getLast().getEventLoop())) { return dispatcher; }
-Shard ownShard = node.getShards().getLast();
-return (request, reply) -> {
-if (node.selectShard(request).equals(ownShard)) { ownShard.onClientRequest(request, reply); } else { dispatcher.accept(request, reply); }
-}; }
+    RequestDispatcher dispatcher =
+        new RequestDispatcher(
+            callerLoop,
+            loops,
+            request -> node.selectShard(request).getId().index(),
+            index -> node.getShards().get(index)::onClientRequest);
+    if (!callerLoop.equals(loops.getLast().getEventLoop())) {
+      return dispatcher;
+    }
+    Shard ownShard = node.getShards().getLast();
+    return (request, reply) -> {
+      if (node.selectShard(request).equals(ownShard)) {
+        ownShard.onClientRequest(request, reply);
+      } else {
+        dispatcher.accept(request, reply);
+      }
+    };
+  }
 
-private boolean hasOnePartitionLoop() { return loops.size() <= 2; }
+  private boolean hasOnePartitionLoop() {
+    return loops.size() <= 2;
+  }
 
   private NodeLoop createLoop(String threadName) {
     return new NodeLoop(
