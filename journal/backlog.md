@@ -15,6 +15,10 @@ The client marks the backlog, since a leader of a large cluster sees only a reco
 and names the least prefix that meets them. So the leader needs no minimum rate that would have to suit both a 5 s HTTP request and
 a full buffer with 110 s.
 
+The first version had a flaw: after an outage all traffic is backlog, and delay from another cause, such as steal time, could hold the limit
+below the live rate for good. Runs through the gateways under steal time had acknowledgments of 13 to 26 s, which we suspect was this.
+A leader now remembers its usual rate, and always allows 1.25 times that in all.
+
 Live lookups now have four threads instead of one, since they mostly wait for the disk.
 
 **Result.** Three nodes, their clients and a packet router shared three CPUs, with 450,000 events of backlog. Each figure is one run.

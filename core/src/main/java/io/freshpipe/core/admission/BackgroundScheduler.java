@@ -213,7 +213,7 @@ public final class BackgroundScheduler implements TaskExecutor {
   }
 
   /** Returns the age of the oldest unfinished task that a live request waits for, or 0. */
-  long computeLiveTaskAgeNanos(long nowNanos) {
+  public long computeLiveTaskAgeNanos(long nowNanos) {
     while (!liveTasks.isEmpty() && liveTasks.getFirst().hasEnded) {
       liveTasks.removeFirst();
     }

@@ -42,8 +42,12 @@ public final class BacklogScheduler {
     admitWrites(nowNanos);
   }
 
+  void countCurrentRecords(int recordCount) {
+    limit.countCurrentRecords(recordCount);
+  }
+
   public void onTick(long latenessNanos, long nowNanos) {
-    limit.updateRate(latenessNanos, scheduler, nowNanos);
+    limit.updateRate(latenessNanos, scheduler.computeLiveTaskAgeNanos(nowNanos), nowNanos);
     admitWrites(nowNanos);
   }
 

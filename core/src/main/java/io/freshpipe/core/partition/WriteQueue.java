@@ -136,6 +136,9 @@ final class WriteQueue {
   }
 
   private void stageWrite(PendingWrite write) {
+    if (write.request.minBacklogCount() == 0) {
+      host.getBacklogScheduler().countCurrentRecords(write.recordCount);
+    }
     if (write.request.isDecision()) {
       host.scheduleUrgentAppend(appendTask, log.getGroup().getHostPeerIds());
     } else if (stagedWrites.isEmpty()) {
