@@ -27,9 +27,9 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'freshpipe_source_watermark_age_seconds{instance="a",stream="s",source="east"}', values: 30x30}
-      - {series: 'freshpipe_source_watermark_age_seconds{instance="a",stream="s",source="west"}', values: 30x30}
-      - {series: 'freshpipe_source_watermark_age_seconds{instance="b",stream="s",source="west"}', values: 0.1x30}
+      - {series: 'freshpipe_source_over_budget{instance="a",stream="s",source="east"}', values: 1x30}
+      - {series: 'freshpipe_source_over_budget{instance="a",stream="s",source="west"}', values: 1x30}
+      - {series: 'freshpipe_source_over_budget{instance="b",stream="s",source="west"}', values: 0x30}
     alert_rule_test:
       - eval_time: 25m
         alertname: FreshpipeSourceBehind

@@ -32,7 +32,7 @@ groups:
           summary: "A replica on {{ $labels.instance }} is older than the 2 s budget."
 
       - alert: FreshpipeSourceBehind
-        expr: min by (job, stream, source) (freshpipe_source_watermark_age_seconds) > 2
+        expr: min by (job, stream, source) (freshpipe_source_over_budget) > 0
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -52,7 +52,7 @@ class DashboardDisplayIntegrationTest {
   void partitionsOfALaggingSourceAreOverBudget() {
     editResponses(
         "v1/sources",
-        "body.sources = [{stream: 'payments', source: 'east', age_ms: 8000, lagging_partitions: [], has_view: true}]");
+        "body.sources = [{stream: 'payments', source: 'east', age_ms: 1500, over_budget: true, lagging_partitions: [], has_view: true}]");
 
     waitForText("summary", "Partitions within budget\n0\n");
     assertThat(browser.findElements(By.cssSelector("#heat-map :not(.level-4, .level-5)")))

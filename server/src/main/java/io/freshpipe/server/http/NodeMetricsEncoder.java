@@ -282,12 +282,19 @@ final class NodeMetricsEncoder {
 
   private void addSources() {
     Map<Labels, Double> ages = new HashMap<>();
+    Map<Labels, Double> laggingSources = new HashMap<>();
     for (SourceWatermarks.Status source : sample.sources()) {
+      Labels labels = Labels.of("stream", source.stream(), "source", source.source());
       Long ageMillis = source.ageMillis();
       ages.put(
-          Labels.of("stream", source.stream(), "source", source.source()),
+          labels,
           ageMillis == null ? Double.POSITIVE_INFINITY : (double) ageMillis / MILLIS_PER_SECOND);
+      laggingSources.put(labels, source.isLagging() ? 1.0 : 0.0);
     }
+    addGauges(
+        "source_over_budget",
+        "1 if the source takes any partition's bound over the budget.",
+        laggingSources);
     addGauges(
         "source_watermark_age_seconds",
         "Each declared source's watermark age; +Inf before its first report.",

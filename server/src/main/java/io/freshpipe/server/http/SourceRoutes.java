@@ -145,6 +145,7 @@ final class SourceRoutes {
                         json.writeStringProperty("source", source.source());
                         json.writePOJOProperty("event_time", source.eventTime());
                         json.writePOJOProperty("age_ms", source.ageMillis());
+                        json.writeBooleanProperty("over_budget", source.isLagging());
                         json.writePOJOProperty("lagging_partitions", source.laggingPartitions());
                         json.writeBooleanProperty("has_view", hasView(node.getCatalog(), source));
                         json.writeEndObject();

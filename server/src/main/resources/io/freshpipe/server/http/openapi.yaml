@@ -209,6 +209,7 @@ paths:
                         source: {type: string}
                         event_time: {type: [integer, "null"], format: int64}
                         age_ms: {type: [integer, "null"], format: int64}
+                        over_budget: {type: boolean, description: Whether it takes any partition's bound over the budget.}
                         has_view: {type: boolean, description: Whether any view reads the stream.}
                         lagging_partitions: {type: array, items: {type: integer}, description: The partitions in which the source is over the budget. Empty if it is in all or none.}
         default: {$ref: "#/components/responses/Error"}

@@ -33,8 +33,10 @@ function showOutdated(reason) {
 /** Returns partition with the age of its oldest stale source, if that is greater than its own. */
 function applySourceAge(partition, sources) {
   return sources.reduce((result, source) => {
-    if (!isSourceStale(source, partition.id) || getSourceAge(source) <= getAge(result)) return result;
-    return { ...result, watermark_age_ms: source.age_ms, slowest_stage: null, staleSource: `${source.stream}/${source.source}`, blocked_reason: partition.blocked_reason ?? `source ${source.stream}/${source.source} is behind` };
+    // A bound counts more than the age of a barrier.
+    const ageMs = Math.max(getSourceAge(source), BUDGET_MS + 1);
+    if (!isSourceStale(source, partition.id) || ageMs <= getAge(result)) return result;
+    return { ...result, watermark_age_ms: ageMs, slowest_stage: null, staleSource: `${source.stream}/${source.source}`, blocked_reason: partition.blocked_reason ?? `source ${source.stream}/${source.source} is behind` };
   }, partition);
 }
 

@@ -1,5 +1,5 @@
 import { createBadge, createBar, createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
-import { BUDGET_MS, formatBytes, formatCount, formatDuration, selectTone } from "./format.js";
+import { formatBytes, formatCount, formatDuration, selectTone } from "./format.js";
 
 const STATE_TONES = { READY: "good", UP: "good", REPLAYING: "worst", PAUSED: "caution", DRAINING: "caution", FAILED: "bad", DOWN: "bad", UNKNOWN: "bad", STARTING: "caution" };
 const createState = (state) => createBadge(state, STATE_TONES[state] ?? "");
@@ -50,15 +50,15 @@ export function renderNodes(nodes) {
 export const getSourceAge = (source) => source.age_ms ?? Infinity;
 
 export const isSourceStale = (source, partitionId) =>
-  source.lagging_partitions.length ? source.lagging_partitions.includes(partitionId) : getSourceAge(source) > BUDGET_MS;
+  source.lagging_partitions.length ? source.lagging_partitions.includes(partitionId) : source.over_budget;
 
 export function renderSources(sources) {
   getElement("source-section").hidden = getElement("source-legend").hidden = sources.length === 0;
   const rows = sources.map((source) => [
     source.stream,
     source.source,
-    createBadge(source.age_ms == null ? "no report" : formatDuration(source.age_ms), selectTone(getSourceAge(source))),
-    source.lagging_partitions.length ? source.lagging_partitions.join(", ") : getSourceAge(source) > BUDGET_MS ? "all" : "none",
+    createBadge(source.age_ms == null ? "no report" : formatDuration(source.age_ms), source.over_budget ? "bad" : selectTone(getSourceAge(source))),
+    source.lagging_partitions.length ? source.lagging_partitions.join(", ") : source.over_budget ? "all" : "none",
   ]);
   updateChildren(getElement("sources"), createTable(["Stream", "Source", "Watermark age", "Stale partitions"], rows));
 }
