@@ -1,0 +1,46 @@
+# The CPU of clients and gateways
+
+## The Java client
+
+At the nominal load of three nodes, the clients took 0.97 core, and half of that was `epoll_wait` and `write`. Each write woke the event
+loop, although its frame could not leave before the linger had passed. Each node had its own linger timer, and each decision left a hedge timer
+that fired for nothing.
+
+- Live writes now wait in a queue that the loop drains once for each round of frames, and all nodes' frames share the round.
+- The poll timer is postponed when its work is gone.
+- Timers are appended to sorted lists. The tree had been the largest cost at factor 5, with 9%.
+- A batch has no hash sets, and fingerprints are computed once for each catalog.
+
+Three alternated runs, with `kestrel.yaml` and no replay. The changes were measured only together.
+
+| cores | before | after |
+| --- | --- | --- |
+| generator, factor 1 | 1.52-1.56 | 1.21-1.29 |
+| generator, factor 5 | 3.39-3.60 | 2.95-3.11 |
+| its client threads, factor 5 | 1.62-1.68 | 1.28-1.38 |
+
+The queue nearly added a wrong answer. A gateway that is paused for a minute almost always holds writes in it, and their timeouts would have
+started after the pause. A timeout now starts at the call.
+
+Of the client threads at factor 5, 40% is still system calls and wake-ups, now mostly for decisions. Holding reads as well would add latency, and gain nothing
+for a real client, which sends each of 100 nodes about 20 reads a second.
+
+The guess that ZGC's small pages slow the generator was wrong. Shenandoah with huge pages took 2.79-2.86 cores at factor 5, and its requests were later
+at p99.9 (6-9 ms against 4-5). The checker was a fifth of the generator, and half of that combined buckets for each answer. Its oracle now keeps each window's total.
+
+## Gateways
+
+A node's client now calls its own node without a socket, and HTTP has an event loop and a client for every four cores, as far as the heap allows.
+
+| nodes' CPU against the Java client, factor 1 with replays | before | after |
+| --- | --- | --- |
+| writes from the Kafka port | 1.15-1.17x | 1.12-1.17x |
+| all traffic over HTTP | 1.53-1.61x | 1.52-1.67x |
+
+These runs lost 2 to 6 cores to steal time, and two of the three HTTP runs of each commit were overloaded.
+
+**The socket was not HTTP's cost, and the target of 1.3x is missed.** The gateway's thread takes 0.45 core before and after. The workload sends a node about
+2,300 requests a second, three quarters of them writes of under two events. A third of the thread is system calls and wake-ups, and no method of the rest has 3%.
+At 37-66 µs to wake up, read and reply, the floor is 0.09-0.15 core, before JSON and the quorum of `latest` reads.
+
+Not built: moving producers' connections to a loop that polls once for each round of writes. Its estimated gain is 0.1 core.
