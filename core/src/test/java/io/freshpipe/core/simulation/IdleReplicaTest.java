@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -47,7 +48,10 @@ class IdleReplicaTest {
     nodes.cutLinks(List.of(1), List.of(2, 3));
     nodes.timeline.runFor(30 * MILLISECOND);
     nodes.restoreLinks();
-    nodes.timeline.runFor(SECOND);
+    for (int millis = 0; millis < 200; millis++) {
+      nodes.timeline.runFor(MILLISECOND);
+      assertThat(streamGroups(1).map(RaftGroup::getLeaderId)).doesNotContain(NodeAddress.NO_NODE);
+    }
 
     assertThat(streamGroups(1).map(RaftGroup::getTerm)).containsExactlyElementsOf(terms);
   }
