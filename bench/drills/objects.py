@@ -109,7 +109,7 @@ def run_outage(cluster: LocalCluster, load: Load, server: "subprocess.Popen[byte
 
 def check_restore(drill: Drill, config_file: Path, backup_id: str, producer: MarkProducer, required_time: float) -> None:
     """Restores onto four new nodes, which must have every mark that was acknowledged before required_time."""
-    copy_drill = replace(drill, directory=drill.directory / backup_id, base_port=drill.base_port + 40)
+    copy_drill = replace(drill, directory=drill.directory / backup_id)
     start = time.monotonic()
     with run_cluster(copy_drill, "--nodes", 4, "--node-config", config_file, "--backup", backup_id) as cluster:
         drill.record_figure(f"{backup_id} ready_s", time.monotonic() - start)

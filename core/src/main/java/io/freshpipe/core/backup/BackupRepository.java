@@ -10,6 +10,7 @@ import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -89,17 +90,22 @@ public final class BackupRepository {
 
   /** Finds what {@code id} restores. It changes nothing in the store. */
   public RestorePoint readRestorePoint(String id) throws IOException {
-    StoredLogReader reader = new StoredLogReader(store, runner);
+
     for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.BACKUPS)) {
       if (ObjectKey.formatId(key.owner()).equals(id)) {
         BackupRecord backup = BackupRecord.OBJECTS.readValue(store, key);
-        List<StoredLog> logs = reader.readBackupLogs(key.owner(), backup.lastOffsets().size());
+        List<StoredLog> logs =
+            new StoredLogReader(store, runner)
+                .readBackupLogs(key.owner(), backup.lastOffsets().size());
         BackupWriter.requireOffsets(logs, backup.lastOffsets());
         return new RestorePoint(store, backup.metadata(), backup.topics(), logs, key.number());
       }
     }
-    UploadHistory history = id.equals(UploadHistory.LATEST) ? findLatestHistory() : findHistory(id);
-    List<StoredLog> logs = reader.readCurrentLogs(history.metadata());
+    return readLatestPoint(id.equals(UploadHistory.LATEST) ? findLatestHistory() : findHistory(id));
+  }
+
+  private RestorePoint readLatestPoint(UploadHistory history) throws IOException {
+    List<StoredLog> logs = new StoredLogReader(store, runner).readCurrentLogs(history.metadata());
     long completeTime = Collections.min(runner.runRequests(logs, this::readCompleteTime));
     return new RestorePoint(
         store,
@@ -118,17 +124,31 @@ public final class BackupRepository {
 
   private UploadHistory findLatestHistory() throws IOException {
     List<UploadHistory> histories = UploadHistory.listHistories(store);
-    List<UploadHistory> candidates =
-        histories.stream()
-            .filter(
-                history -> histories.stream().noneMatch(other -> other.replacesHistory(history)))
-            .toList();
+    List<UploadHistory> candidates = new ArrayList<>();
+    for (UploadHistory history : histories) {
+      if (!isContinued(history, histories)) {
+        candidates.add(history);
+      }
+    }
     if (candidates.size() != 1) {
       throw createIdError(
           "'latest' needs exactly one cluster in the object store, but it has "
               + candidates.size());
     }
     return candidates.getFirst();
+  }
+
+  /** Returns whether another cluster was restored from all that {@code history} has uploaded. */
+  private boolean isContinued(UploadHistory history, List<UploadHistory> histories)
+      throws IOException {
+    List<HistoryId> firstIds =
+        histories.stream()
+            .map(other -> other.metadata().history().ids().getFirst())
+            .filter(id -> id.metadataVersion() == history.metadata().version() + 1)
+            .toList();
+    return !firstIds.isEmpty()
+        && firstIds.contains(
+            readLatestPoint(history).createMetadata(history.metadata()).history().getCurrentId());
   }
 
   private UploadHistory findHistory(String id) throws IOException {

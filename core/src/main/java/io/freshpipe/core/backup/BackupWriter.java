@@ -85,28 +85,32 @@ public final class BackupWriter {
    * afterwards.
    */
   private ObjectKey pinManifest(ObjectKey key) throws IOException {
-    ObjectStore.MissingObjectException failure = null;
+    ObjectManifest manifest = null;
     try {
-      ObjectManifest.readObject(store, key)
-          .writeObject(
-              store,
-              new ObjectKey(
-                  ObjectKey.Kind.PINS,
-                  key.partition(),
-                  start.id(),
-                  key.term(),
-                  key.sequence(),
-                  key.lastOffset()));
-    } catch (ObjectStore.MissingObjectException e) {
-      failure = e;
+      manifest = ObjectManifest.readObject(store, key);
+      manifest.writeObject(
+          store,
+          new ObjectKey(
+              ObjectKey.Kind.PINS,
+              key.partition(),
+              start.id(),
+              key.term(),
+              key.sequence(),
+              key.lastOffset()));
+    } catch (ObjectStore.MissingObjectException _) {
+      // A newer manifest may have replaced it.
     }
     ObjectKey newest =
         ObjectKey.findNewest(
             ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS, key.partition()),
             start.metadata().history());
-    if (newest == null || (newest.equals(key) && failure != null)) {
-      throw new IOException("the object store has lost " + key.format(), failure);
+    if (newest != null && !newest.equals(key)) {
+      return pinManifest(newest);
     }
-    return newest.equals(key) ? key : pinManifest(newest);
+    if (newest == null || manifest == null) {
+      throw new ObjectStore.MissingObjectException(key.format());
+    }
+    manifest.requireObjects(store, key.partition());
+    return key;
   }
 }

@@ -7,9 +7,7 @@ import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.OfflineHistory;
 import io.freshpipe.core.objects.LogTail;
-import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
-import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.partition.SnapshotStateCodec;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.runtime.FileStore;
@@ -58,13 +56,7 @@ public record RestorePoint(
     }
     StoredLog log = logs.get(groupId);
     ObjectManifest manifest = ObjectManifest.readObject(store, log.manifestKey());
-    List<StoredObject> lost =
-        manifest.findLostObjects(
-            groupId, ObjectKey.listSizes(store, ObjectKey.Kind.SEGMENTS, groupId));
-    if (!lost.isEmpty()) {
-      throw new IOException(
-          "object " + lost.getFirst().formatKey(groupId) + " is missing or truncated");
-    }
+    manifest.requireObjects(store, groupId);
     return SnapshotStateCodec.encodeState(
         new IndexedWatermark(0, sealChunks(files, log, manifest)), LogStart.NONE, manifest);
   }

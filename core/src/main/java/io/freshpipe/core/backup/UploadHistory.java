@@ -94,13 +94,6 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
     return positionKeys.isEmpty() ? 0 : positionKeys.getLast().number();
   }
 
-  /** Returns whether this history began with a restore, after {@code other} had stopped. */
-  boolean replacesHistory(UploadHistory other) {
-    return metadata.history().firstValidVersion() > 0
-        && !positionKeys.isEmpty()
-        && positionKeys.getFirst().number() > other.getLastTime();
-  }
-
   /** Returns each topic's newest positions from before {@code completeTime}, or else its start. */
   List<TopicState> readTopics(ObjectStore store, long completeTime) throws IOException {
     if (positionKeys.isEmpty()) {

@@ -145,7 +145,11 @@ final class SegmentMaintenance {
           segments.addSegment(segment);
         },
         cause -> {
-          LOGGER.warn("Cannot rewrite {}: {}", segments.getDirectory().getPath(), cause.toString());
+          // TailUploader and DamagedObjects report the faults of the store.
+          if (inputs.stream().noneMatch(range -> range.getSegment().isStub())) {
+            LOGGER.warn(
+                "Cannot rewrite {}: {}", segments.getDirectory().getPath(), cause.toString());
+          }
           rewriting = false;
           nextPlanningNanos = getNanos() + RETRY_DELAY_NANOS;
           // While the store fails, local segments get their turn.

@@ -4,9 +4,12 @@ import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ public final class SegmentUploads {
   private final SegmentSet segments;
   private final TaskGroup tasks;
   private final HistoryResources resources;
+  private final Set<StoredObject> unequalObjects = new HashSet<>();
   private long searchEndOffset = Long.MAX_VALUE;
   private Coverage searchedCoverage = Coverage.EMPTY;
 
@@ -48,7 +52,8 @@ public final class SegmentUploads {
                 new UploadTask(
                     segments.getDirectory(),
                     segment,
-                    createKey.apply(segment.getName().lastOffset())),
+                    createKey.apply(segment.getName().lastOffset()),
+                    null),
                 object -> {
                   segment.setUploadDue(false);
                   onVerified.accept(object);
@@ -57,6 +62,9 @@ public final class SegmentUploads {
     Segment segment = findNextSegment(manifest);
     if (segment != null) {
       upload.accept(segment);
+      return true;
+    }
+    if (tryRestoreObject(manifest, onVerified, onFailure)) {
       return true;
     }
     List<SegmentRange> inputs = findRepairInputs(manifest);
@@ -76,6 +84,41 @@ public final class SegmentUploads {
           onFailure);
     }
     return !inputs.isEmpty();
+  }
+
+  /**
+   * Uploads a damaged object under its own key, which backups name too, if a local file equals it.
+   */
+  private boolean tryRestoreObject(
+      ObjectManifest manifest, Consumer<StoredObject> onVerified, Consumer<Exception> onFailure) {
+    SegmentDirectory directory = segments.getDirectory();
+    for (StoredObject object : directory.getDamagedObjects().listObjects(manifest)) {
+      OffsetRange offsets = new OffsetRange(object.firstOffset() - 1, object.lastOffset());
+      for (SegmentRange range : segments.getCoverage().findRanges(offsets)) {
+        Segment segment = range.getSegment();
+        if (!segment.isStub()
+            && segment.getName().getOffsets().equals(offsets)
+            && !unequalObjects.contains(object)) {
+          tasks.submitTask(
+              resources.getUploadExecutor(),
+              WorkClass.STORE_TRANSFER,
+              new UploadTask(
+                  directory, segment, object.createKey(directory.getPartition()), object),
+              restored -> {
+                directory.getDamagedObjects().recordVerified(object);
+                onVerified.accept(restored);
+              },
+              cause -> {
+                if (cause instanceof MalformedDataException) {
+                  unequalObjects.add(object);
+                }
+                onFailure.accept(cause);
+              });
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private @Nullable Segment findNextSegment(ObjectManifest manifest) {

@@ -14,11 +14,17 @@ final class UploadTask implements SlicedTask<StoredObject> {
   private final SegmentDirectory directory;
   private final Segment segment;
   private final ObjectKey key;
+  private final @Nullable StoredObject original;
   private @Nullable FileVerifier source;
   private FileStore.@Nullable Writer destination;
   private @Nullable FileVerifier copy;
 
-  UploadTask(SegmentDirectory directory, Segment segment, ObjectKey key) {
+  /**
+   * {@code original} is the damaged object of {@code key}, which only the same bytes may replace.
+   */
+  UploadTask(
+      SegmentDirectory directory, Segment segment, ObjectKey key, @Nullable StoredObject original) {
+    this.original = original;
     this.directory = directory;
     this.segment = segment;
     this.key = key;
@@ -34,6 +40,9 @@ final class UploadTask implements SlicedTask<StoredObject> {
       destination.write(source.getChunk(), 0, readSource(source::readChunk));
     } else if (copy == null) {
       readSource(source::verifyFile);
+      if (original != null) {
+        source.requireChecksum(original.checksum());
+      }
       destination.publish();
       copy =
           new FileVerifier(new ObjectReader(directory, describeObject(source)), segment.getName());

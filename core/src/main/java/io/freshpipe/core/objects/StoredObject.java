@@ -45,7 +45,10 @@ public record StoredObject(
   }
 
   public String formatKey(int partition) {
-    return new ObjectKey(ObjectKey.Kind.SEGMENTS, partition, historyId, term, sequence, lastOffset)
-        .format();
+    return createKey(partition).format();
+  }
+
+  public ObjectKey createKey(int partition) {
+    return new ObjectKey(ObjectKey.Kind.SEGMENTS, partition, historyId, term, sequence, lastOffset);
   }
 }

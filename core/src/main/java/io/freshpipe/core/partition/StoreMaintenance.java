@@ -148,7 +148,8 @@ final class StoreMaintenance {
   private void commitObject(StoredObject object) {
     isBusy = false;
     // The leader of a term in between may have deleted it.
-    if (object.term() == group.getTerm()) {
+    if (object.term() == group.getTerm()
+        && !log.getManifests().getManifest(group.getLastIndex()).containsObject(object)) {
       log.getManifests().proposeObject(object);
     }
   }

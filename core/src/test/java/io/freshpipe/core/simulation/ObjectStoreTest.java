@@ -157,12 +157,14 @@ class ObjectStoreTest {
     startCluster(true);
     fixture.writeEvents(60);
     fixture.runSeconds(3);
+    List<String> keys = fixture.store.listSegmentKeys();
     fixture.store.objects.files.deletePath("");
     fixture.runSeconds(10);
 
     RestorePoint point =
         new SlowStore(fixture.store, () -> {}).openRepository().readRestorePoint("latest");
     assertThat(point.logs()).extracting(StoredLog::getLastOffset).containsOnly(60L);
+    assertThat(fixture.store.listSegmentKeys()).as("the keys that backups name").containsAll(keys);
     assertThat(fixture.store.hasOnlyCommittedSegments()).isTrue();
   }
 

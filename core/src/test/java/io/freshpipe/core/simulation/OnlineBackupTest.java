@@ -120,13 +120,12 @@ class OnlineBackupTest {
     assertThat(restoredCount).isBetween(80L, 100L);
     copy.writeEvents(5);
     copy.runSeconds(2);
-    storePositions(original, 1, 1000);
-    storePositions(copy, 1, 2000);
+
     assertThat(repository.readRestorePoint("latest").logs().getFirst().getLastOffset())
         .isEqualTo(restoredCount + 5);
 
     // The copy was only a rehearsal.
-    storePositions(original, 1, 3000);
+    original.writeEvents(30);
     assertThatThrownBy(() -> repository.readRestorePoint("latest"))
         .hasMessageContainingAll(formatLatestId(original), formatLatestId(copy));
   }
@@ -145,12 +144,23 @@ class OnlineBackupTest {
   }
 
   @Test
-  void restoreNamesAMissingObject() {
+  void latestIsAmbiguousAfterRestoreOfOlderBackup() throws IOException {
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    original.writeEvents(30);
+    restoreCluster(id, 3);
+
+    assertThatThrownBy(() -> repository.readRestorePoint("latest"))
+        .hasMessageContaining(formatLatestId(original));
+  }
+
+  @Test
+  void missingObjectFailsBackupsAndRestores() {
     original.writeEvents(60);
     String id = store.tryBackup(original.test.cluster, List.of(), 8);
     String key = original.store.listSegmentKeys().getFirst();
     original.store.objects.deleteObject(key);
 
+    assertThat(store.tryBackup(original.test.cluster, List.of(), 1)).isNull();
     assertThatThrownBy(() -> restoreCluster(id, 3)).hasMessageContaining(key);
   }
 
