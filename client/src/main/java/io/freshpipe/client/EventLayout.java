@@ -62,6 +62,12 @@ final class EventLayout {
             || current.rejectsUnknownFields() != schema.rejectsUnknownFields());
   }
 
+  /** Returns whether {@code catalog} has a new field for the event's id or time. */
+  boolean lacksIdentityField(Catalog catalog) {
+    StreamSchema current = catalog.findStream(schema.id());
+    return current != null && current.hasIdentityFieldFrom(schema.fields().size());
+  }
+
   /** Returns whether {@code catalog} gives a property of {@code input} another type. */
   boolean hasChangedType(EncodedEvent.Input input, Catalog catalog) {
     StreamSchema current = catalog.findStream(schema.name());
@@ -103,7 +109,7 @@ final class EventLayout {
       }
     }
     Object id = properties.putIfAbsent(schema.eventIdField(), eventId);
-    Object time = properties.putIfAbsent(schema.eventTimeField(), Instant.ofEpochMilli(eventTime));
+    Object time = properties.putIfAbsent(schema.eventTimeField(), Instant.ofEpochMilli(eventTime).toString());
     return (id == null || id.toString().equals(eventId))
             && (time == null || isSameTime(time, eventTime))
         ? new EncodedEvent.Input(schema.name(), properties, importStartMillis)

@@ -10,7 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "pipeline",
     description = "Shows the definitions of streams and views.",
-    subcommands = PipelineCommand.Show.class)
+    footer = {"%nExample:", "  freshpipe pipeline show"}, subcommands = PipelineCommand.Show.class)
 public final class PipelineCommand {
   private PipelineCommand() {}
 
@@ -20,7 +20,7 @@ public final class PipelineCommand {
           "Prints all streams and active versions, or one version, as a file that apply accepts.",
       footer = {
         "%nExamples:",
-        "  freshpipe pipeline show > pipeline.yaml",
+        "  freshpipe pipeline show",
         "  freshpipe pipeline show card_activity 2"
       })
   @SuppressWarnings("NullAway.Init") // picocli sets the fields.

@@ -41,10 +41,11 @@ public final class TimeParser {
     this.readsZoneIds = options.timeFormat != null && options.timeFormat.contains("VV");
   }
 
-  /** Returns a parser of ISO 8601 times. {@code zone} is the value of {@code --time-zone}. */
-  public static TimeParser forZone(@Nullable ZoneId zone) {
+  /** Takes the values of {@code --time-zone} and {@code --time-format}. */
+  public static TimeParser create(@Nullable ZoneId zone, @Nullable String format) {
     InputOptions options = new InputOptions();
     options.timeZone = zone;
+    options.timeFormat = format;
     return new TimeParser(options);
   }
 

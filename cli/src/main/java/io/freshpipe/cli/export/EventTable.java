@@ -1,5 +1,6 @@
 package io.freshpipe.cli.export;
 
+import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -46,7 +47,7 @@ final class EventTable {
   }
 
   /**
-   * Returns the columns of the id, the time and the fields. A field replaces either one's column.
+   * Returns the columns of the id, the time and the fields. A field may be either one.
    */
   List<OutputFile.Column> listColumns(String idName, String timeName) {
     Map<String, OutputFile.Column> columns = new LinkedHashMap<>();
@@ -54,10 +55,16 @@ final class EventTable {
     columns.put(timeName, new OutputFile.Column(timeName, "events.time", "BIGINT"));
     for (int index = 0; index < stream.fields().size(); index++) {
       StreamSchema.Field field = stream.fields().get(index);
-      columns.put(
-          field.name(),
-          new OutputFile.Column(
-              field.name(), "events.field_" + index, WorkDatabase.getSqlType(field.type())));
+      String expression = "events.field_" + index;
+      OutputFile.Column identity = columns.get(field.name());
+      String type = WorkDatabase.getSqlType(field.type());
+      if (identity == null) {
+        columns.put(field.name(), new OutputFile.Column(field.name(), expression, type));
+      } else if (field.type() == FieldType.STRING) {
+        // Earlier events lack the field.
+        String text = "coalesce(%s, %s::VARCHAR)".formatted(expression, identity.expression());
+        columns.put(field.name(), new OutputFile.Column(field.name(), text, type));
+      }
     }
     return List.copyOf(columns.values());
   }

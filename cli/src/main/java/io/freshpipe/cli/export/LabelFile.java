@@ -1,5 +1,7 @@
 package io.freshpipe.cli.export;
 
+import io.freshpipe.client.InputProperty;
+import org.jspecify.annotations.Nullable;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.client.InputMapping;
 import java.nio.file.Path;
@@ -44,16 +46,22 @@ final class LabelFile {
     } catch (SQLException e) {
       throw new CommandException("cannot read " + path + ": " + e.getMessage(), e);
     }
+    // Spreadsheets save trailing rows of empty cells.
+    database.executeSql("CREATE OR REPLACE TABLE labels AS FROM labels WHERE concat(UNPACK(COLUMNS(*)::VARCHAR)) <> ''");
+    if (format == OutputFile.Format.CSV) {
+      checkQuotes();
+    }
   }
 
-  /** Returns the columns that are no property of the stream. */
+  /** Returns the columns that do not identify the event. One that is named like a field gets a prefix. */
   List<OutputFile.Column> listOtherColumns() throws SQLException {
     List<OutputFile.Column> columns = new ArrayList<>();
     for (Map.Entry<String, String> column : describeColumns("labels").entrySet()) {
-      if (!mapping.isKnownName(column.getKey())) {
-        String expression = "labels." + WorkDatabase.quoteName(column.getKey());
-        String type = format == OutputFile.Format.CSV ? inferType(expression) : column.getValue();
-        columns.add(new OutputFile.Column(column.getKey(), expression + "::" + type, type));
+      String name = column.getKey();
+      if (!isIdentityColumn(name)) {
+        String expression = "labels." + WorkDatabase.quoteName(name);
+        String type = format == OutputFile.Format.CSV || column.getValue().equals("JSON") ? inferType(expression) : column.getValue();
+        columns.add(new OutputFile.Column(mapping.isKnownName(name) ? "label_" + name : name, expression + "::" + type, type));
       }
     }
     return columns;
@@ -70,7 +78,24 @@ final class LabelFile {
     return types;
   }
 
-  /** Keeps strings as text, which DuckDB would read as times or UUIDs. */
+  private boolean isIdentityColumn(String name) {
+    if (!mapping.isKnownName(name)) {
+      return false;
+    }
+    @Nullable Object[] values = mapping.matchNames(Map.of(name, name)).values();
+    return mapping.getProperties().stream().anyMatch(property -> values[property.index()] != null && property.role() != InputProperty.Role.VALUE);
+  }
+
+  /** Two stray quotes would make the rows between them one cell. */
+  private void checkQuotes() throws SQLException {
+    List<String> rowNumbers =
+        database.queryStrings("SELECT min(rowid) + 1 FROM (UNPIVOT (SELECT rowid, * FROM labels) ON COLUMNS(* EXCLUDE rowid)) WHERE regexp_matches(value, '\\n(.*[,;|\\t]){2}')");
+    if (!rowNumbers.isEmpty()) {
+      throw new CommandException("%s, row %s: a quoted cell seems to hold further rows; remove a stray quote, or use .parquet or .jsonl".formatted(path, rowNumbers.getFirst()));
+    }
+  }
+
+  /** Keeps strings as text, which DuckDB would read as times or UUIDs, and long numbers as JSON. */
   private String createJsonSource(String arguments) throws SQLException {
     StringJoiner columns = new StringJoiner(", ");
     describeColumns("read_json(" + arguments + ", sample_size = -1)")
@@ -80,7 +105,7 @@ final class LabelFile {
               columns.add(
                   WorkDatabase.quoteText(name)
                       + ": "
-                      + WorkDatabase.quoteText(isText ? "VARCHAR" : type));
+                      + WorkDatabase.quoteText(isText ? "VARCHAR" : type.replaceAll("^(DOUBLE|HUGEINT)$", "JSON")));
             });
     return "read_json(" + arguments + ", columns = {" + columns + "})";
   }
@@ -91,7 +116,8 @@ final class LabelFile {
         .queryStrings(
             """
             SELECT CASE WHEN bool_and(regexp_full_match(%1$s, '0|-?[1-9]\\d{0,17}')) THEN 'BIGINT'
-              WHEN bool_and(regexp_full_match(%1$s, '-?(0|[1-9]\\d{0,14})(\\.\\d+)?(e[-+]\\d\\d)?')) THEN 'DOUBLE'
+              WHEN bool_and(regexp_full_match(%1$s, '-?(0|[1-9]\\d{0,14})(\\.\\d+)?(e[-+]\\d+)?'))
+                AND count(DISTINCT %1$s) = count(DISTINCT TRY_CAST(%1$s AS DOUBLE)) THEN 'DOUBLE'
               WHEN bool_and(lower(%1$s) IN ('true', 'false')) THEN 'BOOLEAN' ELSE 'VARCHAR' END FROM labels
             """
                 .formatted(expression))

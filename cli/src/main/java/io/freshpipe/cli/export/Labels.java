@@ -41,12 +41,12 @@ final class Labels {
   private final TimeParser timeParser;
 
   /** Reads the file, unless an earlier run of the job has. */
-  Labels(ScanJob job, EventTable events, StreamSchema stream, Path path, @Nullable ZoneId timeZone)
+  Labels(ScanJob job, EventTable events, StreamSchema stream, Path path, TimeParser timeParser)
       throws SQLException {
     this.job = job;
     this.events = events;
     this.path = path;
-    timeParser = TimeParser.forZone(timeZone);
+    this.timeParser = timeParser;
     database = job.getDatabase();
     mapping = new InputMapping(stream);
     file = new LabelFile(database, mapping, path);

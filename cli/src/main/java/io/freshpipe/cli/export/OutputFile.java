@@ -104,13 +104,13 @@ final class OutputFile {
     if (format == Format.PARQUET) {
       return expression;
     }
-    if (column.sqlType().equals("DOUBLE[]")) {
+    if (column.sqlType().matches("(DOUBLE|FLOAT)\\[]")) {
       return "to_json(list_transform(%s, lambda x: %s))".formatted(expression, convertDouble("x"));
     }
     if (column.sqlType().endsWith("[]")) {
       return "to_json(" + expression + ")";
     }
-    return format == Format.JSON && column.sqlType().equals("DOUBLE")
+    return format == Format.JSON && column.sqlType().matches("DOUBLE|FLOAT")
         ? convertDouble(expression)
         : expression;
   }

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.export;
 
+import io.freshpipe.cli.backfill.TimeParser;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
@@ -98,6 +99,9 @@ public final class TrainingSetCommand implements Callable<Integer> {
       description = "The zone of the times in --events that have none.")
   private @Nullable ZoneId timeZone;
 
+  @Option(names = "--time-format", paramLabel = "PATTERN", description = "The java.time pattern of the times in --events that are not ISO 8601.")
+  private @Nullable String timeFormat;
+
   private final ObjectNode summary = JsonMapper.shared().createObjectNode();
   private long rowCount;
   private long missingCount;
@@ -130,7 +134,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
           "training-set "
               + List.of(
                   exportOptions.describeEvents(stream), views, labelVersion, sampleFraction, order)
-              + timeZone;
+              + timeZone + timeFormat;
       try (ScanJob job = new ScanJob(client, output, description, progress)) {
         writeRows(job, stream, views, output, progress);
         job.markComplete();
@@ -181,7 +185,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
       ProgressLine progress)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     EventTable events = new EventTable(job, stream);
-    Labels labels = labelFile == null ? null : new Labels(job, events, stream, labelFile, timeZone);
+    Labels labels = labelFile == null ? null : new Labels(job, events, stream, labelFile, TimeParser.create(timeZone, timeFormat));
     List<ContextTable> contexts = createContextTables(stream, views);
     List<OutputFile.Column> columns = new ArrayList<>(events.listColumns("event_id", "event_time"));
     columns.addAll(labels == null ? List.of() : labels.listOtherColumns());

@@ -102,7 +102,7 @@ final class WriteOperation {
         metadataVersion = table.metadataVersion();
         if (!event.matchesCatalog(table.catalog())) {
           failOutdatedRecord(table.catalog());
-        } else if (event.isProvisional()) {
+        } else {
           encodeAgain();
         }
       }
@@ -122,9 +122,12 @@ final class WriteOperation {
       }
     }
 
-    /** Encodes a provisional event with the fields that its stream has gained. */
+    /** Encodes the event with the fields that its stream has gained. */
     private void encodeAgain() {
       EncodedEvent newEvent = encoder.encodeAgain(events.get(eventIndex));
+      if (newEvent.equals(event)) {
+        return;
+      }
       for (EncodedEvent.KeyRecord newRecord : newEvent.getRecords()) {
         if (newEvent.getRecords().size() == event.getRecords().size()
             && newRecord.entity().equals(record.entity())

@@ -74,6 +74,17 @@ public record StreamSchema(
     return 0;
   }
 
+  /** Returns whether a field from {@code startIndex} on holds the event's id or time. */
+  public boolean hasIdentityFieldFrom(int startIndex) {
+    for (int index = startIndex; index < fields.size(); index++) {
+      String field = fields.get(index).name();
+      if (field.equals(eventIdField) || field.equals(eventTimeField)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public StreamTopic getTopic() {
     return Objects.requireNonNullElse(topic, StreamTopic.NONE);
   }
