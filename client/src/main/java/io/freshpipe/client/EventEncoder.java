@@ -78,7 +78,10 @@ public final class EventEncoder {
     EventLayout layout = event.getLayout();
     if (layout != null) {
       Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
-      if (layout.matchesCatalog(catalog) && !(input == null ? layout.lacksIdentityField(catalog) : layout.hasChangedNames(catalog))) {
+      if (layout.matchesCatalog(catalog)
+          && !(input == null
+              ? layout.lacksIdentityField(catalog)
+              : layout.hasChangedNames(catalog))) {
         return event;
       }
       if (input == null) {

@@ -109,7 +109,8 @@ final class EventLayout {
       }
     }
     Object id = properties.putIfAbsent(schema.eventIdField(), eventId);
-    Object time = properties.putIfAbsent(schema.eventTimeField(), Instant.ofEpochMilli(eventTime).toString());
+    Object time =
+        properties.putIfAbsent(schema.eventTimeField(), Instant.ofEpochMilli(eventTime).toString());
     return (id == null || id.toString().equals(eventId))
             && (time == null || isSameTime(time, eventTime))
         ? new EncodedEvent.Input(schema.name(), properties, importStartMillis)

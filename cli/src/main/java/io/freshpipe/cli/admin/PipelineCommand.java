@@ -10,7 +10,8 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "pipeline",
     description = "Shows the definitions of streams and views.",
-    footer = {"%nExample:", "  freshpipe pipeline show"}, subcommands = PipelineCommand.Show.class)
+    footer = {"%nExample:", "  freshpipe pipeline show"},
+    subcommands = PipelineCommand.Show.class)
 public final class PipelineCommand {
   private PipelineCommand() {}
 

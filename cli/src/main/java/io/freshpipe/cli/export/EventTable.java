@@ -1,7 +1,7 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ScalarValues;
@@ -46,9 +46,7 @@ final class EventTable {
     return EventSelection.hashEvent(eventId.getBytes(StandardCharsets.UTF_8), eventTime);
   }
 
-  /**
-   * Returns the columns of the id, the time and the fields. A field may be either one.
-   */
+  /** Returns the columns of the id, the time and the fields. A field may be either one. */
   List<OutputFile.Column> listColumns(String idName, String timeName) {
     Map<String, OutputFile.Column> columns = new LinkedHashMap<>();
     columns.put(idName, new OutputFile.Column(idName, "events.id", "VARCHAR"));

@@ -1,9 +1,8 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.client.InputProperty;
-import org.jspecify.annotations.Nullable;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.client.InputMapping;
+import io.freshpipe.client.InputProperty;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the file of {@code --events} into the table {@code labels}, without changing any value. */
 final class LabelFile {
@@ -47,21 +47,32 @@ final class LabelFile {
       throw new CommandException("cannot read " + path + ": " + e.getMessage(), e);
     }
     // Spreadsheets save trailing rows of empty cells.
-    database.executeSql("CREATE OR REPLACE TABLE labels AS FROM labels WHERE concat(UNPACK(COLUMNS(*)::VARCHAR)) <> ''");
+    database.executeSql(
+        "CREATE OR REPLACE TABLE labels AS FROM labels WHERE concat(UNPACK(COLUMNS(*)::VARCHAR)) <> ''");
     if (format == OutputFile.Format.CSV) {
       checkQuotes();
     }
   }
 
-  /** Returns the columns that do not identify the event. One that is named like a field gets a prefix. */
+  /**
+   * Returns the columns that do not identify the event. One that is named like a field gets a
+   * prefix.
+   */
   List<OutputFile.Column> listOtherColumns() throws SQLException {
     List<OutputFile.Column> columns = new ArrayList<>();
     for (Map.Entry<String, String> column : describeColumns("labels").entrySet()) {
       String name = column.getKey();
       if (!isIdentityColumn(name)) {
         String expression = "labels." + WorkDatabase.quoteName(name);
-        String type = format == OutputFile.Format.CSV || column.getValue().equals("JSON") ? inferType(expression) : column.getValue();
-        columns.add(new OutputFile.Column(mapping.isKnownName(name) ? "label_" + name : name, expression + "::" + type, type));
+        String type =
+            format == OutputFile.Format.CSV || column.getValue().equals("JSON")
+                ? inferType(expression)
+                : column.getValue();
+        columns.add(
+            new OutputFile.Column(
+                mapping.isKnownName(name) ? "label_" + name : name,
+                expression + "::" + type,
+                type));
       }
     }
     return columns;
@@ -83,15 +94,21 @@ final class LabelFile {
       return false;
     }
     @Nullable Object[] values = mapping.matchNames(Map.of(name, name)).values();
-    return mapping.getProperties().stream().anyMatch(property -> values[property.index()] != null && property.role() != InputProperty.Role.VALUE);
+    return mapping.getProperties().stream()
+        .anyMatch(
+            property ->
+                values[property.index()] != null && property.role() != InputProperty.Role.VALUE);
   }
 
   /** Two stray quotes would make the rows between them one cell. */
   private void checkQuotes() throws SQLException {
     List<String> rowNumbers =
-        database.queryStrings("SELECT min(rowid) + 1 FROM (UNPIVOT (SELECT rowid, * FROM labels) ON COLUMNS(* EXCLUDE rowid)) WHERE regexp_matches(value, '\\n(.*[,;|\\t]){2}')");
+        database.queryStrings(
+            "SELECT min(rowid) + 1 FROM (UNPIVOT (SELECT rowid, * FROM labels) ON COLUMNS(* EXCLUDE rowid)) WHERE regexp_matches(value, '\\n(.*[,;|\\t]){2}')");
     if (!rowNumbers.isEmpty()) {
-      throw new CommandException("%s, row %s: a quoted cell seems to hold further rows; remove a stray quote, or use .parquet or .jsonl".formatted(path, rowNumbers.getFirst()));
+      throw new CommandException(
+          "%s, row %s: a quoted cell seems to hold further rows; remove a stray quote, or use .parquet or .jsonl"
+              .formatted(path, rowNumbers.getFirst()));
     }
   }
 
@@ -105,7 +122,8 @@ final class LabelFile {
               columns.add(
                   WorkDatabase.quoteText(name)
                       + ": "
-                      + WorkDatabase.quoteText(isText ? "VARCHAR" : type.replaceAll("^(DOUBLE|HUGEINT)$", "JSON")));
+                      + WorkDatabase.quoteText(
+                          isText ? "VARCHAR" : type.replaceAll("^(DOUBLE|HUGEINT)$", "JSON")));
             });
     return "read_json(" + arguments + ", columns = {" + columns + "})";
   }

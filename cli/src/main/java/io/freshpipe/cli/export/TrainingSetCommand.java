@@ -1,9 +1,9 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.backfill.TimeParser;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
+import io.freshpipe.cli.backfill.TimeParser;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -99,7 +99,10 @@ public final class TrainingSetCommand implements Callable<Integer> {
       description = "The zone of the times in --events that have none.")
   private @Nullable ZoneId timeZone;
 
-  @Option(names = "--time-format", paramLabel = "PATTERN", description = "The java.time pattern of the times in --events that are not ISO 8601.")
+  @Option(
+      names = "--time-format",
+      paramLabel = "PATTERN",
+      description = "The java.time pattern of the times in --events that are not ISO 8601.")
   private @Nullable String timeFormat;
 
   private final ObjectNode summary = JsonMapper.shared().createObjectNode();
@@ -134,7 +137,8 @@ public final class TrainingSetCommand implements Callable<Integer> {
           "training-set "
               + List.of(
                   exportOptions.describeEvents(stream), views, labelVersion, sampleFraction, order)
-              + timeZone + timeFormat;
+              + timeZone
+              + timeFormat;
       try (ScanJob job = new ScanJob(client, output, description, progress)) {
         writeRows(job, stream, views, output, progress);
         job.markComplete();
@@ -185,7 +189,10 @@ public final class TrainingSetCommand implements Callable<Integer> {
       ProgressLine progress)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     EventTable events = new EventTable(job, stream);
-    Labels labels = labelFile == null ? null : new Labels(job, events, stream, labelFile, TimeParser.create(timeZone, timeFormat));
+    Labels labels =
+        labelFile == null
+            ? null
+            : new Labels(job, events, stream, labelFile, TimeParser.create(timeZone, timeFormat));
     List<ContextTable> contexts = createContextTables(stream, views);
     List<OutputFile.Column> columns = new ArrayList<>(events.listColumns("event_id", "event_time"));
     columns.addAll(labels == null ? List.of() : labels.listOtherColumns());

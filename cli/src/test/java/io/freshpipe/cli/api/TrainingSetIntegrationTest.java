@@ -1,18 +1,18 @@
 package io.freshpipe.cli.api;
 
-import java.math.BigInteger;
-import java.time.temporal.ChronoUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -222,33 +222,76 @@ class TrainingSetIntegrationTest {
 
   @Test
   void labelValuesAreKeptOrTheFileIsRefused() throws Exception {
-    ObjectNode label = eventsById.get("old-0").deepCopy().put("note", "fraud").put("weight", 0.25).put("reference", new BigInteger("74500000000000000000001"));
-    JsonNode row = readRows(writeTrainingSet("kept.jsonl", "--events", fixture.writeFile("label.jsonl", label.toString()))).getFirst();
-    assertThat(Stream.of("label_note", "weight", "reference").map(name -> row.path(name).toString())).containsExactly("\"fraud\"", "0.25", "\"74500000000000000000001\"");
+    ObjectNode label =
+        eventsById
+            .get("old-0")
+            .deepCopy()
+            .put("note", "fraud")
+            .put("weight", 0.25)
+            .put("reference", new BigInteger("74500000000000000000001"));
+    JsonNode row =
+        readRows(
+                writeTrainingSet(
+                    "kept.jsonl", "--events", fixture.writeFile("label.jsonl", label.toString())))
+            .getFirst();
+    assertThat(
+            Stream.of("label_note", "weight", "reference").map(name -> row.path(name).toString()))
+        .containsExactly("\"fraud\"", "0.25", "\"74500000000000000000001\"");
 
-    String identity = "old-0,%s,%s,%s,".formatted(label.path("event_time"), label.path("card").asString(""), label.path("shop").asString(""));
-    String rows = "event_id,event_time,card,shop,code\n" + identity + "13.1\n" + identity + "13.10\n,,,,\n";
-    assertThat(readRows(writeTrainingSet("kept.jsonl", "--events", fixture.writeFile("codes.csv", rows)))).extracting(each -> each.path("code").stringValue()).containsExactly("13.1", "13.10");
-    String quoted = fixture.writeFile("quoted.csv", rows.replace("13.1\n", "\"a\n").replace("13.10", "b\""));
-    assertThat(fixture.runCommand("training-set", "payments", "--view", "cards", "--events", quoted, "--output", quoted + ".jsonl").errors()).contains("row 1", "stray quote");
+    String identity =
+        "old-0,%s,%s,%s,"
+            .formatted(
+                label.path("event_time"),
+                label.path("card").asString(""),
+                label.path("shop").asString(""));
+    String rows =
+        "event_id,event_time,card,shop,code\n" + identity + "13.1\n" + identity + "13.10\n,,,,\n";
+    assertThat(
+            readRows(
+                writeTrainingSet("kept.jsonl", "--events", fixture.writeFile("codes.csv", rows))))
+        .extracting(each -> each.path("code").stringValue())
+        .containsExactly("13.1", "13.10");
+    String quoted =
+        fixture.writeFile("quoted.csv", rows.replace("13.1\n", "\"a\n").replace("13.10", "b\""));
+    assertThat(
+            fixture
+                .runCommand(
+                    "training-set",
+                    "payments",
+                    "--view",
+                    "cards",
+                    "--events",
+                    quoted,
+                    "--output",
+                    quoted + ".jsonl")
+                .errors())
+        .contains("row 1", "stray quote");
   }
 
   @Test
   void idAndTimeSurviveTheirAdditionAsFields() throws Exception {
-    String pipeline = "streams: {grown: {retention: 1d, event_id_field: id, event_time_field: at, keys: {card: card}, fields: {card: string%s}}}";
+    String pipeline =
+        "streams: {grown: {retention: 1d, event_id_field: id, event_time_field: at, keys: {card: card}, fields: {card: string%s}}}";
     String time = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     for (String id : List.of("a", "b")) {
       String fields = id.equals("a") ? "" : ", id: string, at: string";
-      fixture.runSuccessfully("apply", fixture.writeFile("grown.yaml", pipeline.replace("%s", fields)));
+      fixture.runSuccessfully(
+          "apply", fixture.writeFile("grown.yaml", pipeline.replace("%s", fields)));
       for (int nodeId = 1; nodeId <= 3; nodeId++) {
         // The route waits until the node has the catalog.
         fixture.getText(nodeId, "/v1/pipeline");
       }
-      fixture.callRoute(1, "POST", "/v1/streams/grown/events", "{\"id\": \"%s\", \"at\": \"%s\", \"card\": \"c\"}".formatted(id, time));
+      fixture.callRoute(
+          1,
+          "POST",
+          "/v1/streams/grown/events",
+          "{\"id\": \"%s\", \"at\": \"%s\", \"card\": \"c\"}".formatted(id, time));
     }
     Path file = directory.resolve("grown.jsonl");
     fixture.runSuccessfully("export", "grown", "--output", file.toString());
-    assertThat(readRows(file)).extracting(row -> row.path("id").asString() + " " + row.path("at").asString()).containsExactly("a " + Instant.parse(time).toEpochMilli(), "b " + time);
+    assertThat(readRows(file))
+        .extracting(row -> row.path("id").asString() + " " + row.path("at").asString())
+        .containsExactly("a " + Instant.parse(time).toEpochMilli(), "b " + time);
   }
 
   @Test

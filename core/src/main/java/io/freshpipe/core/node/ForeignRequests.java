@@ -29,7 +29,10 @@ final class ForeignRequests {
               "the client's catalog is of another cluster; if this one was rebuilt or restored,"
                   + " create a new client");
       case Request.Write write when lacksIdentityField(context, write) ->
-          context.createFailure(write, ErrorCode.STALE_CATALOG, "a stream has gained a field for its event id or time");
+          context.createFailure(
+              write,
+              ErrorCode.STALE_CATALOG,
+              "a stream has gained a field for its event id or time");
       case Request.ReportSource report when !isValid(context, report.historyId()) ->
           refuseHistory(context, report);
       case Request.Scan scan when !isValid(context, scan.historyId()) ->

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An outdated catalog, in a client or a node, loses no field and denies no name. */
 class OutdatedCatalogTest {
@@ -89,6 +90,47 @@ class OutdatedCatalogTest {
     assertThat(results.get(1).error()).contains("amount");
     assertThat(results.get(2).offsets()).containsEntry("card", 2L);
     assertThat(readTotal()).isEqualTo(507L);
+  }
+
+  @Test
+  void clientEncodesAgainWhenTheEventIdBecomesAField() {
+    test.applyPipeline(1, NEW_FIELD.replace("amount", "event_id"));
+    test.waitUntil(() -> replicaIds.stream().allMatch(id -> getVersion(id) == getVersion(1)));
+    assertEventIdIsStoredAsAField();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a write with an unknown name waits for a confirmed catalog",
+      withExceptions = AssertionError.class)
+  void leaderLearnsThatTheEventIdIsAFieldBeforeItAppends() {
+    int leaderId =
+        NodeInspector.findGroup(
+                test.cluster.findProcess(replicaIds.getFirst()).getNode(), partition)
+            .getLeaderId();
+    long oldVersion = test.cluster.getNewestMetadata().version();
+    test.cutLinks(List.of(leaderId), test.listNodesExcept(replicaIds));
+    replicaIds.forEach(
+        id ->
+            test.cluster
+                .getNetwork()
+                .delayLink(new SimulatedNetwork.Link(id, leaderId), 100 * MILLISECOND, SECOND));
+    test.cluster.sendAdminCommand(
+        test.cluster.getMachines().get(metadataIds.getFirst() - 1),
+        new AdminCommand.Apply(NEW_FIELD.replace("amount", "event_id"), 0),
+        _ -> {});
+    test.waitUntil(
+        () -> replicaIds.stream().filter(id -> getVersion(id) > oldVersion).count() == 2);
+    assertEventIdIsStoredAsAField();
+  }
+
+  private void assertEventIdIsStoredAsAField() {
+    test.writeEvents(
+        client,
+        "payments",
+        List.of(Map.of("event_id", 7, "event_time", test.timeline.getWallMillis(), "card", key)));
+    test.restoreLinks();
+    assertThat(readTotal()).isEqualTo(7L);
   }
 
   @Test

@@ -53,7 +53,8 @@ final class MonitoringRoutes {
                     node.listSources(),
                     (status, sources) ->
                         ApiResponse.createJson(json -> writeStatus(json, status, sources)),
-                    workers));
+                    workers),
+        "condensed");
     router.addRoute(
         HttpMethod.GET,
         "/v1/views",
