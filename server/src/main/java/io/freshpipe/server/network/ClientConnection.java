@@ -62,6 +62,7 @@ final class ClientConnection extends FrameHandler {
   // Null until the handshake has succeeded.
   private @Nullable Principal principal;
   private int authenticatorVersion;
+  private boolean hasLoggedScan;
   private boolean flushScheduled;
   private int outstandingCount;
   private int unsentFrameCount;
@@ -162,6 +163,15 @@ final class ClientConnection extends FrameHandler {
   private void serveRequest(
       Principal sender, Request request, int byteCount, List<Runnable> queuedRequests) {
     String refusal = findRefusal(sender, request);
+    if (request instanceof Request.Scan && !hasLoggedScan) {
+      hasLoggedScan = true;
+      LoggerFactory.getLogger("audit")
+          .info(
+              "token={} address={} request=scan outcome={}",
+              sender.name(),
+              channel.remoteAddress(),
+              refusal == null ? "started" : "forbidden");
+    }
     if (refusal != null) {
       refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
       return;
