@@ -25,6 +25,8 @@ final class PeerBuild {
   private long sampleNanos;
   private long sampleCount;
   private boolean isSlow;
+// A fold of the peer at its rate cap since this instant explains the last sample.
+private long capEvidenceNanos;
   private long failedOffset;
   private long copyRetryNanos;
 
@@ -52,9 +54,9 @@ final class PeerBuild {
   }
 
   /** Returns whether the peer's fold, or the copy of its base, is too slow to wait for. */
-  boolean isSlow() {
-    return isSlow;
-  }
+  boolean isSlow(ReplayJob job) {
+// The fold that shows the cap may be measured after this one, which waits for it.
+return isSlow && !(isInPhase(Phase.FOLDING) && job.wasPeerCappedSince(peerId, capEvidenceNanos)); }
 
   void setStatus(BuildStatus newStatus, long nowNanos) {
     boolean isNewPhase = newStatus.phase() != status.phase();
@@ -92,7 +94,7 @@ final class PeerBuild {
       if (gainedCount * SLOW_FACTOR * 1e9 > job.computeCappedFoldRate() * elapsedNanos) {
         job.recordCappedPeer(peerId, nowNanos);
       }
-      isSlow &= !job.wasPeerCappedSince(peerId, nowNanos - 2 * elapsedNanos);
+      capEvidenceNanos = nowNanos - 2 * elapsedNanos;
     }
   }
 

@@ -119,7 +119,7 @@ final class SharedBuild {
               && host.getNowNanos() - createdNanos < LEADER_START_TIMEOUT_NANOS;
       return isLeaderStarting ? null : BuildPriority.UNCLAIMED;
     }
-    return hasPeer(isSupplier.and(peer -> !peer.isSlow())) ? null : BuildPriority.TAKEOVER;
+    return hasPeer(isSupplier.and(peer -> !peer.isSlow(job))) ? null : BuildPriority.TAKEOVER;
   }
 
   /**
@@ -131,7 +131,7 @@ final class SharedBuild {
     return hasPeer(
         peer ->
             peer.isInPhase(Phase.FOLDING)
-                && !peer.isSlow()
+                && !peer.isSlow(job)
                 && peer.getStatus().foldedCount()
                     >= foldedCount + (peer.getPeerId() < nodeId ? 0 : 1));
   }

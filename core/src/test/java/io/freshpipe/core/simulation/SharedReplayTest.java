@@ -145,7 +145,18 @@ class SharedReplayTest {
     assertThat(timeline.getNowNanos() - startNanos).isBetween(5 * SECOND, 7 * SECOND);
   }
 
-  @Test
+  @ParameterizedTest
+@ValueSource(ints = {4, 5, 6})
+void foldThatWaitsForAnotherAtTheRateCapIsNotTakenOver(int partitionCount) {
+  startCluster(partitionCount, 60);
+  startReplay(500);
+
+  waitUntilReady(20);
+
+  assertThat(sumFoldedCounts()).isEqualTo(EVENT_COUNT);
+}
+
+@Test
   void rateCapIsDividedByTheNodesInput() {
     // One card has all events. A share by partition count, one eighth, would take 48 s.
     startCluster(24, 24, 1, 500);
