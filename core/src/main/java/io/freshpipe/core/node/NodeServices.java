@@ -33,7 +33,7 @@ final class NodeServices {
     faults = new NetworkFaults(runtime.clock());
     heapBudget = new HeapBudget(settings.heapBytes());
     rowMemory = new RowMemory(settings.rowMemoryLimitBytes(), heapBudget);
-    limits = new NodeLimits(heapBudget, settings.tuning());
+    limits = new NodeLimits(heapBudget, settings.tuning(), settings.workerCount());
     wal = new WalMultiplexer(runtime.wal());
     scheduler =
         new BackgroundScheduler(

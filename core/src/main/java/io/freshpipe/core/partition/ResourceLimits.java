@@ -31,7 +31,7 @@ public final class ResourceLimits {
   private final RowMemory rowMemory;
   private final SharedWal wal;
   private final FileStore files;
-  private final LogTuning tuning;
+  private final LogTuning tuning; private final NodeLimits node;
   private final HeapBudget.Account tailAccount;
   private final ShardWeight weight;
 
@@ -40,7 +40,7 @@ public final class ResourceLimits {
   private int overflowingPartition = -1;
   // The tail when that partition was admitted. A node can also start above its limits.
   private long overflowTailBytes = Long.MAX_VALUE;
-  private int activeSealCount;
+  
   private boolean hasSlack;
 
   public ResourceLimits(
@@ -54,7 +54,7 @@ public final class ResourceLimits {
     recentIdAccount = heapBudget.getAccount(HeapShare.RECENT_IDS);
     recentIdLimitBytes = recentIdAccount.getMaxBytes();
     idPacer = node.idPacer;
-    tuning = node.tuning;
+    tuning = node.tuning; this.node = node;
     this.rowMemory = rowMemory;
     this.wal = wal;
     this.files = files;
@@ -119,10 +119,10 @@ public final class ResourceLimits {
 
   /**
    * Returns whether another seal may start. Each holds a copy of its records and keeps a worker
-   * busy, so a second one runs only when the first cannot keep up.
+   * busy, so their number doubles only when they cannot keep up.
    */
   boolean canStartSeal() {
-    return activeSealCount < (getTailBytes() > tailLimitBytes / 2 ? 2 : 1);
+    return node.activeSealCount.get() < node.maxSealCount * (getTailBytes() > tailLimitBytes / 2 ? 2 : 1);
   }
 
   /** Returns whether {@link RecentEntries} may keep entries that are in history. */
@@ -139,7 +139,7 @@ public final class ResourceLimits {
   }
 
   void addActiveSeals(int delta) {
-    activeSealCount += delta;
+    node.activeSealCount.addAndGet(delta);
   }
 
   /** Returns why the node admits no more writes, or null. */

@@ -19,7 +19,7 @@ class FollowerOverflowTest {
   @AutoClose private final RowMemory memory = new RowMemory(0, budget);
   private final ResourceLimits limits =
       new ResourceLimits(
-          new NodeLimits(budget, LogTuning.DEFAULT),
+          new NodeLimits(budget, LogTuning.DEFAULT, 2),
           new ShardWeight(),
           memory,
           new SharedWal(null, null),
