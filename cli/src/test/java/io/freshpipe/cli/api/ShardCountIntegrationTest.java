@@ -24,7 +24,7 @@ class ShardCountIntegrationTest {
       fixture.startNodes();
       writeToAllCards(fixture, "b");
       fixture.getCluster().killNode(2);
-      setShardCounts(fixture, 3, 2, 1);
+      setShardCounts(fixture, 3, 7, 1);
       fixture.getCluster().startNode(2);
       fixture.getCluster().waitUntilReady(2);
 

@@ -1,4 +1,10 @@
 package io.freshpipe.server.network;
+import io.netty.channel.EventLoop;
+import java.util.function.Function;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
 
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.protocol.message.Request;
@@ -11,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Accepts connections of the binary client protocol, on the node's event loop. */
+/** Accepts connections of the binary client protocol. */
 public final class ClientListener {
   private static final int MAX_CONNECTION_COUNT = 16_384;
 
@@ -26,38 +32,26 @@ public final class ClientListener {
       BiConsumer<Request, Consumer<Response>> requestHandler)
       throws IOException {
     HeapBudget budget = new HeapBudget(Runtime.getRuntime().maxMemory());
-    return bindListener(loop, address, clusterId, security, budget, requestHandler);
+    return bindListener(List.of(loop), address, clusterId, security, budget, _ -> requestHandler);
   }
 
-  /** Listens with the limits of {@code budget}. */
-  public static Channel bindListener(
-      NodeLoop loop,
-      InetSocketAddress address,
-      String clusterId,
-      NodeSecurity security,
-      HeapBudget budget,
-      BiConsumer<Request, Consumer<Response>> requestHandler)
-      throws IOException {
+  /** Listens with the limits of {@code budget}. The connections take turns among {@code loops}, which must be all of one group. */
+public static Channel bindListener(List<NodeLoop> loops, InetSocketAddress address, String clusterId, NodeSecurity security, HeapBudget budget, Function<NodeLoop, BiConsumer<Request, Consumer<Response>>> handlerFactory) throws IOException {
+  UnansweredRequests unansweredRequests = new UnansweredRequests(budget);
+  AtomicLong freeUnsentBytes = new AtomicLong(computeMaxUnsentBytes(budget.getHeapBytes()));
+  Map<EventLoop, Function<Channel, ClientConnection>> connectionFactories = new HashMap<>();
+  for (NodeLoop loop : loops) {
     // Frames are in direct memory, which the JVM limits to the size of the heap.
-    ClientConnection.SharedMemory memory =
-        new ClientConnection.SharedMemory(
-            new IncompleteFrames(budget.getHeapBytes() / 4),
-            new UnansweredRequests(budget),
-            new AtomicLong(computeMaxUnsentBytes(budget.getHeapBytes())));
-    return PauseGuard.bindListener(
-        loop.getEventLoop(),
-        address,
-        Sockets.limitConnections(
-            MAX_CONNECTION_COUNT,
-            channel -> {
-              security.transport().acceptClientConnection(channel.pipeline());
-              channel
-                  .pipeline()
-                  .addLast(
-                      new ClientConnection(
-                          channel, loop, memory, clusterId, security, requestHandler));
-            }));
+    var memory = new ClientConnection.SharedMemory(new IncompleteFrames(budget.getHeapBytes() / 4 / loops.size()), unansweredRequests, freeUnsentBytes);
+    BiConsumer<Request, Consumer<Response>> handler = handlerFactory.apply(loop);
+    connectionFactories.put(loop.getEventLoop(), channel -> new ClientConnection(channel, loop, memory, clusterId, security, handler));
   }
+  EventLoop first = loops.getFirst().getEventLoop();
+  return PauseGuard.bindListener(loops.size() == 1 ? first : first.parent(), address, Sockets.limitConnections(MAX_CONNECTION_COUNT, channel -> {
+    security.transport().acceptClientConnection(channel.pipeline());
+    channel.pipeline().addLast(Objects.requireNonNull(connectionFactories.get(channel.eventLoop())).apply(channel));
+  }));
+}
 
   static long computeMaxUnsentBytes(long directMemoryBytes) {
     return Math.clamp(directMemoryBytes / 8, 32 << 20, 128 << 20);

@@ -1,4 +1,6 @@
 package io.freshpipe.server.network;
+import io.netty.channel.EventLoopGroup;
+import java.util.stream.Stream;
 
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.Shard;
@@ -18,7 +20,10 @@ import java.util.function.Consumer;
 
 /** The event loop and the peer transport of each of a node's shards. */
 public final class ShardLoops {
-  private final NodeClock clock;
+  /** The connections of this many shards cost as much CPU time as one of them. */
+private static final int SHARDS_PER_CLIENT_LOOP = 6;
+
+private final NodeClock clock;
   private final List<NodeLoop> loops = new ArrayList<>();
   private final List<NettyPeerTransport> transports = new ArrayList<>();
 
@@ -69,17 +74,16 @@ public final class ShardLoops {
   }
 
   /**
-   * Returns the loop for the connections of clients. With several shards it is none of theirs, so
+   * Returns the loops for the connections of clients. With several shards they are none of theirs, so
    * that a request never waits for a shard that it does not need.
    */
-  public NodeLoop createClientLoop() {
-    if (hasOnePartitionLoop()) {
-      return loops.getLast();
-    }
-    NodeLoop loop = createLoop("connections");
-    loop.startNode(() -> Long.MAX_VALUE);
-    return loop;
-  }
+  public List<NodeLoop> createClientLoops() {
+if (hasOnePartitionLoop()) { return List.of(loops.getLast()); }
+int count = Math.ceilDiv(loops.size() - 1, SHARDS_PER_CLIENT_LOOP);
+EventLoopGroup group = Sockets.createEventLoops("connections", count);
+List<NodeLoop> clientLoops = Stream.generate(group::next).limit(count).map(eventLoop -> new NodeLoop(eventLoop, clock, FatalErrors::haltProcess)).toList();
+clientLoops.forEach(loop -> loop.startNode(() -> Long.MAX_VALUE));
+return clientLoops; }
 
   /** Returns a handler that only {@code callerLoop} may call, and that replies on that loop. */
   public BiConsumer<Request, Consumer<Response>> createRequestHandler(

@@ -1,4 +1,5 @@
 package io.freshpipe.server.network;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
@@ -7,7 +8,7 @@ import io.freshpipe.protocol.message.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the heap of a listener's decoded requests until they are answered, on its event loop. The
+ * Limits the heap of a listener's decoded requests until they are answered. Thread-safe, apart from each account. The
  * queues of partitions have limits too, but their sum grows with the partition count.
  *
  * <p>Beyond the shared limit, each connection may still hold an equal part of a second share, so a
@@ -18,14 +19,14 @@ final class UnansweredRequests {
   static final int OVERHEAD_BYTES = 256;
 
   private final HeapBudget.Account share;
-  private int connectionCount;
+  private final AtomicInteger connectionCount = new AtomicInteger();
 
   UnansweredRequests(HeapBudget budget) {
     share = budget.getAccount(HeapShare.BINARY_REQUESTS);
   }
 
   Account openAccount() {
-    connectionCount++;
+    connectionCount.incrementAndGet();
     return new Account();
   }
 
@@ -40,7 +41,7 @@ final class UnansweredRequests {
       if (request instanceof Request.Write write && write.backfill()) {
         return usedBytes < sharedBytes / 2 ? null : ErrorCode.THROTTLED;
       }
-      boolean isWithinEqualPart = (heldBytes + byteCount) * connectionCount <= sharedBytes;
+      boolean isWithinEqualPart = (heldBytes + byteCount) * connectionCount.get() <= sharedBytes;
       // One maximal write can fill a reduced limit, and must not refuse all reads.
       return usedBytes < (isWithinEqualPart ? share.getMaxBytes() : sharedBytes)
           ? null
@@ -54,7 +55,7 @@ final class UnansweredRequests {
 
     /** Its requests count until they are answered. */
     void closeAccount() {
-      connectionCount--;
+      connectionCount.decrementAndGet();
     }
   }
 }

@@ -49,12 +49,11 @@ class ClientMemoryTest {
     port =
         TestNode.getPort(
             ClientListener.bindListener(
-                node.loop,
-                TestNode.createLoopbackAddress(0),
+                List.of(node.loop), TestNode.createLoopbackAddress(0),
                 "test",
                 NodeSecurity.NONE,
                 new HeapBudget(64 << 20),
-                this::serveWrite));
+                _ -> this::serveWrite));
   }
 
   @AfterEach
