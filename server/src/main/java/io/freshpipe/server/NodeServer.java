@@ -185,7 +185,13 @@ public final class NodeServer {
             workers::yieldToLiveLookups));
     GatewayClients clients = createClients(loops, isPeerBlocked);
     FreshpipeClient client = clients.getMainClient();
-    ClientListener.bindListener(loops.createClientLoops(), getListenAddress(endpoint.getClientPort()), config.clusterId(), security, node.getHeapBudget(), clientLoop -> createRequestHandler(loops, clientLoop, client));
+    ClientListener.bindListener(
+        loops.createClientLoops(),
+        getListenAddress(endpoint.getClientPort()),
+        config.clusterId(),
+        security,
+        node.getHeapBudget(),
+        clientLoop -> createRequestHandler(loops, clientLoop, client));
     WalDamageMarker damageMarker = new WalDamageMarker(directory.getWalDirectory());
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
     NodeGateway gateway = new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
@@ -229,15 +235,23 @@ public final class NodeServer {
     shutdown.prepareExit();
   }
 
-  private BiConsumer<Request, Consumer<Response>> createRequestHandler(ShardLoops loops, NodeLoop clientLoop, FreshpipeClient client) {
-BiConsumer<Request, Consumer<Response>> localHandler = loops.createRequestHandler(node, clientLoop.getEventLoop());
-return (request, reply) -> {
-  if (request instanceof Request.Write write && write.targetNodeId() != NodeAddress.NO_NODE) {
-    var _ = client.forwardWrite(write).thenAccept(response -> clientLoop.execute(() -> reply.accept(response)));
-  } else { localHandler.accept(request, reply); }
-}; }
+  private BiConsumer<Request, Consumer<Response>> createRequestHandler(
+      ShardLoops loops, NodeLoop clientLoop, FreshpipeClient client) {
+    BiConsumer<Request, Consumer<Response>> localHandler =
+        loops.createRequestHandler(node, clientLoop.getEventLoop());
+    return (request, reply) -> {
+      if (request instanceof Request.Write write && write.targetNodeId() != NodeAddress.NO_NODE) {
+        var _ =
+            client
+                .forwardWrite(write)
+                .thenAccept(response -> clientLoop.execute(() -> reply.accept(response)));
+      } else {
+        localHandler.accept(request, reply);
+      }
+    };
+  }
 
-/** Runs after each duty cycle of the control loop. */
+  /** Runs after each duty cycle of the control loop. */
   private void publishMetadata() {
     publishedMetadata = node.getMetadata();
     if (topicReaders != null && publishedMetadata != null) {

@@ -293,6 +293,11 @@ final class RoutingCache {
           nextWaiters.putAll(currentWaiters);
           currentWaiters.clear();
         }
+        if (!selector.hasConfirmedTable()) {
+          // The preferred sources may all be nodes that missed a restore.
+          queryCount = random.nextInt(sources.size());
+          queryNextSource();
+        }
         finish(routing.confirmed());
       } else if (queryCount < sources.size()) {
         queryNextSource();

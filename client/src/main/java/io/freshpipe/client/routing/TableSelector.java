@@ -45,6 +45,10 @@ final class TableSelector {
     hasConfirmedTable = true;
   }
 
+  boolean hasConfirmedTable() {
+    return hasConfirmedTable;
+  }
+
   /** Returns why the table in the last response of {@code address} must be ignored, or null. */
   @Nullable String findRefusal(
       @Nullable RoutingTable current, RoutingTable offered, String address) {

@@ -25,14 +25,17 @@ final class LogArchiver {
   // Identifies the seal in progress; 0 if there is none.
   private long sealingIndex;
   private boolean hasFailed;
-// Otherwise partitions with equal rates would always reach the size of a seal together.
-private long firstSealDiscountBytes;
+  // Otherwise partitions with equal rates would always reach the size of a seal together.
+  private long firstSealDiscountBytes;
 
   LogArchiver(PartitionLog log, PartitionHost host, IndexedWatermark snapshotWatermark) {
     this.log = log;
     this.host = host;
     sealedMark = snapshotWatermark;
-    previousSealedMark = snapshotWatermark; firstSealDiscountBytes = host.getRuntime().random().nextLong(host.getLimits().getTuning().sealBytes()); }
+    previousSealedMark = snapshotWatermark;
+    firstSealDiscountBytes =
+        host.getRuntime().random().nextLong(host.getLimits().getTuning().sealBytes());
+  }
 
   IndexedWatermark getSealedMark() {
     return sealedMark;
@@ -57,7 +60,10 @@ private long firstSealDiscountBytes;
               + host.getRuntime().random().nextLong(tuning.sealAgeNanos());
     }
     boolean isEarly = host.getLimits().isEarlySealDue(unsealedBytes);
-    boolean isDue = unsealedBytes >= tuning.sealBytes() - firstSealDiscountBytes || nowNanos >= sealDeadlineNanos || isEarly;
+    boolean isDue =
+        unsealedBytes >= tuning.sealBytes() - firstSealDiscountBytes
+            || nowNanos >= sealDeadlineNanos
+            || isEarly;
     if (sealingIndex != 0 || nowNanos < retryNanos || committedMark.index() <= sealedMark.index()) {
       return;
     }
@@ -121,7 +127,8 @@ private long firstSealDiscountBytes;
   }
 
   private void startSeal(IndexedWatermark mark) {
-    firstSealDiscountBytes = 0; sealingIndex = mark.index();
+    firstSealDiscountBytes = 0;
+    sealingIndex = mark.index();
     host.getLimits().addActiveSeals(1);
     log.getHistory()
         .sealBatches(

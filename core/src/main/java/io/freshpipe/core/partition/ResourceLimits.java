@@ -31,7 +31,8 @@ public final class ResourceLimits {
   private final RowMemory rowMemory;
   private final SharedWal wal;
   private final FileStore files;
-  private final LogTuning tuning; private final NodeLimits node;
+  private final LogTuning tuning;
+  private final NodeLimits node;
   private final HeapBudget.Account tailAccount;
   private final ShardWeight weight;
 
@@ -40,7 +41,7 @@ public final class ResourceLimits {
   private int overflowingPartition = -1;
   // The tail when that partition was admitted. A node can also start above its limits.
   private long overflowTailBytes = Long.MAX_VALUE;
-  
+
   private boolean hasSlack;
 
   public ResourceLimits(
@@ -54,7 +55,8 @@ public final class ResourceLimits {
     recentIdAccount = heapBudget.getAccount(HeapShare.RECENT_IDS);
     recentIdLimitBytes = recentIdAccount.getMaxBytes();
     idPacer = node.idPacer;
-    tuning = node.tuning; this.node = node;
+    tuning = node.tuning;
+    this.node = node;
     this.rowMemory = rowMemory;
     this.wal = wal;
     this.files = files;
@@ -122,7 +124,8 @@ public final class ResourceLimits {
    * busy, so their number doubles only when they cannot keep up.
    */
   boolean canStartSeal() {
-    return node.activeSealCount.get() < node.maxSealCount * (getTailBytes() > tailLimitBytes / 2 ? 2 : 1);
+    return node.activeSealCount.get()
+        < node.maxSealCount * (getTailBytes() > tailLimitBytes / 2 ? 2 : 1);
   }
 
   /** Returns whether {@link RecentEntries} may keep entries that are in history. */

@@ -25,8 +25,8 @@ final class PeerBuild {
   private long sampleNanos;
   private long sampleCount;
   private boolean isSlow;
-// A fold of the peer at its rate cap since this instant explains the last sample.
-private long capEvidenceNanos;
+  // A fold of the peer at its rate cap since this instant explains the last sample.
+  private long capEvidenceNanos;
   private long failedOffset;
   private long copyRetryNanos;
 
@@ -55,8 +55,10 @@ private long capEvidenceNanos;
 
   /** Returns whether the peer's fold, or the copy of its base, is too slow to wait for. */
   boolean isSlow(ReplayJob job) {
-// The fold that shows the cap may be measured after this one, which waits for it.
-return isSlow && !(isInPhase(Phase.FOLDING) && job.wasPeerCappedSince(peerId, capEvidenceNanos)); }
+    // The fold that shows the cap may be measured after this one, which waits for it.
+    return isSlow
+        && !(isInPhase(Phase.FOLDING) && job.wasPeerCappedSince(peerId, capEvidenceNanos));
+  }
 
   void setStatus(BuildStatus newStatus, long nowNanos) {
     boolean isNewPhase = newStatus.phase() != status.phase();

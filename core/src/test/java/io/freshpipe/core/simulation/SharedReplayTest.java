@@ -146,17 +146,17 @@ class SharedReplayTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {4, 5, 6})
-void foldThatWaitsForAnotherAtTheRateCapIsNotTakenOver(int partitionCount) {
-  startCluster(partitionCount, 60);
-  startReplay(500);
+  @ValueSource(ints = {4, 5, 6})
+  void foldThatWaitsForAnotherAtTheRateCapIsNotTakenOver(int partitionCount) {
+    startCluster(partitionCount, 60);
+    startReplay(500);
 
-  waitUntilReady(20);
+    waitUntilReady(20);
 
-  assertThat(sumFoldedCounts()).isEqualTo(EVENT_COUNT);
-}
+    assertThat(sumFoldedCounts()).isEqualTo(EVENT_COUNT);
+  }
 
-@Test
+  @Test
   void rateCapIsDividedByTheNodesInput() {
     // One card has all events. A share by partition count, one eighth, would take 48 s.
     startCluster(24, 24, 1, 500);

@@ -225,7 +225,8 @@ class UnmarkedRestoreTest {
     fixture.restoreDisks(backup, replicaIds);
     fixture.startNodes(replicaIds);
 
-    assertThat(readKey(test.connectClient()).cause()).isEqualTo(ReadCause.CLUSTER_RESTORED);
+    ReadResult result = readKey(test.connectClient());
+    assertThat(result.cause()).as("%s", result).isEqualTo(ReadCause.CLUSTER_RESTORED);
   }
 
   @Test

@@ -1,21 +1,21 @@
 package io.freshpipe.server.network;
-import io.netty.channel.EventLoop;
-import java.util.function.Function;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
 
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Accepts connections of the binary client protocol. */
 public final class ClientListener {
@@ -35,23 +35,48 @@ public final class ClientListener {
     return bindListener(List.of(loop), address, clusterId, security, budget, _ -> requestHandler);
   }
 
-  /** Listens with the limits of {@code budget}. The connections take turns among {@code loops}, which must be all of one group. */
-public static Channel bindListener(List<NodeLoop> loops, InetSocketAddress address, String clusterId, NodeSecurity security, HeapBudget budget, Function<NodeLoop, BiConsumer<Request, Consumer<Response>>> handlerFactory) throws IOException {
-  UnansweredRequests unansweredRequests = new UnansweredRequests(budget);
-  AtomicLong freeUnsentBytes = new AtomicLong(computeMaxUnsentBytes(budget.getHeapBytes()));
-  Map<EventLoop, Function<Channel, ClientConnection>> connectionFactories = new HashMap<>();
-  for (NodeLoop loop : loops) {
-    // Frames are in direct memory, which the JVM limits to the size of the heap.
-    var memory = new ClientConnection.SharedMemory(new IncompleteFrames(budget.getHeapBytes() / 4 / loops.size()), unansweredRequests, freeUnsentBytes);
-    BiConsumer<Request, Consumer<Response>> handler = handlerFactory.apply(loop);
-    connectionFactories.put(loop.getEventLoop(), channel -> new ClientConnection(channel, loop, memory, clusterId, security, handler));
+  /**
+   * Listens with the limits of {@code budget}. The connections take turns among {@code loops},
+   * which must be all of one group.
+   */
+  public static Channel bindListener(
+      List<NodeLoop> loops,
+      InetSocketAddress address,
+      String clusterId,
+      NodeSecurity security,
+      HeapBudget budget,
+      Function<NodeLoop, BiConsumer<Request, Consumer<Response>>> handlerFactory)
+      throws IOException {
+    UnansweredRequests unansweredRequests = new UnansweredRequests(budget);
+    AtomicLong freeUnsentBytes = new AtomicLong(computeMaxUnsentBytes(budget.getHeapBytes()));
+    Map<EventLoop, Function<Channel, ClientConnection>> connectionFactories = new HashMap<>();
+    for (NodeLoop loop : loops) {
+      // Frames are in direct memory, which the JVM limits to the size of the heap.
+      var memory =
+          new ClientConnection.SharedMemory(
+              new IncompleteFrames(budget.getHeapBytes() / 4 / loops.size()),
+              unansweredRequests,
+              freeUnsentBytes);
+      BiConsumer<Request, Consumer<Response>> handler = handlerFactory.apply(loop);
+      connectionFactories.put(
+          loop.getEventLoop(),
+          channel -> new ClientConnection(channel, loop, memory, clusterId, security, handler));
+    }
+    EventLoop first = loops.getFirst().getEventLoop();
+    return PauseGuard.bindListener(
+        loops.size() == 1 ? first : first.parent(),
+        address,
+        Sockets.limitConnections(
+            MAX_CONNECTION_COUNT,
+            channel -> {
+              security.transport().acceptClientConnection(channel.pipeline());
+              channel
+                  .pipeline()
+                  .addLast(
+                      Objects.requireNonNull(connectionFactories.get(channel.eventLoop()))
+                          .apply(channel));
+            }));
   }
-  EventLoop first = loops.getFirst().getEventLoop();
-  return PauseGuard.bindListener(loops.size() == 1 ? first : first.parent(), address, Sockets.limitConnections(MAX_CONNECTION_COUNT, channel -> {
-    security.transport().acceptClientConnection(channel.pipeline());
-    channel.pipeline().addLast(Objects.requireNonNull(connectionFactories.get(channel.eventLoop())).apply(channel));
-  }));
-}
 
   static long computeMaxUnsentBytes(long directMemoryBytes) {
     return Math.clamp(directMemoryBytes / 8, 32 << 20, 128 << 20);

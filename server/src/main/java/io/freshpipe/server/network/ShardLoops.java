@@ -1,6 +1,4 @@
 package io.freshpipe.server.network;
-import io.netty.channel.EventLoopGroup;
-import java.util.stream.Stream;
 
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.Shard;
@@ -11,19 +9,21 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.StallMonitor;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The event loop and the peer transport of each of a node's shards. */
 public final class ShardLoops {
   /** The connections of this many shards cost as much CPU time as one of them. */
-private static final int SHARDS_PER_CLIENT_LOOP = 6;
+  private static final int SHARDS_PER_CLIENT_LOOP = 6;
 
-private final NodeClock clock;
+  private final NodeClock clock;
   private final List<NodeLoop> loops = new ArrayList<>();
   private final List<NettyPeerTransport> transports = new ArrayList<>();
 
@@ -74,16 +74,23 @@ private final NodeClock clock;
   }
 
   /**
-   * Returns the loops for the connections of clients. With several shards they are none of theirs, so
-   * that a request never waits for a shard that it does not need.
+   * Returns the loops for the connections of clients. With several shards they are none of theirs,
+   * so that a request never waits for a shard that it does not need.
    */
   public List<NodeLoop> createClientLoops() {
-if (hasOnePartitionLoop()) { return List.of(loops.getLast()); }
-int count = Math.ceilDiv(loops.size() - 1, SHARDS_PER_CLIENT_LOOP);
-EventLoopGroup group = Sockets.createEventLoops("connections", count);
-List<NodeLoop> clientLoops = Stream.generate(group::next).limit(count).map(eventLoop -> new NodeLoop(eventLoop, clock, FatalErrors::haltProcess)).toList();
-clientLoops.forEach(loop -> loop.startNode(() -> Long.MAX_VALUE));
-return clientLoops; }
+    if (hasOnePartitionLoop()) {
+      return List.of(loops.getLast());
+    }
+    int count = Math.ceilDiv(loops.size() - 1, SHARDS_PER_CLIENT_LOOP);
+    EventLoopGroup group = Sockets.createEventLoops("connections", count);
+    List<NodeLoop> clientLoops =
+        Stream.generate(group::next)
+            .limit(count)
+            .map(eventLoop -> new NodeLoop(eventLoop, clock, FatalErrors::haltProcess))
+            .toList();
+    clientLoops.forEach(loop -> loop.startNode(() -> Long.MAX_VALUE));
+    return clientLoops;
+  }
 
   /** Returns a handler that only {@code callerLoop} may call, and that replies on that loop. */
   public BiConsumer<Request, Consumer<Response>> createRequestHandler(

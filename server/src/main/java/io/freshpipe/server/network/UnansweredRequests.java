@@ -1,15 +1,16 @@
 package io.freshpipe.server.network;
-import java.util.concurrent.atomic.AtomicInteger;
 
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the heap of a listener's decoded requests until they are answered. Thread-safe, apart from each account. The
- * queues of partitions have limits too, but their sum grows with the partition count.
+ * Limits the heap of a listener's decoded requests until they are answered. Thread-safe, apart from
+ * each account. The queues of partitions have limits too, but their sum grows with the partition
+ * count.
  *
  * <p>Beyond the shared limit, each connection may still hold an equal part of a second share, so a
  * heavy client does not displace a light one. Backfill stops at half of the shared limit.

@@ -30,7 +30,8 @@ public final class HeapSizer implements Runnable {
   /** A cycle starts near the limit, and allocation continues during it. */
   private static final double LIMIT_PER_INITIAL_BYTE = 0.8;
 
-  private static final long MAX_TOUCHED_AHEAD_BYTES = 256 << 20; private static final long GROWTH_STEP_BYTES = 64 << 20;
+  private static final long MAX_TOUCHED_AHEAD_BYTES = 256 << 20;
+  private static final long GROWTH_STEP_BYTES = 64 << 20;
 
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
@@ -74,19 +75,20 @@ public final class HeapSizer implements Runnable {
                         .sum())
             .orElse(0L);
     long maxBytes = Runtime.getRuntime().maxMemory();
-long targetBytes = Math.min(computeLimit(limitBytes, liveBytes), maxBytes);
-if (heapFile != null) {
-  // Several loops allocate faster than pages are touched, so the limit follows the touched pages.
-  while (limitBytes < targetBytes) {
-    limitBytes = Math.min(targetBytes, limitBytes + GROWTH_STEP_BYTES);
-    touchPagesBeyond(heapFile, limitBytes);
+    long targetBytes = Math.min(computeLimit(limitBytes, liveBytes), maxBytes);
+    if (heapFile != null) {
+      // Several loops allocate faster than pages are touched, so the limit follows the touched
+      // pages.
+      while (limitBytes < targetBytes) {
+        limitBytes = Math.min(targetBytes, limitBytes + GROWTH_STEP_BYTES);
+        touchPagesBeyond(heapFile, limitBytes);
+        options.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
+      }
+      touchPagesBeyond(heapFile, Runtime.getRuntime().totalMemory());
+    }
+    limitBytes = targetBytes;
     options.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
   }
-  touchPagesBeyond(heapFile, Runtime.getRuntime().totalMemory());
-}
-limitBytes = targetBytes;
-options.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
-}
 
   private static void touchPagesBeyond(HeapFile heapFile, long heapBytes) {
     long aheadBytes = Math.min(heapBytes / 4, MAX_TOUCHED_AHEAD_BYTES);

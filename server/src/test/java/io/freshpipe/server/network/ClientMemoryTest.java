@@ -49,7 +49,8 @@ class ClientMemoryTest {
     port =
         TestNode.getPort(
             ClientListener.bindListener(
-                List.of(node.loop), TestNode.createLoopbackAddress(0),
+                List.of(node.loop),
+                TestNode.createLoopbackAddress(0),
                 "test",
                 NodeSecurity.NONE,
                 new HeapBudget(64 << 20),
