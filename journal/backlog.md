@@ -27,4 +27,11 @@ Live lookups now have four threads instead of one, since they mostly wait for th
 | --- | --- | --- |
 | before | 68% | 7.5 s |
 | paced, with a target delay of 8 ms | 6.8%; 1.1% | 0.6; 0.8 s |
+| paced, with 5 ms (kept) | 0.6% | 0.9 s |
 | the same events as a backfill, in 45 s instead of 19 | 0.65% | 0.4 s |
+
+On eight CPUs, no decision was late in three runs, and the backlog took 9 to 11 s. Two runs reported 6 and 267 backlog events as `DUPLICATE`, as after
+a resend. The cause was not isolated: three runs with the checker and transfer counts had no duplicate, transfer or violation.
+
+Beside `kestrel.yaml` on day 35, three HTTP producers each sent 3,000 events a second that were up to 3 days late. All 90 requests succeeded, in 3.3 s at most,
+where [48 of 135 had failed](bug-late-events-block-other-producers.md). Their 5 s timeout leaves little to pace, and 0.8% of decisions were late in that one run, on six CPUs of a busy machine.

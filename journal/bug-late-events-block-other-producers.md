@@ -17,4 +17,4 @@ also completes under 50 slices in 250 ms. A large lookup is answered with `THROT
 
 **Result.** In one run after the fix, no Java write was refused, the slowest took 989 ms, and no lookup moved a leadership.
 
-**Left.** The large requests still exceed the one lookup worker: their median was 3.8 s, and 48 of 135 got 503.
+The large requests still exceeded the one lookup worker: their median was 3.8 s, and 48 of 135 got 503. [Four workers](backlog.md) ended that.

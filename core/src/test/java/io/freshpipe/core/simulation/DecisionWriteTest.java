@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,6 +353,35 @@ class DecisionWriteTest {
     nodes.timeline.runFor(10 * MILLISECOND);
 
     assertThat(getResult(decide(createPayment(), false, CARD)).beforeWrite()).isTrue();
+  }
+
+  @Test
+  void aLoadedClusterCommitsADecisionSoonerThanAnOrdinaryWrite() {
+    startCluster();
+    startLoad(nodes.connectClient());
+    nodes.timeline.runFor(2 * SECOND);
+
+    long decisionMillis = 0;
+    long writeMillis = 0;
+    for (int i = 0; i < 20; i++) {
+      nodes.timeline.runFor(i * MILLISECOND);
+      long startMillis = nodes.timeline.getWallMillis();
+      decide(createPayment(), false, KeyRead.ofEvent("card"));
+      decisionMillis += nodes.timeline.getWallMillis() - startMillis;
+      nodes.timeline.runFor(i * MILLISECOND);
+      startMillis = nodes.timeline.getWallMillis();
+      nodes.writeEvents(client, "payments", List.of(createPayment()));
+      writeMillis += nodes.timeline.getWallMillis() - startMillis;
+    }
+
+    assertThat(decisionMillis).isLessThan(writeMillis * 2 / 3);
+  }
+
+  /** Writes 24,000 records a second. */
+  private void startLoad(SimulatedClient producer) {
+    nodes.startWrite(
+        producer, "payments", Stream.generate(this::createPayment).limit(120).toList());
+    nodes.timeline.schedule(10 * MILLISECOND, () -> startLoad(producer));
   }
 
   private void startCluster() {
