@@ -28,6 +28,12 @@ for a real client, which sends each of 100 nodes about 20 reads a second.
 The guess that ZGC's small pages slow the generator was wrong. Shenandoah with huge pages took 2.79-2.86 cores at factor 5, and its requests were later
 at p99.9 (6-9 ms against 4-5). The checker was a fifth of the generator, and half of that combined buckets for each answer. Its oracle now keeps each window's total.
 
+With these changes, fewer hedges and fewer requests for clocks, the generator took 4.9-5.5 cores at factor 16 instead of 8.8, and 7.9 at factor 24.
+Those runs were not alternated, and their nodes differed.
+
+Beside overloaded nodes, 12% of a client's thread then went to checking every waiting answer again after each clock reading. An answer is now checked
+only after a reading that it awaits. That gain was not measured.
+
 ## Gateways
 
 A node's client now calls its own node without a socket, and HTTP has an event loop and a client for every four cores, as far as the heap allows.

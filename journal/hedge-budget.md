@@ -77,3 +77,20 @@ With 1 frame in 500 at 80 ms, 0.27% of the decisions are late (0.33% before). Th
 
 A lost hedge made the client avoid that node for a second. Now only a wait of 15 ms above the median does, so that jitter keeps reads in their zone.
 Answers still carry no queue delay: it would reach a client no sooner than the round trip that includes it.
+
+On three real nodes at the nominal load, in the one alternated pair with little steal time, hedges fell from 12% to 7% of the keys, the warm-up included.
+
+## Restarts
+
+These are single, shortened runs of the drills, on a machine with a load average of 66. Neither passed.
+
+| run | late decisions |
+| --- | --- |
+| `one-node`: a cut, three slow stages, a kill, an empty disk and an old one | 0 |
+| its phases with no fault; with a pause | 33; 326, in one stall of 0.3 s, a second after the pause began. Its cause is unknown. |
+| a rolling restart of three nodes | 64 of 197,812, by under 20 ms, while the first one started on the others' CPUs |
+
+## The Python client
+
+It hedged every call after 50 ms, and closed the connection of each attempt that lost, so a slow period multiplied the load. That probably caused one collapse
+of the `bursts` drill at 40 bursts a second, which was not reproduced. It now has a budget of a tenth, and lets a losing attempt finish. A run of 4,000 bursts at that rate, with nine faults, had no exception.

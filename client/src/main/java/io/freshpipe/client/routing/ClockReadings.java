@@ -149,13 +149,26 @@ final class ClockReadings {
 
   boolean hasPendingReading(List<RemoteClock> candidates) {
     for (RemoteClock clock : candidates) {
-      if (clock.getRequestedAt() >= sentAt
-          && !clock.hasReadingSince(sentAt)
-          && isResponsive(clock.nodeId)) {
+      if (isPending(clock)) {
         return true;
       }
     }
     return false;
+  }
+
+  boolean areAllPending(List<RemoteClock> candidates) {
+    for (RemoteClock clock : candidates) {
+      if (!isPending(clock)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isPending(RemoteClock clock) {
+    return clock.getRequestedAt() >= sentAt
+        && !clock.hasReadingSince(sentAt)
+        && isResponsive(clock.nodeId);
   }
 
   private long estimateProofAt(RemoteClock node) {

@@ -4,6 +4,8 @@ import io.freshpipe.protocol.ClockSum;
 import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class ReadAttempt {
   private long roundTripNanos;
   private long peerElapsedNanos = ClockSum.UNKNOWN_NANOS;
   private long fallbackAt;
+  private List<RemoteClock> awaitedClocks = List.of();
   private boolean isWaiting;
   private boolean hasAskedPeer;
   private boolean hasAskedAllPeers;
@@ -79,7 +82,9 @@ final class ReadAttempt {
 
   /** Returns whether the answer still waits for a reading. */
   boolean recheckAnswer() {
-    isWaiting = checkAnswer();
+    // Most readings are for other attempts.
+    isWaiting =
+        unverifiedAnswer != null && (readings.areAllPending(awaitedClocks) || checkAnswer());
     return isWaiting;
   }
 
@@ -191,6 +196,8 @@ final class ReadAttempt {
     }
     if ((needsReading || isThirdClockWorthWaiting(baselines))
         && readings.hasPendingReading(age.clocks())) {
+      awaitedClocks = new ArrayList<>(age.clocks());
+      awaitedClocks.removeIf(clock -> clock.hasReadingSince(readings.getSentAt()));
       return true;
     }
     if (needsEvidence && !isResent && canFallBack(answer)) {
