@@ -210,7 +210,7 @@ final class Replica implements PartitionLog.Downstream {
 
   @Override
   public boolean isServing() {
-    return getIndexWatermark().hasProof() && views.isServing(partition);
+    return getIndexWatermark().hasProof() && views.isServing(partition) && !getLiveGroups().hasJoiningActiveGroup();
   }
 
   @Override

@@ -169,6 +169,19 @@ public final class LiveGroups {
     return processedIndex;
   }
 
+  /**
+   * Returns whether an active group has yet to reach the index for the first time. It answers no
+   * read until then, and is detached again if the log is compacted first.
+   */
+  public boolean hasJoiningActiveGroup() {
+    for (Group group : deferredGroups) {
+      if (!group.mark.watermark().hasProof() && isBehindIndex(group) && group.isActive.getAsBoolean()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns each nonzero {@link ViewProjection#getFailedEventCount}, by group id. */
   public Map<Integer, Long> collectFailedEventCounts() {
     return failedProjections.stream()

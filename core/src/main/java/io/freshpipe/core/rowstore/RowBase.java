@@ -160,7 +160,12 @@ public final class RowBase implements AutoCloseable {
     return foundExtent;
   }
 
-  private Extent findBlock(byte[] key) {
+  /** See {@link RowLocator#prefetchSlot}. */
+long prefetchSlot(int hash) {
+return locator == null ? 0 : locator.prefetchSlot(hash);
+}
+
+private Extent findBlock(byte[] key) {
     BlockTable blocks = Objects.requireNonNull(leaves);
     int block = blocks.findBlock(key);
     return block == BlockTable.NO_BLOCK

@@ -61,7 +61,12 @@ final class RowLocator implements AutoCloseable {
     return RowBase.Extent.EMPTY;
   }
 
-  long getMemoryBytes() {
+  /** Returns a value whose load brings a key's slot into the CPU's cache. */
+long prefetchSlot(int hash) {
+return slots.getInt(getFirstSlot(hash));
+}
+
+long getMemoryBytes() {
     return slots.getCapacity();
   }
 

@@ -1,5 +1,7 @@
 package io.freshpipe.core.view;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.feature.ViewProgram;
@@ -35,7 +37,10 @@ public final class ViewManager {
 
   private static final int HOUSEKEEPINGS_PER_DIVISION = 10;
 
-  private static final Comparator<Candidate> START_ORDER =
+  /** The bases of a dropped group are deleted over this many housekeepings. */
+private static final int HOUSEKEEPINGS_PER_DELETION = 20;
+
+private static final Comparator<Candidate> START_ORDER =
       Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
 
   private final ViewHost host;
@@ -50,7 +55,8 @@ public final class ViewManager {
   private final Set<Integer> deferredViewIds = new TreeSet<>();
   // By partition. Freeing all rows of a version in one step would take tens of milliseconds.
   private final Map<Integer, List<ViewReplica>> droppedReplicas = new TreeMap<>();
-  // Sampled by housekeeping.
+  private final SequencedSet<Integer> partitionsWithObsoleteBases = new LinkedHashSet<>();
+// Sampled by housekeeping.
   private boolean isRecoveryRunning;
   private boolean isStarting = true;
   // While set, `views` lacks the catalog's groups.
@@ -110,6 +116,7 @@ public final class ViewManager {
   public void removePartition(int partition) {
     releaseDroppedReplicas(partition);
     partitions.remove(partition);
+partitionsWithObsoleteBases.remove(partition);
     for (LocalView view : views.values()) {
       Objects.requireNonNull(view.replicas().remove(partition)).release();
     }
@@ -179,7 +186,8 @@ public final class ViewManager {
         views.values().stream().anyMatch(view -> view.job().isActive() && view.isRecovering());
     unattachedViews.values().removeIf(LocalView::isAttached);
     preemptSlowerReplays();
-    housekeepingCount++;
+    deleteNextObsoleteBases();
+housekeepingCount++;
     int turnCount = 1 + views.size() * partitions.size() / ATTACHED_REPLICAS_PER_HOUSEKEEPING;
     for (LocalView view : views.values()) {
       view.job()
@@ -465,7 +473,7 @@ public final class ViewManager {
     List<ViewReplica> replicas = droppedReplicas.remove(partition);
     if (replicas != null) {
       replicas.forEach(ViewReplica::release);
-      deleteObsoleteBases(partition);
+partitionsWithObsoleteBases.add(partition);
     }
   }
 
@@ -562,6 +570,15 @@ public final class ViewManager {
   private static boolean isLocating(LocalView view) {
     return view.job().isShared()
         && view.replicas().values().stream().anyMatch(ViewReplica::isLocating);
+  }
+
+  /** Each deletion syncs a directory, so a burst of them would delay the write-ahead log. */
+  private void deleteNextObsoleteBases() {
+    for (int count = Math.ceilDiv(partitions.size(), HOUSEKEEPINGS_PER_DELETION);
+        count > 0 && !partitionsWithObsoleteBases.isEmpty();
+        count--) {
+      deleteObsoleteBases(partitionsWithObsoleteBases.removeFirst());
+    }
   }
 
   private void deleteObsoleteBases(int partition) {
