@@ -67,7 +67,7 @@ final class LivePathBenchmark implements LiveRows.Owner {
   private long applyNanos;
   private long recordCount;
 
-  private record Group(ViewProjection projection, LayeredRows rows, UpdateBatch updates) {}
+  private record Group(ViewProjection projection, LayeredRows rows, LiveRows store, UpdateBatch updates) {}
 
   private LivePathBenchmark(Path directory, String workload, RowMemory memory) throws IOException {
     history = new BenchmarkHistory(WorkloadFile.loadBundled(workload), directory, PARTITION_COUNT);
@@ -91,8 +91,8 @@ final class LivePathBenchmark implements LiveRows.Owner {
       for (ViewProgram program : programs) {
         RowBase base = RowBase.createEmpty(bases, program.getDefinition().id(), memory);
         LayeredRows rows = new LayeredRows(program, base);
-        manager.addStore(rows, 0, this);
-        groups.add(new Group(new ViewProjection(program), rows, updates.get(groups.size())));
+        LiveRows store = manager.addStore(rows, 0, this);
+        groups.add(new Group(new ViewProjection(program), rows, store, updates.get(groups.size())));
       }
       partitions.add(groups);
     }
@@ -144,7 +144,7 @@ final class LivePathBenchmark implements LiveRows.Owner {
       }
     }
     for (Group group : groups) {
-      group.rows().applyUpdates(group.updates(), time);
+      group.store().applyUpdates(group.updates(), time);
       group.updates().clear();
     }
   }
@@ -161,7 +161,7 @@ final class LivePathBenchmark implements LiveRows.Owner {
                 .orElseThrow();
         byte[] key = keys.formatKey(keyIndexes[keys.getId()]).getBytes(UTF_8);
         int partition = Partitioner.computePartition(definition.entityId(), key, PARTITION_COUNT);
-        LayeredRows rows = partitions.get(partition).get(view).rows();
+        LiveRows rows = partitions.get(partition).get(view).store();
         answer.truncate(0);
         readNanos[view] -= THREADS.getCurrentThreadCpuTime();
         rows.prepareRow(key, RowStore.NEWEST_OFFSET, () -> {});

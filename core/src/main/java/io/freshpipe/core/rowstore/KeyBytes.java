@@ -1,12 +1,18 @@
 package io.freshpipe.core.rowstore;
 
+import java.util.function.Function;
+import java.util.Comparator;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import io.freshpipe.protocol.BitPacking;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Compares an off-heap key with one in an array, without copying either. */
+/** The order of keys, which is that of their unsigned bytes. */
 final class KeyBytes {
   private static final ValueLayout.OfLong SEGMENT_WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
@@ -14,6 +20,37 @@ final class KeyBytes {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private KeyBytes() {}
+
+  /**
+   * Returns {@code elements} in the order of their keys. The JDK sorts only plain numbers fast, so
+   * each element first becomes one: its key's bits after the common prefix, then its index.
+   */
+  static <T> List<T> sortByKey(List<T> elements, Function<T, byte[]> getKey) {
+    int prefixLength = Integer.MAX_VALUE;
+    for (T element : elements) {
+      byte[] key = getKey.apply(element);
+      int mismatch = Arrays.mismatch(key, getKey.apply(elements.getFirst()));
+      prefixLength = Math.min(prefixLength, mismatch < 0 ? key.length : mismatch);
+    }
+    long indexMask = (1L << BitPacking.computeWidth(elements.size())) - 1;
+    long[] numbers = new long[elements.size()];
+    for (int i = 0; i < numbers.length; i++) {
+      byte[] key = getKey.apply(elements.get(i));
+      long bits = 0;
+      for (int position = prefixLength; position < prefixLength + Long.BYTES; position++) {
+        bits = bits << Byte.SIZE | (position < key.length ? key[position] & 0xFF : 0);
+      }
+      numbers[i] = ((bits ^ Long.MIN_VALUE) & ~indexMask) | i;
+    }
+    Arrays.sort(numbers);
+    List<T> sorted = new ArrayList<>(numbers.length);
+    for (long number : numbers) {
+      sorted.add(elements.get((int) (number & indexMask)));
+    }
+    // This takes linear time unless many keys share those bits.
+    sorted.sort(Comparator.comparing(getKey, Arrays::compareUnsigned));
+    return sorted;
+  }
 
   /** Compares {@code length} bytes of {@code segment} with those of {@code array}, unsigned. */
   static int compare(MemorySegment segment, long offset, byte[] array, int start, int length) {

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the next base from the previous one and the chains that follow it. */
 final class MergeTask implements SlicedTask<RowBase> {
-  private final BaseRewriter rewriter;
+  private static final int PREFETCHED_CHAIN_COUNT = 64;
+
+private final BaseRewriter rewriter;
   private final UpdateChains chains;
   private final long foldedCount;
   private final UpdateChains.Reader reader = new UpdateChains.Reader();
@@ -32,6 +34,10 @@ final class MergeTask implements SlicedTask<RowBase> {
     }
     for (int work = 0; work < BaseRewriter.SLICE_WORK && chainIndex < sortedChains.size(); ) {
       if (!isInRow) {
+        if (chainIndex % PREFETCHED_CHAIN_COUNT == 0) {
+          int endIndex = Math.min(sortedChains.size(), chainIndex + PREFETCHED_CHAIN_COUNT);
+          chains.prefetchChains(sortedChains.subList(chainIndex, endIndex));
+        }
         UpdateChains.Chain chain = sortedChains.get(chainIndex);
         if (!rewriter.tryBeginRow(chain.key(), chain.key().length)) {
           break;

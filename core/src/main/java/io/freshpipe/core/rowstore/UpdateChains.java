@@ -1,5 +1,6 @@
 package io.freshpipe.core.rowstore;
 
+import java.util.stream.IntStream;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
 import java.util.ArrayList;
@@ -39,13 +40,19 @@ final class UpdateChains {
   /** A new node's free space is its chain's size, up to this. */
   private static final int MAX_FREE_BYTES = 1 << 10;
 
-  private final RowMemory memory;
+  private static final int PREFETCHED_NODE_COUNT = 5;
+
+private final RowMemory memory;
   private final PagedBuffer nodes;
   private final RowIndex index = new RowIndex();
 
   private long accountedPageBytes;
   private long accountedIndexBytes;
   private boolean isMerged;
+
+  // Keeps the compiler from removing the loads of prefetchChains.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
 
   /**
    * The bytes of one chain from {@code startByte} to {@code endByte - 1}, which are whole updates.
@@ -256,15 +263,33 @@ final class UpdateChains {
 
   /** Returns all chains in key order. Any thread may call it once nothing is appended any more. */
   List<Chain> listSortedChains() {
+    IntStream.Builder keyNodes = IntStream.builder();
+    index.forEachLocation(keyNodes);
     List<Chain> chains = new ArrayList<>(index.getSize());
-    index.forEachLocation(
-        keyNode -> {
-          byte[] key = new byte[nodes.getInt(keyNode + KEY_LENGTH)];
-          nodes.readBytes((long) keyNode + KEY_HEADER_BYTES, key, 0, key.length);
-          chains.add(new Chain(key, getRange(keyNode, 0)));
-        });
-    chains.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
-    return chains;
+    // In the order of their positions, the nodes are read sequentially.
+    for (int keyNode : keyNodes.build().sorted().toArray()) {
+      byte[] key = new byte[nodes.getInt(keyNode + KEY_LENGTH)];
+      nodes.readBytes((long) keyNode + KEY_HEADER_BYTES, key, 0, key.length);
+      chains.add(new Chain(key, getRange(keyNode, 0)));
+    }
+    return KeyBytes.sortByKey(chains, Chain::key);
+  }
+
+  /** Loads the newest nodes of {@code chains} into the CPU's cache, so that their misses overlap. */
+  void prefetchChains(List<Chain> chains) {
+    long[] addresses = new long[chains.size()];
+    int count = addresses.length;
+    Arrays.setAll(addresses, i -> nodes.getAddress(chains.get(i).updates().head()));
+    for (int depth = 0; depth < PREFETCHED_NODE_COUNT && count > 0; depth++) {
+      prefetchChecksum = memory.getPool().prefetchAddresses(addresses, count);
+      int previousCount = count;
+      count = 0;
+      for (int i = 0; i < previousCount; i++) {
+        int node = nodes.getIntAt(addresses[i] + PREVIOUS_NODE);
+        addresses[count] = nodes.getAddress(node);
+        count += node == NO_NODE ? 0 : 1;
+      }
+    }
   }
 
   /** Estimates the heap of {@link #listSortedChains}. */
