@@ -17,8 +17,8 @@ All versions of a view have one `group_by`, as they have one entity, so reuse an
 
 History is sorted by entity key and offset, and a base by row key. The codec keeps the order of entity keys, so a replay sorts only
 within a key. `GroupSorter` does that in 2 MiB, and then in unlinked files, merged 32 at a time. Appending to chains instead would be unbounded,
-since chains can be merged only between two passes. `CombinedFold` is not used, because it needs runs of one row; so a long history takes a
-pass for each 64 segments.
+since chains can be merged only between two passes. `CombinedFold` was [added later](sketch-functions.md#partial-aggregates), and helps
+only if groups are few.
 
 Retention must keep each group's newest value for a windowless `last`, and the fields that determine its group. If one key's groups exceed
 the heap that the rewrite has reserved, `RetainedRecords` searches each half of the hashes separately. Keeping all candidates on overflow

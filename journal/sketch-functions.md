@@ -38,7 +38,23 @@ the whole `apply --wait`, which takes 1.7 s with no history. A read is the media
 
 The differences are within the noise. Both keys' values agreed with pandas; the quantiles differed by 0.6% and 0.2%.
 
-## Not done
+## Partial aggregates
 
-These sections have no `SectionCombiner`, so a group that has one replays without partial aggregates. That matters only for dense history,
-which was not measured. A combiner is safe for `quantile` alone, since the other two depend on the order of additions.
+At first a group with one of these functions, or with `group_by`, took a pass over its base for each 64 sections.
+`CountCombiner` now numbers the values in one dictionary. A key's bucket lists its numbers in order, until counts are smaller. Counts lose the order that `top_k` needs
+beyond 512 values, and an earlier pass's values are unknown during the scan. So the move to the row checks it, and the pass is then repeated without partial aggregates.
+Buckets without updates stay encoded.
+
+Nanoseconds a record, for a count and the feature over 30 days, on a template of 12% density with 84 segments. Each is one run on a busy host, with equal answers.
+
+| feature | card: before; after | merchant: before; after |
+| --- | --- | --- |
+| `avg` of longs, as a control | 36; 36 | 18; 18 |
+| `quantile` | 229; 192 | 90; 66 |
+| `top_k` | 128; 113 | 81; 30 |
+| `decayed_sum`, with partial aggregates in both: `StrictMath.exp`; a table | 183; 171 | 143; 110 |
+| `avg` with `group_by: [country]` | 550; 367 | 400; 192 |
+
+They stay 2 to 10 times as slow as the control. The guess that passes were the cost was wrong at this density: it is the work for each record.
+A card's day has nearly as many quantile bins as payments, so at true density its partial aggregates should fill up early, and the build return to the merge.
+In `scoring.yaml`, the most costly single item was `date_part`, which looked up its literal zone for each record. It no longer does.

@@ -67,7 +67,8 @@ final class LivePathBenchmark implements LiveRows.Owner {
   private long applyNanos;
   private long recordCount;
 
-  private record Group(ViewProjection projection, LayeredRows rows, LiveRows store, UpdateBatch updates) {}
+  private record Group(
+      ViewProjection projection, LayeredRows rows, LiveRows store, UpdateBatch updates) {}
 
   private LivePathBenchmark(Path directory, String workload, RowMemory memory) throws IOException {
     history = new BenchmarkHistory(WorkloadFile.loadBundled(workload), directory, PARTITION_COUNT);

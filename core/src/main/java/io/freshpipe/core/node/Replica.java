@@ -210,7 +210,9 @@ final class Replica implements PartitionLog.Downstream {
 
   @Override
   public boolean isServing() {
-    return getIndexWatermark().hasProof() && views.isServing(partition) && !getLiveGroups().hasJoiningActiveGroup();
+    return getIndexWatermark().hasProof()
+        && views.isServing(partition)
+        && !getLiveGroups().hasJoiningActiveGroup();
   }
 
   @Override

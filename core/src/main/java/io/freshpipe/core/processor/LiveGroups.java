@@ -175,7 +175,9 @@ public final class LiveGroups {
    */
   public boolean hasJoiningActiveGroup() {
     for (Group group : deferredGroups) {
-      if (!group.mark.watermark().hasProof() && isBehindIndex(group) && group.isActive.getAsBoolean()) {
+      if (!group.mark.watermark().hasProof()
+          && isBehindIndex(group)
+          && group.isActive.getAsBoolean()) {
         return true;
       }
     }

@@ -1,16 +1,16 @@
 package io.freshpipe.core.rowstore;
 
-import java.util.function.Function;
-import java.util.Comparator;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import io.freshpipe.protocol.BitPacking;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
 
 /** The order of keys, which is that of their unsigned bytes. */
 final class KeyBytes {

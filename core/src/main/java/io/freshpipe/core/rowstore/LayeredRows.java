@@ -241,7 +241,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   @Override
   public boolean prepareRow(byte[] key, long offset, Runnable onLoaded) {
     int hash = RowTable.hashKey(key, 0, key.length);
-    prefetchChecksum = chains.prefetchSlot(hash) + cache.prefetchSlots(hash) + base.prefetchSlot(hash);
+    prefetchChecksum =
+        chains.prefetchSlot(hash) + cache.prefetchSlots(hash) + base.prefetchSlot(hash);
     flushKey(hash);
     List<Prefix> prefixes = listPrefixes(hash, key, offset);
     if (cache.hasRowWithin(hash, key, prefixes)) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class MergeTask implements SlicedTask<RowBase> {
   private static final int PREFETCHED_CHAIN_COUNT = 64;
 
-private final BaseRewriter rewriter;
+  private final BaseRewriter rewriter;
   private final UpdateChains chains;
   private final long foldedCount;
   private final UpdateChains.Reader reader = new UpdateChains.Reader();

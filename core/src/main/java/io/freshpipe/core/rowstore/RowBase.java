@@ -161,11 +161,11 @@ public final class RowBase implements AutoCloseable {
   }
 
   /** See {@link RowLocator#prefetchSlot}. */
-long prefetchSlot(int hash) {
-return locator == null ? 0 : locator.prefetchSlot(hash);
-}
+  long prefetchSlot(int hash) {
+    return locator == null ? 0 : locator.prefetchSlot(hash);
+  }
 
-private Extent findBlock(byte[] key) {
+  private Extent findBlock(byte[] key) {
     BlockTable blocks = Objects.requireNonNull(leaves);
     int block = blocks.findBlock(key);
     return block == BlockTable.NO_BLOCK

@@ -62,11 +62,11 @@ final class RowLocator implements AutoCloseable {
   }
 
   /** Returns a value whose load brings a key's slot into the CPU's cache. */
-long prefetchSlot(int hash) {
-return slots.getInt(getFirstSlot(hash));
-}
+  long prefetchSlot(int hash) {
+    return slots.getInt(getFirstSlot(hash));
+  }
 
-long getMemoryBytes() {
+  long getMemoryBytes() {
     return slots.getCapacity();
   }
 

@@ -1,11 +1,11 @@
 package io.freshpipe.core.rowstore;
 
-import java.util.stream.IntStream;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,7 @@ final class UpdateChains {
 
   private static final int PREFETCHED_NODE_COUNT = 5;
 
-private final RowMemory memory;
+  private final RowMemory memory;
   private final PagedBuffer nodes;
   private final RowIndex index = new RowIndex();
 
@@ -275,7 +275,9 @@ private final RowMemory memory;
     return KeyBytes.sortByKey(chains, Chain::key);
   }
 
-  /** Loads the newest nodes of {@code chains} into the CPU's cache, so that their misses overlap. */
+  /**
+   * Loads the newest nodes of {@code chains} into the CPU's cache, so that their misses overlap.
+   */
   void prefetchChains(List<Chain> chains) {
     long[] addresses = new long[chains.size()];
     int count = addresses.length;

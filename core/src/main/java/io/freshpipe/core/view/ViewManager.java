@@ -1,7 +1,5 @@
 package io.freshpipe.core.view;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.feature.ViewProgram;
@@ -18,9 +16,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -38,9 +38,9 @@ public final class ViewManager {
   private static final int HOUSEKEEPINGS_PER_DIVISION = 10;
 
   /** The bases of a dropped group are deleted over this many housekeepings. */
-private static final int HOUSEKEEPINGS_PER_DELETION = 20;
+  private static final int HOUSEKEEPINGS_PER_DELETION = 20;
 
-private static final Comparator<Candidate> START_ORDER =
+  private static final Comparator<Candidate> START_ORDER =
       Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
 
   private final ViewHost host;
@@ -56,7 +56,7 @@ private static final Comparator<Candidate> START_ORDER =
   // By partition. Freeing all rows of a version in one step would take tens of milliseconds.
   private final Map<Integer, List<ViewReplica>> droppedReplicas = new TreeMap<>();
   private final SequencedSet<Integer> partitionsWithObsoleteBases = new LinkedHashSet<>();
-// Sampled by housekeeping.
+  // Sampled by housekeeping.
   private boolean isRecoveryRunning;
   private boolean isStarting = true;
   // While set, `views` lacks the catalog's groups.
@@ -116,7 +116,7 @@ private static final Comparator<Candidate> START_ORDER =
   public void removePartition(int partition) {
     releaseDroppedReplicas(partition);
     partitions.remove(partition);
-partitionsWithObsoleteBases.remove(partition);
+    partitionsWithObsoleteBases.remove(partition);
     for (LocalView view : views.values()) {
       Objects.requireNonNull(view.replicas().remove(partition)).release();
     }
@@ -187,7 +187,7 @@ partitionsWithObsoleteBases.remove(partition);
     unattachedViews.values().removeIf(LocalView::isAttached);
     preemptSlowerReplays();
     deleteNextObsoleteBases();
-housekeepingCount++;
+    housekeepingCount++;
     int turnCount = 1 + views.size() * partitions.size() / ATTACHED_REPLICAS_PER_HOUSEKEEPING;
     for (LocalView view : views.values()) {
       view.job()
@@ -473,7 +473,7 @@ housekeepingCount++;
     List<ViewReplica> replicas = droppedReplicas.remove(partition);
     if (replicas != null) {
       replicas.forEach(ViewReplica::release);
-partitionsWithObsoleteBases.add(partition);
+      partitionsWithObsoleteBases.add(partition);
     }
   }
 
