@@ -7,6 +7,7 @@ import io.freshpipe.core.control.ControlMessage.PeriodicRequest;
 import io.freshpipe.core.control.ControlMessage.Registration;
 import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -295,6 +296,7 @@ final class NodeReporter {
     for (NodeReport.Replica replica : report.replicas()) {
       stream.putInt(replica.partition()).putBoolean(replica.isLeader());
       stream.putLong(replica.isLeader() ? replica.settledEpoch() : 0).putBoolean(replica.serving());
+      stream.putBoolean(replica.watermarkAgeMillis() > FreshnessBudget.MILLIS);
       if (replica.serving() && replica.partition() >= 0) {
         servingPartitions.set(replica.partition());
       }

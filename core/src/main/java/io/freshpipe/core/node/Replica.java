@@ -395,8 +395,13 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   private long computeStateCode() {
+    boolean isOverBudget =
+        (hasBacklog || !log.isQuiescent(context.getNowNanos()))
+            && getIndexWatermark().computeBoundNanos(context.getNowNanos()) > FreshnessBudget.NANOS;
     long leaderState = getGroup().isLeader() ? 1 + getGroup().getSettledEpoch() : 0;
-    return 2 * Hashing.komihash5_0().hashLongLongToLong(partition, leaderState)
+    return 2
+            * Hashing.komihash5_0()
+                .hashLongLongToLong(partition, 2 * leaderState + (isOverBudget ? 1 : 0))
         + (findBlockedReason() == null ? 1 : 0);
   }
 

@@ -320,7 +320,7 @@ public final class NodeConfigFile {
    */
   static int computeDefaultShardCount(int cpuCount, long heapBytes) {
     return cpuCount < 4
-        ? 0
+        ? 1
         : Math.clamp(
             Math.min(Math.ceilDiv(3 * cpuCount, 4), heapBytes / HEAP_BYTES_PER_SHARD),
             1,
