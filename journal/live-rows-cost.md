@@ -24,7 +24,8 @@ at once on one CPU, and compared their CPU time. Profiles are single runs at fac
 | A merge sorts keys as numbers, and prefetches chains | 9% for short chains, and 27% for long ones. |
 
 Reads fell from 265 to 197 in all, or from 37 to 27 µs for each key that a decision asks for. About 8 of that came from another change, to the clock check.
-A record takes 1.0 to 1.3 µs in the benchmark.
+A record takes 1.0 to 1.3 µs in the benchmark. On day-35 rows at factor 2, a read fell from 51 to 41 µs, and a record from 2.4 to 1.9.
+That is one run of each, and the builds differ in other changes too.
 
 Three alternated runs on a quiet 32-core machine, with three nodes on six cores. The builds differ only in these changes.
 
