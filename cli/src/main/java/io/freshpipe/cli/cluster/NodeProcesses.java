@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeProcesses {
   private static final long MIN_HEAP_BYTES = 384L << 20;
   private static final long SMALL_HEAP_BYTES = 256L << 20;
-  private static final long INITIAL_HEAP_BYTES = 1536L << 20;
+  private static final long INITIAL_HEAP_BYTES_PER_CPU = 768L << 20;
   private static final long MAX_HEAP_BYTES = 8L << 30;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -112,7 +112,7 @@ final class NodeProcesses {
           .filter(line -> line.startsWith("-"))
           .forEach(jvmOptions::add);
     }
-    long heapBytes =
+    int cpuCount = Math.max(2, countCpus(options.runtime().cpuList()) / options.nodeCount()); long heapBytes =
         Math.clamp(options.getMemoryShareBytes() * 35 / 100, MIN_HEAP_BYTES, MAX_HEAP_BYTES);
     jvmOptions.add("-Xmx" + (heapBytes >> 20) + "m");
     // Nodes on CPUs of their own are being measured; the others should start fast and stay small.
@@ -120,13 +120,13 @@ final class NodeProcesses {
         "-Xms"
             + (Math.min(
                     heapBytes,
-                    options.runtime().cpuList() == null ? SMALL_HEAP_BYTES : INITIAL_HEAP_BYTES)
+                    options.runtime().cpuList() == null ? SMALL_HEAP_BYTES : INITIAL_HEAP_BYTES_PER_CPU * cpuCount)
                 >> 20)
             + "m");
     // Each JVM would otherwise size its collector, compiler and worker pools for the whole machine.
     jvmOptions.add(
         "-XX:ActiveProcessorCount="
-            + Math.max(2, countCpus(options.runtime().cpuList()) / options.nodeCount()));
+            + cpuCount);
     String extraOptions = System.getenv().getOrDefault("FRESHPIPE_NODE_JAVA_OPTIONS", "");
     Arrays.stream(extraOptions.split("\\s+", -1))
         .filter(option -> !option.isEmpty())
