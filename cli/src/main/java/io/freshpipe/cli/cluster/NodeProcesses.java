@@ -112,7 +112,8 @@ final class NodeProcesses {
           .filter(line -> line.startsWith("-"))
           .forEach(jvmOptions::add);
     }
-    int cpuCount = Math.max(2, countCpus(options.runtime().cpuList()) / options.nodeCount()); long heapBytes =
+    int cpuCount = Math.max(2, countCpus(options.runtime().cpuList()) / options.nodeCount());
+    long heapBytes =
         Math.clamp(options.getMemoryShareBytes() * 35 / 100, MIN_HEAP_BYTES, MAX_HEAP_BYTES);
     jvmOptions.add("-Xmx" + (heapBytes >> 20) + "m");
     // Nodes on CPUs of their own are being measured; the others should start fast and stay small.
@@ -120,13 +121,13 @@ final class NodeProcesses {
         "-Xms"
             + (Math.min(
                     heapBytes,
-                    options.runtime().cpuList() == null ? SMALL_HEAP_BYTES : INITIAL_HEAP_BYTES_PER_CPU * cpuCount)
+                    options.runtime().cpuList() == null
+                        ? SMALL_HEAP_BYTES
+                        : INITIAL_HEAP_BYTES_PER_CPU * cpuCount)
                 >> 20)
             + "m");
     // Each JVM would otherwise size its collector, compiler and worker pools for the whole machine.
-    jvmOptions.add(
-        "-XX:ActiveProcessorCount="
-            + cpuCount);
+    jvmOptions.add("-XX:ActiveProcessorCount=" + cpuCount);
     String extraOptions = System.getenv().getOrDefault("FRESHPIPE_NODE_JAVA_OPTIONS", "");
     Arrays.stream(extraOptions.split("\\s+", -1))
         .filter(option -> !option.isEmpty())

@@ -101,6 +101,7 @@ final class ScaleSimulation {
         timeline.getActionCount(),
         history.getAcknowledgmentCount(),
         history.getAnswerCount(),
+        history.getPositionCount(),
         history.getPositionCount());
   }
 

@@ -35,9 +35,18 @@ final class Simulation {
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final ClientHistory history;
   private final Workload workload;
+  private int loadPositionCount;
 
-  /** How much a run did. Equal seeds give equal summaries. */
-  record Summary(long actionCount, int acknowledgmentCount, int answerCount, int positionCount) {}
+  /**
+   * How much a run did. Equal seeds give equal summaries. {@code loadPositionCount} omits the
+   * decision after the recovery.
+   */
+  record Summary(
+      long actionCount,
+      int acknowledgmentCount,
+      int answerCount,
+      int positionCount,
+      int loadPositionCount) {}
 
   private Simulation(SimulatedCluster cluster, Consumer<String> output) {
     this.cluster = cluster;
@@ -98,7 +107,8 @@ final class Simulation {
         timeline.getActionCount(),
         history.getAcknowledgmentCount(),
         history.getAnswerCount(),
-        history.getPositionCount());
+        history.getPositionCount(),
+        loadPositionCount);
   }
 
   private void checkProgress() {
@@ -135,6 +145,7 @@ final class Simulation {
                   successCount[0]++;
                 }));
     requireProgress("reads are answered", () -> successCount[0] == reads.size());
+    loadPositionCount = history.getPositionCount();
     // The faults may have kept every earlier decision from its position.
     workload.decideOnNewPayment();
     requireProgress("a decision is answered", () -> !workload.hasPendingWrites());

@@ -3,13 +3,18 @@ package io.freshpipe.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulationTest {
+  private static final Queue<Simulation.Summary> SUMMARIES = new ConcurrentLinkedQueue<>();
+
   static LongStream listSeeds() {
     // Every quick scenario twice, and each slow one once.
     return LongStream.concat(
@@ -65,6 +70,15 @@ class SimulationTest {
     assertThat(summary.acknowledgmentCount()).isPositive();
     assertThat(summary.answerCount()).isPositive();
     assertThat(summary.positionCount()).isPositive();
+    SUMMARIES.add(summary);
+  }
+
+  /** Random faults can last for the whole workload, but rarely do. */
+  @AfterAll
+  static void assertPositionsUnderLoadInNearlyAllRuns() {
+    assertThat(SUMMARIES)
+        .filteredOn(summary -> summary.loadPositionCount() == 0)
+        .hasSizeLessThanOrEqualTo(Math.ceilDiv(SUMMARIES.size(), 20));
   }
 
   @Test
