@@ -54,3 +54,26 @@ The nodes' compilers took 0.4 to 0.9 core each.
 | Parquet | 2.5; 2.8 | 46.9; 43.3 | 55 | 8.2 |
 
 The CSV pair ran at the highest load. The format makes little difference to the command's own time.
+
+## The target of 500,000 rows/s
+
+**It is missed, and the changes below showed no gain beyond the noise.** That rate allows a replica 1.3 µs for each record. Six imports of 7 million rows, with the
+first three changes, reached 108,000 to 159,000 rows/s, at 4.0 to 5.7 µs. They followed the host's speed, whatever the permit's price, the batch size or the JIT's inlining limits.
+
+| change | samples in one node's profile, of about 8,000 |
+| --- | --- |
+| The cost meter samples cheap chunks, instead of folding all twice. | 487 to 169 |
+| The id table prefetches backfill slots too. It had loaded only those of live records. | 814 to 730 |
+| A permit costs 1 µs a record instead of 2, beside the measured cost. | |
+| A lookup makes no probe for a record that is later than all of history. | About 270 to 120 |
+| A worker adds a follower's ids. | The same, but off the event loop |
+
+What remains is sealing, 28%; the fold, 20%; ids, 11%; and the WAL, 7%. Each runs on all three replicas. These designs were estimated, and not built:
+
+| design | estimate | cost |
+| --- | --- | --- |
+| Followers copy the leader's segments. | 1.2 times | A seal then depends on a peer, and no replica encodes independently. |
+| A log entry is a sorted segment. | 380,000 rows/s, since each replica still folds | Segments contain their offsets, so it needs a new format. Every reader of the log changes. |
+| That, and one replica folds for all. | The only one that may reach the target | A merge into rows that are being served. |
+
+Beside the nominal load on a busy machine, `bench --backfill-rate max` imported 9,900 events a second, and raised context age p99.9 from 86 to 128 ms, in one run of each.

@@ -42,3 +42,5 @@ The first three were switched every second within one run.
 | A tick's steps yield to frames for 3 ms | No gain. |
 | `O_DIRECT` with `O_DSYNC` | In a bare loop, 1.00 ms instead of 1.08, and 258 µs of CPU instead of 313. It would need another defense against [SIGKILL](bug-sigkill-reported-as-wal-damage.md). |
 | Followers build their id tables only on election | By calculation, a stall of 50 ms at the nominal load, and more in proportion. Not built. |
+
+The kept intervals were not compared with the earlier ones in alternating runs. **No run here met either target of a decision.**
