@@ -26,6 +26,11 @@ so folding a key's records and answering on the way gives the served values. Thr
 - The client's catalog seemed to have each feature's function. It sent the three newest as `count`, so their columns got the wrong type.
 - A chunk that lowered its end key left later keys' rows in memory, and evicting those raised the end again. The property test, with buffers from 500 bytes, found it at once.
 
+## Check
+
+The `training` drill ran once, on two CPUs: 1 million decisions with late and future-dated events, 27 faults and a promotion. A node and the command were killed during the job.
+Each event had one row, and all 2,994,828 `before_write` results equalled their rows, bit for bit.
+
 ## Cost
 
 One million imported payments of `kestrel.yaml`, with all three views. Each figure is one profiled run on a busy machine, in µs of CPU for each row.
