@@ -197,6 +197,11 @@ final class ProducerDriver {
               completions.add(
                   new Completion(
                       batch, new Recorder.CompletedCall(outcomes, sentNanos, receivedNanos)));
+              Completion oldest = completions.peek();
+              if (oldest != null && receivedNanos - oldest.call.receivedNanos() > 2 * TICK_NANOS) {
+                // The producer's thread is blocked, as by a full buffer.
+                recordCompletions();
+              }
               for (int index = 0; index < batch.size(); index++) {
                 if (batch.get(index).probe) {
                   probes.startProbe(outcomes.get(index), batch.get(index).dueNanos);
@@ -207,7 +212,7 @@ final class ProducerDriver {
   }
 
   /** Hands a tick's results to each thread of the recorder in one task. */
-  private void recordCompletions() {
+  private synchronized void recordCompletions() {
     List<Completion> completed = new ArrayList<>();
     for (Completion next = completions.poll(); next != null; next = completions.poll()) {
       completed.add(next);

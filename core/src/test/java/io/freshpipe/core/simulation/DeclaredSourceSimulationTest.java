@@ -168,7 +168,7 @@ class DeclaredSourceSimulationTest {
     timeline.runFor(30 * SECOND);
     assertThat(getLastResult().status()).isEqualTo(ReadStatus.STALE);
     assertThat(getLastResult().stalenessBoundMillis().orElseThrow())
-        .isBetween(30_000L, 30_500L * 3 / 2);
+        .isBetween(30_000L * 5 / 4, 30_500L * 3 / 2);
     assertThat(getLastResult().error()).contains("payments/west");
 
     applyPipeline(SimulatedPipeline.createFile("merchant", 2));

@@ -283,7 +283,7 @@ class IndexNodesTest {
     timeline.runFor(300 * MILLISECOND);
 
     // The three replicas' clocks count 1.5 times the age, and the gaps between their frames.
-    assertThat(readNode(4).boundNanos()).isBetween(290 * MILLISECOND, 675 * MILLISECOND);
+    assertThat(readNode(4).boundNanos()).isBetween(435 * MILLISECOND, 675 * MILLISECOND);
   }
 
   @Test

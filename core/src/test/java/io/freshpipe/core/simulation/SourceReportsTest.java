@@ -162,7 +162,7 @@ class SourceReportsTest {
     startSource(5000, -5000);
     nodes.timeline.runFor(5 * SECOND);
 
-    assertThat(readBoundMillis()).isBetween(5000L, computeLowestBound(5500));
+    assertThat(readBoundMillis()).isBetween(computeLowestBound(5000), computeLowestBound(5500));
   }
 
   @Test
@@ -185,7 +185,7 @@ class SourceReportsTest {
           nodeId, new SourceProgress(nodes.timeline.getWallMillis() + leadMillis, barrier));
     }
 
-    assertThat(readBoundMillis()).isBetween(4000L, computeLowestBound(4600));
+    assertThat(readBoundMillis()).isBetween(computeLowestBound(4000), computeLowestBound(4600));
   }
 
   @Test
@@ -286,10 +286,11 @@ class SourceReportsTest {
     Barrier barrier = fetchBarrier(1);
     stepAllClocks(-60_000);
     nodes.timeline.runFor(5 * SECOND);
-    assertThat(readBoundMillis()).isBetween(35_000L, 30_000 + computeLowestBound(5500));
+    assertThat(readBoundMillis())
+        .isBetween(30_000 + computeLowestBound(5000), 30_000 + computeLowestBound(5500));
 
     sendPart(1, SourcePart.WHOLE, barrier);
-    assertThat(readBoundMillis()).isBetween(5000L, computeLowestBound(7000));
+    assertThat(readBoundMillis()).isBetween(computeLowestBound(5000), computeLowestBound(7000));
     sendPart(2, SourcePart.WHOLE, fetchBarrier(2));
     assertThat(readStatus()).isEqualTo(ReadStatus.FRESH);
   }
