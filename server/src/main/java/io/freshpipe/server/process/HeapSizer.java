@@ -31,7 +31,6 @@ public final class HeapSizer implements Runnable {
   private static final double LIMIT_PER_INITIAL_BYTE = 0.8;
 
   private static final long MAX_TOUCHED_AHEAD_BYTES = 256 << 20;
-  private static final long GROWTH_STEP_BYTES = 64 << 20;
 
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
@@ -74,26 +73,18 @@ public final class HeapSizer implements Runnable {
                         .mapToLong(MemoryUsage::getUsed)
                         .sum())
             .orElse(0L);
-    long maxBytes = Runtime.getRuntime().maxMemory();
-    long targetBytes = Math.min(computeLimit(limitBytes, liveBytes), maxBytes);
-    if (heapFile != null) {
-      // Several loops allocate faster than pages are touched, so the limit follows the touched
-      // pages.
-      while (limitBytes < targetBytes) {
-        limitBytes = Math.min(targetBytes, limitBytes + GROWTH_STEP_BYTES);
-        touchPagesBeyond(heapFile, limitBytes);
-        options.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
-      }
-      touchPagesBeyond(heapFile, Runtime.getRuntime().totalMemory());
-    }
-    limitBytes = targetBytes;
+    limitBytes = Math.min(computeLimit(limitBytes, liveBytes), Runtime.getRuntime().maxMemory());
     options.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
+    if (heapFile != null) {
+      touchNextPages(heapFile);
+    }
   }
 
-  private static void touchPagesBeyond(HeapFile heapFile, long heapBytes) {
-    long aheadBytes = Math.min(heapBytes / 4, MAX_TOUCHED_AHEAD_BYTES);
+  private static void touchNextPages(HeapFile heapFile) {
+    long committedBytes = Runtime.getRuntime().totalMemory();
+    long aheadBytes = Math.min(committedBytes / 4, MAX_TOUCHED_AHEAD_BYTES);
     try {
-      heapFile.touchPages(Math.min(heapBytes + aheadBytes, Runtime.getRuntime().maxMemory()));
+      heapFile.touchPages(Math.min(committedBytes + aheadBytes, Runtime.getRuntime().maxMemory()));
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot map the heap's backing file", exception);
     }
