@@ -1,0 +1,53 @@
+# Old history in an object store
+
+**Problem.** By calculation, a node holds 2 TB on day 35, and refilling it takes 4 to 45 hours. A backup stopped the cluster.
+
+## Stubs
+
+An evicted segment becomes a small segment file with its index and filters. Coverage, repair from peers, scrubbing and every reader then work unchanged,
+and an emptied node needs no store. Only the bytes of stripes come from the object.
+
+| option | verdict |
+| --- | --- |
+| No local file, and summaries in the manifest | Every late event would read a filter from the store, and fail during an outage. |
+| Followers download the leader's segments instead of merging | Equal boundaries everywhere, but merging would stop with the store. So boundaries differ, and a manifest's neighbors may overlap. |
+| Only a pointer to the manifest in the log | A damaged store would lose the manifest. It costs about 40 bytes an object in each log snapshot. |
+| A tail for each partition | 1,300 requests a second for 2,000 partitions. One for each shard needs 67 for 100 shards. |
+| Bases in the store | Not built. A restore folds all views, which took 20 s for 2.7 million records on 6 cores. |
+
+## Collection
+
+The store has no locks, and clusters that share it cannot talk. No key is written with two contents, and each has its writer's history id and term.
+Safety uses no clock; the delay before a deletion only spares running scans, and restores that have yet to start.
+
+| rule | argument |
+| --- | --- |
+| A leader collects only after a commit in its term, and only objects of that term or earlier. An upload is proposed only in its own term. | Such an object is in this leader's manifest, or can never be committed. |
+| A leader stores its manifest before its first segment, and a collector lists segments first. | Another cluster's uncommitted upload is never seen without that cluster's manifest, which protects it. |
+| A leader deletes the manifests only of its valid earlier history ids. | A restore invalidates them, so a copy never releases the original's objects. |
+| A backup writes a pin, and then checks that its source is still the newest manifest. | A collector that missed the pin has seen that manifest. |
+| A tail goes once the manifests have its records. Readers list tails first. | A missing tail is then covered by the manifest that they list next. |
+
+A backup takes topic positions before the logs, and the catalog after them: a record of an unknown stream id would later belong to another stream.
+A tail carries each partition's watermark as a time, so a restore can say up to when it is complete. It does not list the later, partial events.
+
+## Measurements
+
+Three nodes, SeaweedFS 4.18 on loopback, one run each.
+
+| run | result |
+| --- | --- |
+| Kestrel's load with 5x replays on 6 cores; the store paused for 35 s | No decision of 134,952 was stale or late, and no write refused. `backup create` took 1.8 to 2.6 s. |
+| Restore of 3.1 million records, same cores | 36 s: about half in the command, and half in folds. |
+| All nodes killed under a light load, and their disks deleted | `latest` lacked the last 0.15 s. The interval of tails allows about 2 s. |
+| History after eviction, 3.8 million records | 13 MB on a node, and 122 MB in the store. |
+| The `object-store` drill's outage and faults, at 5% of the load with everything on 2 cores | No violation or refused write in 430,936 events. The cores were saturated, so 13% of decisions were late or stale. |
+
+## Wrong guesses
+
+- Eviction first waited for a segment's highest event time. One future-dated event then kept a segment local, and the simulator never became quiescent.
+- `latest` first preferred a restored cluster that started after the other had stopped. An independent tester (a model) restored an older backup for 6 s, and `latest` silently lost 90 of 100 events.
+  A restored cluster's first history id is a hash of what it restored, so that fact now decides.
+- The same tester deleted an object, and got a `COMPLETE` backup that could not be restored. A backup now lists its objects, and a repair reuses the key where the bytes are equal.
+- The first ten-minute outage lasted five: the kernel resumed the paused server when its process group was orphaned. The metric showed that, so the drill checks it.
+- Rewriting the groups did not remove a dropped stream from the WAL, since recycled and preallocated files keep their old bytes. A purge now fills those files with padding, and deletes them.
