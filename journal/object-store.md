@@ -51,3 +51,4 @@ Three nodes, SeaweedFS 4.18 on loopback, one run each.
 - The same tester deleted an object, and got a `COMPLETE` backup that could not be restored. A backup now lists its objects, and a repair reuses the key where the bytes are equal.
 - The first ten-minute outage lasted five: the kernel resumed the paused server when its process group was orphaned. The metric showed that, so the drill checks it.
 - Rewriting the groups did not remove a dropped stream from the WAL, since recycled and preallocated files keep their old bytes. A purge now fills those files with padding, and deletes them.
+- `recover` invalidates the earlier history ids and so their tails, but surviving leaders continued after them. That tester's `latest` then lacked 72 of 200 events. Tails now start again.

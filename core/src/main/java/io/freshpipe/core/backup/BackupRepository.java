@@ -138,7 +138,10 @@ public final class BackupRepository {
     return candidates.getFirst();
   }
 
-  /** Returns whether another cluster was restored from all that {@code history} has uploaded. */
+  /**
+   * Returns whether the cluster went on after a recovery, or another was restored from all of
+   * {@code history}.
+   */
   private boolean isContinued(UploadHistory history, List<UploadHistory> histories)
       throws IOException {
     List<HistoryId> firstIds =
@@ -146,9 +149,13 @@ public final class BackupRepository {
             .map(other -> other.metadata().history().ids().getFirst())
             .filter(id -> id.metadataVersion() == history.metadata().version() + 1)
             .toList();
-    return !firstIds.isEmpty()
-        && firstIds.contains(
-            readLatestPoint(history).createMetadata(history.metadata()).history().getCurrentId());
+    return histories.stream().anyMatch(other -> other.followsRecoveryOf(history))
+        || (!firstIds.isEmpty()
+            && firstIds.contains(
+                readLatestPoint(history)
+                    .createMetadata(history.metadata())
+                    .history()
+                    .getCurrentId()));
   }
 
   private UploadHistory findHistory(String id) throws IOException {

@@ -8,6 +8,7 @@ import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.MetadataVersions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -88,6 +89,14 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
 
   String formatId() {
     return LATEST + "-" + ObjectKey.formatId(metadata.history().getCurrentId());
+  }
+
+  boolean followsRecoveryOf(UploadHistory earlier) {
+    long version = earlier.metadata.version();
+    return metadata.version() > version
+        && MetadataVersions.getRestoreEpoch(metadata.version())
+            == MetadataVersions.getRestoreEpoch(version)
+        && metadata.history().containsVersion(version, earlier.metadata.history().getCurrentId());
   }
 
   long getLastTime() {

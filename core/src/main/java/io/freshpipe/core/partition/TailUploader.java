@@ -8,6 +8,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.Comparator;
@@ -39,6 +40,7 @@ public final class TailUploader {
   // The offset up to which each log is in a tail, least recently uploaded first.
   private final LinkedHashMap<PartitionLog, Long> uploadedOffsets = new LinkedHashMap<>();
   private volatile @Nullable StoredMetadata storedMetadata;
+  private HistoryId historyId = HistoryId.INITIAL;
   private boolean isUploading;
   private long uploadCount;
   private long nextUploadNanos;
@@ -110,6 +112,11 @@ public final class TailUploader {
     if (metadata == null) {
       return;
     }
+    // A recorded loss invalidates the earlier ids, and with them their tails.
+    if (!metadata.history().isValid(historyId)) {
+      forgetUploads();
+    }
+    historyId = metadata.history().getCurrentId();
     nextUploadNanos = nowNanos + INTERVAL_NANOS;
     Map<PartitionLog, LogTail.Input> inputs = collectInputs(nowNanos);
     if (!inputs.isEmpty()) {

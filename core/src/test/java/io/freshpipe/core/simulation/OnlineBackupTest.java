@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.backup.BackupRepository;
+import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.objects.ObjectKey;
@@ -15,6 +16,7 @@ import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,6 +143,27 @@ class OnlineBackupTest {
     storePositions(original, 20, original.test.timeline.getWallMillis());
 
     assertThat(repository.readRestorePoint("latest").topics()).containsExactly(createTopic(10));
+  }
+
+  @Test
+  void latestIsCompleteAfterRecordedLoss() throws IOException {
+    original.writeEvents(5);
+    original.runSeconds(3);
+    HistoryId formerId = original.test.getHistoryId();
+    List<Integer> followerIds =
+        original.test.listNodesExcept(List.of(original.findLeader().getNodeId()));
+    followerIds.forEach(nodeId -> original.getMachine(nodeId).killProcess());
+    SimulatedMachine restarted = original.getMachine(followerIds.getFirst());
+    restarted.startProcess();
+    original.runSeconds(2);
+    original.test.cluster.getObserver().trustDisk(restarted.getProcess());
+    original.test.waitUntil(() -> !original.test.getHistoryId().equals(formerId));
+    original.writeEvents(5);
+    original.runSeconds(3);
+
+    assertThat(repository.readRestorePoint("latest").logs())
+        .extracting(StoredLog::getLastOffset)
+        .containsOnly(10L);
   }
 
   @Test
