@@ -27,3 +27,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen: an emptied node with no space above `disk_reserve` says only that it is building its views.
 - Seen: the retry of a `drop` that answered 503 says that the view does not exist, which does not show that every node has received the drop.
 - `init add-node` puts the new `data_dir` beside the first node's, even if that was edited.
+
+## Tests that may miss their target
+
+The mutation `learner-before-voter` survived 2,000 seeds of `HIDDEN_PROMOTION`, so that scenario may no longer reach its state. Directed tests catch the mutation.

@@ -13,6 +13,7 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -116,7 +117,7 @@ class FreshpipeClientTest {
         FreshpipeClient client =
             FreshpipeClient.builder()
                 .bootstrap("local:1")
-                .eventLoop(owner.getEventLoop())
+                .eventLoop(owner.getEventLoop(), NioSocketChannel.class)
                 .localNode(
                     "test",
                     (request, reply) ->
