@@ -11,6 +11,7 @@ import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.runtime.WorkClass;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -85,11 +86,14 @@ class MoveCompletionTest {
     test.writeEvents(test.connectClient(), "payments", events);
     List<Integer> drainedIds = getMetadata().getPlacement(0).hosts();
 
+    // No new replica loads its history, so no move ends before the last one has begun.
+    setWorkersStalled(WorkClass.RECOVERY, true);
     for (int nodeId : drainedIds) {
       test.cluster.sendAdminCommand(getMachine(1), new AdminCommand.Drain(nodeId), _ -> {});
     }
 
     test.waitUntil(() -> getMetadata().getPlacement(0).hosts().size() == 6);
+    setWorkersStalled(WorkClass.RECOVERY, false);
     test.waitUntil(
         () ->
             drainedIds.stream()
@@ -97,6 +101,12 @@ class MoveCompletionTest {
     assertThat(test.writeEvents(test.connectClient(), "payments", events))
         .extracting(WriteResult::status)
         .containsExactly(WriteStatus.DUPLICATE);
+  }
+
+  private void setWorkersStalled(WorkClass workClass, boolean isStalled) {
+    test.cluster
+        .getMachines()
+        .forEach(machine -> machine.getProcess().setWorkersStalled(workClass, isStalled));
   }
 
   private ClusterMetadata getMetadata() {

@@ -129,7 +129,11 @@ class ProjectionWorkersTest {
                 1L << 30,
                 1L << 30,
                 3_600_000,
-                LogTuning.DEFAULT));
+                // A seal would add slices to the class of the projections.
+                new LogTuning(
+                    1L << 40,
+                    LogTuning.DEFAULT.sealAgeNanos(),
+                    LogTuning.DEFAULT.minCopiedRecords())));
     fixture.applyPipeline(
         1,
         """
