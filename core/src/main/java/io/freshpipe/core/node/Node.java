@@ -222,6 +222,10 @@ public class Node {
     return context.getTrustedTimeMillis();
   }
 
+  ControlService getControlService() {
+    return controlService;
+  }
+
   public void recordBlockedProducer(BlockedProducer producer) {
     monitor.getProducers().recordBlockedProducer(producer);
   }

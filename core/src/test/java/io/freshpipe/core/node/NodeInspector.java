@@ -72,6 +72,10 @@ public final class NodeInspector {
     return text + "\n  " + metrics.report().views();
   }
 
+  public static void reportLoss(Node node, int partition) {
+    node.getControlService().getLocalHistory().reportLoss(partition);
+  }
+
   public static boolean holdsAllData(Node node) {
     return collectFromShards(node, shard -> shard.getReplicaSet().getReplicas()).stream()
         .allMatch(replica -> replica.getLog().getEligibility() == LeaderEligibility.SERVING);

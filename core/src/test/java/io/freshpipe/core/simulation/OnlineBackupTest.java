@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.node.NodeInspector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -147,23 +148,17 @@ class OnlineBackupTest {
 
   @Test
   void latestIsCompleteAfterRecordedLoss() throws IOException {
-    original.writeEvents(5);
+    original.writeEvents(1);
     original.runSeconds(3);
     HistoryId formerId = original.test.getHistoryId();
-    List<Integer> followerIds =
-        original.test.listNodesExcept(List.of(original.findLeader().getNodeId()));
-    followerIds.forEach(nodeId -> original.getMachine(nodeId).killProcess());
-    SimulatedMachine restarted = original.getMachine(followerIds.getFirst());
-    restarted.startProcess();
-    original.runSeconds(2);
-    original.test.cluster.getObserver().trustDisk(restarted.getProcess());
+    NodeInspector.reportLoss(original.findLeader().getNode(), 0);
     original.test.waitUntil(() -> !original.test.getHistoryId().equals(formerId));
-    original.writeEvents(5);
+    original.writeEvents(1);
     original.runSeconds(3);
 
     assertThat(repository.readRestorePoint("latest").logs())
         .extracting(StoredLog::getLastOffset)
-        .containsOnly(10L);
+        .containsOnly(2L);
   }
 
   @Test
