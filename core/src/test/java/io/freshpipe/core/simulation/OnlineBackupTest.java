@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.node.NodeInspector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.WorkClass;
