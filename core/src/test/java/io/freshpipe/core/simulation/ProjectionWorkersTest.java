@@ -119,6 +119,11 @@ class ProjectionWorkersTest {
   }
 
   private void startCluster(int indexNodeCount, int partitionCount, String features) {
+    startCluster(LogTuning.DEFAULT, indexNodeCount, partitionCount, features);
+  }
+
+  private void startCluster(
+      LogTuning tuning, int indexNodeCount, int partitionCount, String features) {
     fixture =
         new DirectedCluster(
             new SimulatedCluster.Shape(
@@ -129,11 +134,7 @@ class ProjectionWorkersTest {
                 1L << 30,
                 1L << 30,
                 3_600_000,
-                // A seal would add slices to the class of the projections.
-                new LogTuning(
-                    1L << 40,
-                    LogTuning.DEFAULT.sealAgeNanos(),
-                    LogTuning.DEFAULT.minCopiedRecords())));
+                tuning));
     fixture.applyPipeline(
         1,
         """
@@ -146,7 +147,10 @@ class ProjectionWorkersTest {
   }
 
   private void queueLargeResults(int indexNodeCount) {
+    // A seal would add slices to the class of the projections.
     startCluster(
+        new LogTuning(
+            1L << 40, LogTuning.DEFAULT.sealAgeNanos(), LogTuning.DEFAULT.minCopiedRecords()),
         indexNodeCount,
         PARTITION_COUNT,
         IntStream.range(0, FEATURE_COUNT)
