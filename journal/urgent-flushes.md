@@ -17,7 +17,7 @@ All runs had three nodes on six CPUs, `kestrel.yaml` and 5x replays. Times are i
 | 10 | 1.03; 0.98 | 1.22; 1.22 | 0.044; 0.044 | 38; 38 | 106; 90 |
 | 15 | 0.76; 0.89 | 0.92; 1.11 | 0.027; 0.031 | 51; 50 | 99; 100 |
 
-We expected an age of two intervals. It is nearly four, since a bound is the [sum of two clocks](sum-of-two-clocks.md). A tenth of the CPU was not worth that,
+We expected an age of two intervals. It is nearly four, since a bound is the [sum of two clocks](sum-of-clocks.md). A tenth of the CPU was not worth that,
 so only the appends are rare now: a staged write is not yet accepted, and holds back no watermark. Ordinary acknowledgments pay for it.
 
 ## The urgent interval
