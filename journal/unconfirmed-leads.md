@@ -31,3 +31,8 @@ Independent testers (models) and reviews noted these while reading the code. Non
 ## Tests that may miss their target
 
 The mutation `learner-before-voter` survived 2,000 seeds of `HIDDEN_PROMOTION`, so that scenario may no longer reach its state. Directed tests catch the mutation.
+
+## A source's first report
+
+`DeclaredSourcesIntegrationTest` failed in one of four full runs, on saturated CPUs: the first report after an `apply` returned no `event_time`. The answer was not recorded,
+so a timeout is only suspected. The test now prints it.

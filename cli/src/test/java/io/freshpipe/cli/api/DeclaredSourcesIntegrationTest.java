@@ -36,11 +36,10 @@ class DeclaredSourcesIntegrationTest {
           .containsPattern("west .* has not reported");
 
       long laggingTime = System.currentTimeMillis() - 30_000;
-      assertThat(
-              reportWatermark("east", "\"" + Instant.ofEpochMilli(laggingTime) + "\"")
-                  .json()
-                  .path("event_time")
-                  .asLong())
+      ClusterFixture.Answer firstReport =
+          reportWatermark("east", "\"" + Instant.ofEpochMilli(laggingTime) + "\"");
+      assertThat(firstReport.json().path("event_time").asLong())
+          .as("%s", firstReport)
           .isEqualTo(laggingTime);
       assertThat(reportWatermark("east", laggingTime - 1).json().path("event_time").asLong())
           .isEqualTo(laggingTime);
