@@ -36,12 +36,9 @@ class DeclaredSourcesIntegrationTest {
           .containsPattern("west .* has not reported");
 
       long laggingTime = System.currentTimeMillis() - 30_000;
-      ClusterFixture.Answer firstReport =
-          reportWatermark("east", "\"" + Instant.ofEpochMilli(laggingTime) + "\"");
-      assertThat(firstReport.json().path("event_time").asLong())
-          .as("%s", firstReport)
-          .isEqualTo(laggingTime);
-      assertThat(reportWatermark("east", laggingTime - 1).json().path("event_time").asLong())
+      JsonNode firstReport = reportUntilConfirmed(checkPausedIssuer(laggingTime), laggingTime);
+      assertThat(firstReport.path("event_time").asLong()).isEqualTo(laggingTime);
+      assertThat(reportUntilConfirmed(firstReport, laggingTime - 1).path("event_time").asLong())
           .isEqualTo(laggingTime);
       checkBadReports();
       checkBadBarriers();
@@ -139,6 +136,39 @@ class DeclaredSourcesIntegrationTest {
         .json()
         .path("partition")
         .asInt();
+  }
+
+  /** Returns the answer of a node that cannot confirm the report. */
+  private JsonNode checkPausedIssuer(long eventTime) throws Exception {
+    String barrier = await().atMost(TIMEOUT).until(this::fetchBarrier, this::isIssuedByNode2);
+    fixture.getCluster().pauseNode(2);
+    JsonNode answer =
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> postReport("east", barrier, eventTime), result -> result.status() == 200)
+            .json();
+    fixture.getCluster().resumeNode(2);
+    assertThat(answer.path("warning").asString()).contains("continue with the new barrier");
+    assertThat(answer.path("event_time").asLong(-1)).isZero();
+    return answer;
+  }
+
+  private boolean isIssuedByNode2(String barrier) {
+    return !barrier.isEmpty() && Barrier.fromToken(barrier.replace("\"", "")).nodeId() == 2;
+  }
+
+  /** Continues with each answer's barrier, as a producer must after a warning. */
+  private JsonNode reportUntilConfirmed(JsonNode previousAnswer, long eventTime) throws Exception {
+    Instant deadline = Instant.now().plus(TIMEOUT);
+    JsonNode answer = previousAnswer;
+    do {
+      assertThat(Instant.now()).as("%s", answer).isBefore(deadline);
+      ClusterFixture.Answer result =
+          postReport("east", answer.path("barrier").toString(), eventTime);
+      assertThat(result.status()).as("%s", result).isEqualTo(200);
+      answer = result.json();
+    } while (answer.has("warning"));
+    return answer;
   }
 
   private void checkBadBarriers() throws Exception {
@@ -251,8 +281,7 @@ class DeclaredSourcesIntegrationTest {
   }
 
   private ClusterFixture.Answer reportWatermark(String source, Object eventTime) throws Exception {
-    return postReport(
-        source, "{\"barrier\":" + fetchBarrier() + ",\"event_time\":" + eventTime + "}");
+    return postReport(source, fetchBarrier(), eventTime);
   }
 
   /** Returns a JSON string from node 2, although node 1 takes the reports. */
@@ -262,6 +291,11 @@ class DeclaredSourcesIntegrationTest {
         .json()
         .path("barrier")
         .toString();
+  }
+
+  private ClusterFixture.Answer postReport(String source, String barrier, Object eventTime)
+      throws Exception {
+    return postReport(source, "{\"barrier\":" + barrier + ",\"event_time\":" + eventTime + "}");
   }
 
   private ClusterFixture.Answer postReport(String source, String body) throws Exception {
