@@ -1,6 +1,5 @@
 package io.freshpipe.core.scan;
 
-import io.freshpipe.protocol.record.RecordTimes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -32,10 +31,6 @@ final class Chunk {
       long orderCap,
       boolean isBackfill,
       boolean isSelected) {
-    /** A live record from 0.1.0 has no source time to evaluate it at. */
-    static boolean isImported(boolean isBackfill, long sourceTime) {
-      return isBackfill || sourceTime == RecordTimes.UNKNOWN_SOURCE_TIME;
-    }
 
     long estimateHeapBytes() {
       return (long) RECORD_OVERHEAD_BYTES + bytes.length;

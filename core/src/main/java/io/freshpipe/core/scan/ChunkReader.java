@@ -9,6 +9,7 @@ import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.RecordWriter;
+import io.freshpipe.protocol.scan.ScanQuery;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,6 +72,7 @@ final class ChunkReader implements Closeable {
         long minTime = range.getMinEventTime(streamId, entityId);
         long maxTime = range.getMaxEventTime(streamId, entityId);
         if (range.getRecordCount(streamId, entityId) > 0
+            && range.getLastOffset() >= pass.getQuery().minOffset()
             && range.getFirstOffset() <= pass.getQuery().maxOffset()
             && maxTime >= input.startTime()
             && minTime < pass.getEndTime()) {
@@ -142,6 +144,8 @@ final class ChunkReader implements Closeable {
 
   private boolean isBlockNeeded(BlockSummary block) {
     return block.minTime() < pass.getEndTime()
+        && block.maxOffset() >= pass.getQuery().minOffset()
+        && block.minOffset() <= pass.getQuery().maxOffset()
         && chunk.overlapsKeys(block.firstKey(), block.lastKey())
         && chunk.overlapsRanks(
             createRank(pass, block.minTime(), block.minOffset()),
@@ -209,16 +213,17 @@ final class ChunkReader implements Closeable {
     Rank rank = createRank(pass, time, offset);
     if (time < input.startTime()
         || time >= pass.getEndTime()
+        || offset < pass.getQuery().minOffset()
         || offset > pass.getQuery().maxOffset()
         || !chunk.overlapsRanks(rank, rank)
-        || !Objects.requireNonNull(input.schema().legacyOrder()).isEvent(record.getKind(), time)) {
+        || Objects.requireNonNull(input.schema().legacyOrder()).isEvent(record.getKind(), time)
+            == (pass.getQuery().kind() == ScanQuery.Kind.ALIASES)) {
       return;
     }
     long sourceTime = record.getSourceTimeMillis();
     boolean isSelected =
         time >= input.schema().retentionHorizon()
-            && pass.isSelected(
-                input, record, eventId, Chunk.Entry.isImported(isBackfill, sourceTime));
+            && pass.isSelected(input, record, eventId, pass.isImported(isBackfill, sourceTime));
     if (isSelected || !pass.getQuery().viewIds().isEmpty()) {
       // An order cap is relative to the records at lower offsets.
       long orderCap = pass.isByEventTime() ? RecordTimes.NO_ORDER_CAP : record.getOrderCapMillis();

@@ -281,8 +281,10 @@ public final class PartitionScan implements Closeable {
     if (entry.isSelected() && !rank.isBefore(yieldedRank)) {
       if (query.kind() == ScanQuery.Kind.ARRIVAL_CONTEXTS
           && !pass.isByEventTime()
-          && Chunk.Entry.isImported(entry.isBackfill(), entry.sourceTime())) {
+          && pass.isImported(entry.isBackfill(), entry.sourceTime())) {
         position.deferImportedEvent(record.getTimeMillis());
+      } else if (query.kind() == ScanQuery.Kind.REKEYED_EVENTS && entry.isBackfill()) {
+        new ScanRow(entry.bytes(), rank.offset(), 0, List.of()).writeTo(output);
       } else {
         KeyFold.Point point =
             new KeyFold.Point(

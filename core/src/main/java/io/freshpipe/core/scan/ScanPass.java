@@ -2,6 +2,7 @@ package io.freshpipe.core.scan;
 
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.serving.EventArguments;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
@@ -40,10 +41,12 @@ final class ScanPass {
   private final boolean isImportPass;
   private final Map<Integer, StreamInput> inputsByStreamId = new HashMap<>();
   private final long endTime;
+  private final long rekeyedTime;
 
   ScanPass(ScanQuery query, ScanPosition position, Catalog catalog, List<ViewProgram> programs) {
     this.query = query;
     isImportPass = position.isImportPass();
+    rekeyedTime = computeRekeyedTime(query, catalog);
     if (isImportPass) {
       endTime = position.getImportEndTime();
     } else {
@@ -106,14 +109,44 @@ final class ScanPass {
         : Math.max(MIN_TIME, query.events().startTime()) - RecordTimes.MAX_STORED_LEAD_MILLIS;
   }
 
+  /**
+   * A live record from 0.1.0 has no source time to evaluate it at. Until a rekey has ended, the
+   * offsets of its key are in no order of arrival.
+   */
+  boolean isImported(boolean isBackfill, long sourceTime) {
+    return isBackfill || sourceTime == RecordTimes.UNKNOWN_SOURCE_TIME || sourceTime <= rekeyedTime;
+  }
+
   /** Returns whether a record yields a row. */
   boolean isSelected(StreamInput input, FieldValues record, byte[] eventId, boolean isImported) {
     if ((isImportPass && !isImported)
         || !input.selection().containsEvent(eventId, record.getTimeMillis())) {
       return false;
     }
-    return query.kind() != ScanQuery.Kind.FIRST_KEY_EVENTS
+    return (query.kind() != ScanQuery.Kind.FIRST_KEY_EVENTS
+            && query.kind() != ScanQuery.Kind.REKEYED_EVENTS)
         || input.schema().findFirstEntityId(record::isNull) == query.entityId();
+  }
+
+  /** Throws {@link MalformedDataException} if a rekey would make the query's rows wrong. */
+  private static long computeRekeyedTime(ScanQuery query, Catalog catalog) {
+    StreamSchema stream = catalog.findStream(query.events().streamId());
+    StreamSchema.KeyBinding key = stream == null ? null : stream.findKey(query.entityId());
+    if (key == null || query.kind() != ScanQuery.Kind.ARRIVAL_CONTEXTS) {
+      return 0;
+    }
+    List<Long> times =
+        query.viewIds().stream()
+            .map(id -> Objects.requireNonNull(catalog.findView(id)).definition())
+            .map(view -> Math.max(key.rekeyedTime(), catalog.computeRekeyedTime(view)))
+            .distinct()
+            .toList();
+    if (times.size() > 1) {
+      throw new MalformedDataException(
+          "only some of the selected views of entity '%s' read a stream that gained this key later, so they order events differently; select them in separate commands, or pass --order event_time"
+              .formatted(key.entity()));
+    }
+    return times.isEmpty() ? 0 : times.getFirst();
   }
 
   /** Groups and request fields come from the selected event. */

@@ -107,6 +107,28 @@ public record Catalog(
     return index >= 0 && streams.get(index).id() == streamId ? streams.get(index) : null;
   }
 
+  /** Returns whether any stream's history is yet to be copied to an added key. */
+  public boolean isRekeying() {
+    return streams.stream()
+        .flatMap(stream -> stream.keys().stream())
+        .anyMatch(StreamSchema.KeyBinding::isRekeying);
+  }
+
+  /** Returns the key of {@code view}'s entity in each of its streams. */
+  public List<StreamSchema.KeyBinding> listKeys(ViewDefinition view) {
+    return view.features().stream()
+        .map(ViewDefinition.Feature::streamId)
+        .distinct()
+        .flatMap(streamId -> Stream.ofNullable(findStream(streamId)))
+        .flatMap(stream -> Stream.ofNullable(stream.findKey(view.entityId())))
+        .toList();
+  }
+
+  /** Returns the highest {@code rekeyedTime} of the keys that {@code view} reads. */
+  public long computeRekeyedTime(ViewDefinition view) {
+    return listKeys(view).stream().mapToLong(StreamSchema.KeyBinding::rekeyedTime).max().orElse(0);
+  }
+
   public boolean isStreamDropped(int streamId) {
     return streamId >= 1 && streamId < nextStreamId && findStream(streamId) == null;
   }

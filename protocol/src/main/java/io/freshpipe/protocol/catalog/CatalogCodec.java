@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogCodec {
   private static final int FORMAT_VERSION = 2;
   private static final int STORED_FORMAT_VERSION = 1;
+  private static final int REJECTS_UNKNOWN_FIELDS_FLAG = 1;
+  private static final int KEY_TIMES_FLAG = 2;
 
   private static final StreamSchema DROPPED_STREAM =
       new StreamSchema(0, "", 0, List.of(), List.of(), "", "", List.of());
@@ -92,7 +94,16 @@ public final class CatalogCodec {
     output.writeString(stream.eventIdField());
     output.writeString(stream.eventTimeField());
     output.writeList(stream.sources(), output::writeString);
-    output.writeBoolean(stream.rejectsUnknownFields());
+    boolean hasAddedKey = stream.hasAddedKey();
+    output.writeByte(
+        (stream.rejectsUnknownFields() ? REJECTS_UNKNOWN_FIELDS_FLAG : 0)
+            | (hasAddedKey ? KEY_TIMES_FLAG : 0));
+    if (hasAddedKey) {
+      for (KeyBinding key : stream.keys()) {
+        output.writeVarLong(key.addedTime());
+        output.writeVarLong(key.rekeyedTime());
+      }
+    }
     RetentionGrowth growth = stream.retentionGrowth();
     output.writeBoolean(growth != null);
     if (growth != null) {
@@ -104,22 +115,36 @@ public final class CatalogCodec {
   private static StreamSchema readStream(ByteReader input, boolean isCurrent) {
     StreamSchema stream =
         new StreamSchema(
-                input.readVarInt(),
-                input.readString(),
-                input.readVarLong(),
-                readFields(input),
-                input.readList(
-                    () ->
-                        new KeyBinding(input.readVarInt(), input.readString(), input.readVarInt())),
-                input.readString(),
-                input.readString(),
-                input.readList(input::readString))
-            .withRejectsUnknownFields(isCurrent && input.readBoolean());
+            input.readVarInt(),
+            input.readString(),
+            input.readVarLong(),
+            readFields(input),
+            input.readList(
+                () -> new KeyBinding(input.readVarInt(), input.readString(), input.readVarInt())),
+            input.readString(),
+            input.readString(),
+            input.readList(input::readString));
+    int flags = isCurrent ? input.readByte() : 0;
+    stream = stream.withRejectsUnknownFields((flags & REJECTS_UNKNOWN_FIELDS_FLAG) != 0);
+    if ((flags & KEY_TIMES_FLAG) != 0) {
+      stream =
+          stream.withKeys(stream.keys().stream().map(key -> readKeyTimes(key, input)).toList());
+    }
     return isCurrent && input.readBoolean()
         ? stream.withRetention(
             stream.retentionMillis(),
             new RetentionGrowth(input.readSignedVarLong(), input.readList(input::readVarLong)))
         : stream;
+  }
+
+  private static KeyBinding readKeyTimes(KeyBinding key, ByteReader input) {
+    return new KeyBinding(
+        key.entityId(),
+        key.entity(),
+        key.fieldIndex(),
+        input.readVarLong(),
+        input.readVarLong(),
+        null);
   }
 
   private static void writeFields(List<Field> fields, ByteWriter output) {

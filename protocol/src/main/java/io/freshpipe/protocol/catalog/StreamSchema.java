@@ -6,7 +6,8 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stream's definition. Ids start at 1. Fields are only appended, so a field's index is stable.
+ * A stream's definition. Ids start at 1. Fields and keys are only appended, so their indexes are
+ * stable.
  *
  * @param eventIdField the input property that holds the event id; {@code event_id} by default
  * @param eventTimeField the input property that holds the event time; {@code event_time} by default
@@ -83,6 +84,38 @@ public record StreamSchema(
       }
     }
     return false;
+  }
+
+  public boolean hasAddedKey() {
+    return keys.stream().anyMatch(key -> key.addedTime() != 0);
+  }
+
+  public @Nullable KeyBinding findKey(int entityId) {
+    for (KeyBinding key : keys) {
+      if (key.entityId() == entityId) {
+        return key;
+      }
+    }
+    return null;
+  }
+
+  public StreamSchema withKeys(List<KeyBinding> newKeys) {
+    return new StreamSchema(
+        id,
+        name,
+        retentionMillis,
+        fields,
+        newKeys,
+        eventIdField,
+        eventTimeField,
+        sources,
+        rejectsInvalidBatch,
+        retentionHorizon,
+        firstHorizon,
+        topic,
+        legacyOrder,
+        rejectsUnknownFields,
+        retentionGrowth);
   }
 
   public StreamTopic getTopic() {
@@ -207,6 +240,37 @@ public record StreamSchema(
     }
   }
 
-  /** Names the field that holds an entity's key. Entity ids are cluster-wide and start at 1. */
-  public record KeyBinding(int entityId, String entity, int fieldIndex) {}
+  /**
+   * Names the field that holds an entity's key. Entity ids are cluster-wide and start at 1.
+   *
+   * @param addedTime the cluster time at which an existing stream gained the key, or 0
+   * @param rekeyedTime the cluster time from which an added key has had all earlier events, or 0
+   * @param progress null unless those events are being copied, and in a client's catalog
+   */
+  public record KeyBinding(
+      int entityId,
+      String entity,
+      int fieldIndex,
+      long addedTime,
+      long rekeyedTime,
+      @Nullable RekeyProgress progress) {
+    public KeyBinding(int entityId, String entity, int fieldIndex) {
+      this(entityId, entity, fieldIndex, 0, 0, null);
+    }
+
+    /** Returns whether the key still lacks some of the stream's events. */
+    public boolean isRekeying() {
+      return addedTime != 0 && rekeyedTime == 0;
+    }
+
+    public boolean hasSameDefinition(KeyBinding other) {
+      return entityId == other.entityId
+          && entity.equals(other.entity)
+          && fieldIndex == other.fieldIndex;
+    }
+
+    public KeyBinding withRekeyState(long newRekeyedTime, @Nullable RekeyProgress newProgress) {
+      return new KeyBinding(entityId, entity, fieldIndex, addedTime, newRekeyedTime, newProgress);
+    }
+  }
 }

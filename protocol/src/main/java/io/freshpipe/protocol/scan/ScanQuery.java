@@ -13,6 +13,7 @@ import java.util.List;
  *
  * @param viewIds the view versions that each {@link ScanRow} has an answer of
  * @param keys if not empty, the only keys to read
+ * @param minOffset earlier records are ignored
  * @param maxOffset later records are ignored
  * @param evaluatedAt the time of a {@link Kind#LOOKUP}'s answers
  */
@@ -22,6 +23,7 @@ public record ScanQuery(
     List<Integer> viewIds,
     EventSelection events,
     List<Key> keys,
+    long minOffset,
     long maxOffset,
     long evaluatedAt) {
   /** The {@code maxOffset} that covers every record acknowledged before the scan. */
@@ -50,7 +52,11 @@ public record ScanQuery(
     LOOKUP(4),
 
     /** A {@link #LOOKUP} of one key, after the events that update its row. Those can repeat. */
-    EXPLANATION(5);
+    EXPLANATION(5),
+    /** Like {@link #FIRST_KEY_EVENTS}, but the row of an imported event has the time 0. */
+    REKEYED_EVENTS(6),
+    /** The selected duplicates that are stored as aliases. */
+    ALIASES(7);
 
     private final int code;
 
@@ -75,6 +81,17 @@ public record ScanQuery(
     }
   }
 
+  public ScanQuery(
+      Kind kind,
+      int entityId,
+      List<Integer> viewIds,
+      EventSelection events,
+      List<Key> keys,
+      long maxOffset,
+      long evaluatedAt) {
+    this(kind, entityId, viewIds, events, keys, 0, maxOffset, evaluatedAt);
+  }
+
   /** Creates a query of all records that have been acknowledged. */
   public ScanQuery(
       Kind kind, int entityId, List<Integer> viewIds, EventSelection events, List<Key> keys) {
@@ -97,6 +114,7 @@ public record ScanQuery(
           output.writeString(key.value());
           key.arguments().writeTo(output);
         });
+    output.writeLong(minOffset);
     output.writeLong(maxOffset);
     output.writeLong(evaluatedAt);
     return output.toByteArray();
@@ -115,6 +133,7 @@ public record ScanQuery(
         input.readList(input::readVarInt),
         EventSelection.readFrom(input),
         input.readList(() -> new Key(input.readString(), ReadArguments.readFrom(input))),
+        input.readLong(),
         input.readLong(),
         input.readLong());
   }
