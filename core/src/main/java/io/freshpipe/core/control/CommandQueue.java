@@ -6,12 +6,14 @@ import io.freshpipe.core.control.ControlMessage.AdminRequest;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -227,6 +229,7 @@ final class CommandQueue {
   private boolean isPropagationFinished(
       AdminCommand command, CommandOutcome outcome, ClusterMetadata metadata, long nowNanos) {
     return tracker.findNodesBelowVersion(metadata, outcome.version(), nowNanos).isEmpty()
+        && findPartitionWithOutdatedLeader(command, outcome, metadata).isEmpty()
         && (tracker.findNodesBelowStoredVersion(metadata, outcome.version(), nowNanos).isEmpty()
             || checkPropagation(command, outcome, metadata).status() == Status.OK);
   }
@@ -253,7 +256,30 @@ final class CommandQueue {
                 .formatted(outdatedIds, partition));
       }
     }
-    return outcome.result();
+    OptionalInt outdatedPartition = findPartitionWithOutdatedLeader(command, outcome, metadata);
+    return outdatedPartition.isEmpty()
+        ? outcome.result()
+        : AdminResult.of(
+            Status.UNAVAILABLE,
+            ("the command is committed, but no leader of partition %d has confirmed it;"
+                    + " until then, it may store events in their former encoding")
+                .formatted(outdatedPartition.getAsInt()));
+  }
+
+  /**
+   * Only a leader's own catalog can refuse a write in a former encoding, since its client sees no
+   * unknown name.
+   */
+  private OptionalInt findPartitionWithOutdatedLeader(
+      AdminCommand command, CommandOutcome outcome, ClusterMetadata metadata) {
+    return command instanceof AdminCommand.Apply apply
+            && !apply.dryRun()
+            && metadata.catalog().streams().stream().anyMatch(StreamSchema::hasChangedEncoding)
+        ? IntStream.range(0, metadata.getPartitionCount())
+            .filter(
+                partition -> tracker.mayHaveOutdatedLeader(metadata, partition, outcome.version()))
+            .findFirst()
+        : OptionalInt.empty();
   }
 
   private static boolean changesCatalog(AdminCommand command) {

@@ -27,6 +27,7 @@ final class NodeTracker {
     long metadataVersion;
     long storedVersion;
     long reportRound;
+    long reportVersion;
     @Nullable VersionRange featureLevels;
     long featureLevelsNanos;
     // The starts since the node was last ready, and the time from its failure to the last of them.
@@ -99,6 +100,7 @@ final class NodeTracker {
   /** Stores a report that was collected after the heartbeat of {@code round}. */
   void recordReport(int nodeId, long round, NodeReport report) {
     getContact(nodeId).reportRound = round;
+    getContact(nodeId).reportVersion = getContact(nodeId).metadataVersion;
     if (report.health().startingReason() == null) {
       getContact(nodeId).startCount = 0;
     }
@@ -149,6 +151,33 @@ final class NodeTracker {
   boolean hasStoredVersion(int nodeId, long version) {
     Contact contact = contacts.get(nodeId);
     return contact != null && contact.storedVersion >= version;
+  }
+
+  /**
+   * Returns whether a node that lacks {@code version} may lead the partition without a new
+   * election. In an election, it would learn of that version from a voter.
+   */
+  boolean mayHaveOutdatedLeader(ClusterMetadata metadata, int partition, long version) {
+    List<Integer> hostIds = metadata.getPlacement(partition).hosts();
+    return !hostIds.stream().allMatch(nodeId -> hasVersion(nodeId, version))
+        && hostIds.stream()
+            .anyMatch(
+                nodeId ->
+                    hasVersion(nodeId, version)
+                        && !followsLeaderWithVersion(nodeId, partition, version));
+  }
+
+  private boolean followsLeaderWithVersion(int nodeId, int partition, long version) {
+    IndexedReport report = reports.get(nodeId);
+    NodeReport.Replica replica = report == null ? null : report.findReplica(partition);
+    return replica != null
+        && getContact(nodeId).reportVersion >= version
+        && hasVersion(replica.leaderId(), version);
+  }
+
+  private boolean hasVersion(int nodeId, long version) {
+    Contact contact = contacts.get(nodeId);
+    return contact != null && contact.metadataVersion >= version;
   }
 
   /** Returns the running nodes that have not confirmed {@code version}. */

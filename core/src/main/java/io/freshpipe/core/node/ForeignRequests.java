@@ -28,11 +28,6 @@ final class ForeignRequests {
               ErrorCode.STALE_CATALOG,
               "the client's catalog is of another cluster; if this one was rebuilt or restored,"
                   + " create a new client");
-      case Request.Write write when lacksIdentityField(context, write) ->
-          context.createFailure(
-              write,
-              ErrorCode.STALE_CATALOG,
-              "a stream has gained a field for its event id or time");
       case Request.ReportSource report when !isValid(context, report.historyId()) ->
           refuseHistory(context, report);
       case Request.Scan scan when !isValid(context, scan.historyId()) ->
@@ -53,17 +48,6 @@ final class ForeignRequests {
         "the client has another history id than node "
             + context.getNodeId()
             + ", as after a restart or restore of all nodes");
-  }
-
-  /** A client knows those names, so it does not mark such a write as dropping fields. */
-  private static boolean lacksIdentityField(ShardContext context, Request.Write write) {
-    for (StreamFingerprint fingerprint : write.streams()) {
-      StreamSchema stream = context.getCatalog().findStream(fingerprint.streamId());
-      if (stream != null && stream.hasIdentityFieldFrom(fingerprint.fieldCount())) {
-        return write.metadataVersion() < context.getMetadataVersion();
-      }
-    }
-    return false;
   }
 
   private static boolean hasForeignStream(ShardContext context, Request.Write write) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Request.Write;
+import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,23 @@ public final class CatalogCheck {
     return proofNanos <= publishedNanos || host.hasNewerMetadataSince(proofNanos)
         ? publishedNanos
         : proofNanos;
+  }
+
+  /**
+   * Returns whether a stream's {@linkplain StreamSchema#hasChangedEncoding encoding has changed}
+   * since the client's catalog.
+   */
+  static boolean hasOutdatedEncoding(PartitionHost host, Write request) {
+    if (request.metadataVersion() >= host.getMetadataVersion()) {
+      return false;
+    }
+    for (StreamFingerprint fingerprint : request.streams()) {
+      StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
+      if (stream != null && stream.hasIdentityFieldFrom(fingerprint.fieldCount())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static boolean hasDroppedStream(PartitionHost host, Write request) {

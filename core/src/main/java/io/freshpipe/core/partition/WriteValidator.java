@@ -8,8 +8,8 @@ import io.freshpipe.protocol.record.RecordCursor;
 import java.util.function.Consumer;
 
 /**
- * Validates a write's records against the catalog. One that drops fields waits for a {@link
- * CatalogCheck}.
+ * Validates a write's records against the catalog. One that drops fields, or whose new leader may
+ * be outdated, waits for a {@link CatalogCheck}.
  */
 final class WriteValidator {
 
@@ -19,6 +19,8 @@ final class WriteValidator {
   private final Consumer<PendingWrite> nextStage;
   private final RecordCursor cursor = new RecordCursor();
   private final WriteDeque waiting = new WriteDeque();
+  // The last term in which this node had all metadata that its voters had when they voted.
+  private long confirmedTerm;
 
   WriteValidator(
       PartitionLog log, PartitionHost host, WriteGuard guard, Consumer<PendingWrite> nextStage) {
@@ -58,7 +60,10 @@ final class WriteValidator {
     }
     write.validatedVersion = host.getMetadataVersion();
     write.arrivalIndex = log.getGroup().getLastIndex();
-    if (request.dropsFields()) {
+    if (!checkEncoding(write)) {
+      return false;
+    }
+    if (request.dropsFields() || !hasMetadataOfVoters()) {
       waiting.addLast(write);
       log.getGroup().requestProof();
       log.requestTicks();
@@ -93,8 +98,32 @@ final class WriteValidator {
                 + " may have changed since metadata version "
                 + write.request.metadataVersion());
       } else {
-        nextStage.accept(write);
+        confirmedTerm = log.getGroup().getTerm();
+        if (checkEncoding(write)) {
+          nextStage.accept(write);
+        }
       }
     }
+  }
+
+  private boolean hasMetadataOfVoters() {
+    long term = log.getGroup().getTerm();
+    if (confirmedTerm != term && !host.hasNewerMetadataSince(0)) {
+      confirmedTerm = term;
+    }
+    return confirmedTerm == term;
+  }
+
+  /** Returns whether the write's encoding is current; otherwise fails it. */
+  private boolean checkEncoding(PendingWrite write) {
+    if (!CatalogCheck.hasOutdatedEncoding(host, write.request)) {
+      return true;
+    }
+    guard.failWrite(
+        write,
+        ErrorCode.STALE_CATALOG,
+        "a stream's encoding has changed since metadata version "
+            + write.request.metadataVersion());
+    return false;
   }
 }

@@ -143,4 +143,16 @@ public final class NodeInspector {
               null);
     }
   }
+
+  /** Acts as if peers kept naming the next metadata version, until one really does. */
+  public static void announceNewerMetadata(Node node) {
+    long version = node.getMetadata().version();
+    node.getShards()
+        .forEach(
+            shard ->
+                shard
+                    .getContext()
+                    .getPeerVersions()
+                    .recordFrame(new FrameStamp(0, 0, 0, Long.MAX_VALUE), version + 1, version));
+  }
 }

@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An outdated catalog, in a client or a node, loses no field and denies no name. */
 class OutdatedCatalogTest {
@@ -100,28 +99,56 @@ class OutdatedCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a write with an unknown name waits for a confirmed catalog",
-      withExceptions = AssertionError.class)
-  void leaderLearnsThatTheEventIdIsAFieldBeforeItAppends() {
+  void leaderLearnsThatTheEventIdIsAFieldBeforeApplySucceeds() {
     int leaderId =
         NodeInspector.findGroup(
                 test.cluster.findProcess(replicaIds.getFirst()).getNode(), partition)
             .getLeaderId();
-    long oldVersion = test.cluster.getNewestMetadata().version();
     test.cutLinks(List.of(leaderId), test.listNodesExcept(replicaIds));
-    replicaIds.forEach(
-        id ->
-            test.cluster
-                .getNetwork()
-                .delayLink(new SimulatedNetwork.Link(id, leaderId), 100 * MILLISECOND, SECOND));
-    test.cluster.sendAdminCommand(
-        test.cluster.getMachines().get(metadataIds.getFirst() - 1),
-        new AdminCommand.Apply(NEW_FIELD.replace("amount", "event_id"), 0),
-        _ -> {});
-    test.waitUntil(
-        () -> replicaIds.stream().filter(id -> getVersion(id) > oldVersion).count() == 2);
+    String pipeline = NEW_FIELD.replace("amount", "event_id");
+
+    AdminResult result =
+        test.runCommand(metadataIds.getFirst(), new AdminCommand.Apply(pipeline, 0));
+
+    assertThat(result.status()).isEqualTo(AdminResult.Status.UNAVAILABLE);
+    assertThat(result.message()).contains("is committed", "no leader of partition");
+    test.cluster.getMachines().get(leaderId - 1).killProcess();
+    test.applyPipeline(metadataIds.getFirst(), pipeline);
     assertEventIdIsStoredAsAField();
+  }
+
+  @Test
+  void newLeaderAppendsOnlyOnceItHasTheMetadataOfItsVoters() {
+    // The first retention horizon must not be the next metadata version.
+    test.timeline.runFor(10 * SECOND);
+    int leaderId =
+        NodeInspector.findGroup(
+                test.cluster.findProcess(replicaIds.getFirst()).getNode(), partition)
+            .getLeaderId();
+    List<Integer> followerIds = replicaIds.stream().filter(id -> id != leaderId).toList();
+    followerIds.forEach(
+        id -> NodeInspector.announceNewerMetadata(test.cluster.findProcess(id).getNode()));
+    test.cutLinks(List.of(leaderId), followerIds);
+    test.waitUntil(
+        () ->
+            followerIds.stream()
+                .anyMatch(
+                    id ->
+                        NodeInspector.findGroup(test.cluster.findProcess(id).getNode(), partition)
+                            .canPropose()));
+    List<WriteResult> results =
+        test.startWrite(
+            client,
+            "payments",
+            List.of(
+                Map.of("event_id", 7, "event_time", test.timeline.getWallMillis(), "card", key)));
+    test.timeline.runFor(2 * SECOND);
+
+    test.applyPipeline(metadataIds.getFirst(), NEW_FIELD.replace("amount", "event_id"));
+
+    test.waitUntil(() -> !results.isEmpty());
+    test.restoreLinks();
+    assertThat(readTotal()).isEqualTo(7L);
   }
 
   private void assertEventIdIsStoredAsAField() {

@@ -78,8 +78,7 @@ public record StreamSchema(
   /** Returns whether a field from {@code startIndex} on holds the event's id or time. */
   public boolean hasIdentityFieldFrom(int startIndex) {
     for (int index = startIndex; index < fields.size(); index++) {
-      String field = fields.get(index).name();
-      if (field.equals(eventIdField) || field.equals(eventTimeField)) {
+      if (isIdentityField(fields.get(index))) {
         return true;
       }
     }
@@ -116,6 +115,18 @@ public record StreamSchema(
         legacyOrder,
         rejectsUnknownFields,
         retentionGrowth);
+  }
+
+  /**
+   * Returns whether a client with an earlier schema encodes an event incompletely, although it
+   * knows all of its names.
+   */
+  public boolean hasChangedEncoding() {
+    return fields.stream().anyMatch(field -> field.addedTime() != 0 && isIdentityField(field));
+  }
+
+  private boolean isIdentityField(Field field) {
+    return field.name().equals(eventIdField) || field.name().equals(eventTimeField);
   }
 
   public StreamTopic getTopic() {
