@@ -114,9 +114,12 @@ public record ScanQuery(
           output.writeString(key.value());
           key.arguments().writeTo(output);
         });
-    output.writeLong(minOffset);
     output.writeLong(maxOffset);
     output.writeLong(evaluatedAt);
+    // Earlier builds ignore this, but refuse the kinds that use it.
+    if (minOffset != 0) {
+      output.writeLong(minOffset);
+    }
     return output.toByteArray();
   }
 
@@ -127,14 +130,14 @@ public record ScanQuery(
           "the query has " + bytes.length + " bytes; the limit is " + MAX_BYTES);
     }
     ByteReader input = new ByteReader(bytes);
-    return new ScanQuery(
-        input.readCode(Kind.values()),
-        input.readVarInt(),
-        input.readList(input::readVarInt),
-        EventSelection.readFrom(input),
-        input.readList(() -> new Key(input.readString(), ReadArguments.readFrom(input))),
-        input.readLong(),
-        input.readLong(),
-        input.readLong());
+    Kind kind = input.readCode(Kind.values());
+    int entityId = input.readVarInt();
+    List<Integer> viewIds = input.readList(input::readVarInt);
+    EventSelection events = EventSelection.readFrom(input);
+    List<Key> keys = input.readList(() -> new Key(input.readString(), ReadArguments.readFrom(input)));
+    long maxOffset = input.readLong();
+    long evaluatedAt = input.readLong();
+    long minOffset = input.hasRemaining() ? input.readLong() : 0;
+    return new ScanQuery(kind, entityId, viewIds, events, keys, minOffset, maxOffset, evaluatedAt);
   }
 }
