@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 import backup
+import bulk
 import bursts
 import membership
 import objects
@@ -22,6 +23,7 @@ import upgrade
 from harness import Drill
 
 DRILLS = {
+    **bulk.DRILLS,
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
     **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS, **training.DRILLS, **objects.DRILLS,
 }

@@ -134,7 +134,8 @@ public record ScanQuery(
     int entityId = input.readVarInt();
     List<Integer> viewIds = input.readList(input::readVarInt);
     EventSelection events = EventSelection.readFrom(input);
-    List<Key> keys = input.readList(() -> new Key(input.readString(), ReadArguments.readFrom(input)));
+    List<Key> keys =
+        input.readList(() -> new Key(input.readString(), ReadArguments.readFrom(input)));
     long maxOffset = input.readLong();
     long evaluatedAt = input.readLong();
     long minOffset = input.hasRemaining() ? input.readLong() : 0;

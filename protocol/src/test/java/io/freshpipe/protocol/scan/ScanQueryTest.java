@@ -7,12 +7,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ScanQueryTest {
-  private static final String FIRST_ENCODING = "000100" + "00".repeat(27) + "0900000000000000" + "0700000000000000";
+  private static final String FIRST_ENCODING =
+      "000100" + "00".repeat(27) + "0900000000000000" + "0700000000000000";
 
   @Test
   void queryWithoutMinOffsetKeepsItsEncoding() {
     assertThat(HexFormat.of().formatHex(createQuery(0).encode())).isEqualTo(FIRST_ENCODING);
-    assertThat(ScanQuery.decode(HexFormat.of().parseHex(FIRST_ENCODING))).usingRecursiveComparison().isEqualTo(createQuery(0));
+    assertThat(ScanQuery.decode(HexFormat.of().parseHex(FIRST_ENCODING)))
+        .usingRecursiveComparison()
+        .isEqualTo(createQuery(0));
   }
 
   @Test
@@ -23,6 +26,7 @@ class ScanQueryTest {
   }
 
   private static ScanQuery createQuery(long minOffset) {
-    return new ScanQuery(ScanQuery.Kind.EVENTS, 1, List.of(), EventSelection.NONE, List.of(), minOffset, 9, 7);
+    return new ScanQuery(
+        ScanQuery.Kind.EVENTS, 1, List.of(), EventSelection.NONE, List.of(), minOffset, 9, 7);
   }
 }
