@@ -28,10 +28,6 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen: the retry of a `drop` that answered 503 says that the view does not exist, which does not show that every node has received the drop.
 - `init add-node` puts the new `data_dir` beside the first node's, even if that was edited.
 
-## Tests that may miss their target
-
-The mutation `learner-before-voter` survived 2,000 seeds of `HIDDEN_PROMOTION`, so that scenario may no longer reach its state. Directed tests catch the mutation.
-
 ## A source's first report
 
 `DeclaredSourcesIntegrationTest` failed in one of four full runs, on saturated CPUs: the first report after an `apply` returned no `event_time`. The answer was not recorded,

@@ -46,15 +46,16 @@ final class PairScenarios {
   static void reportUncommittedRemoval(ScenarioContext context) {
     Roles roles = context.waitForRoles();
     SimulatedDisk backup = context.getMachine(roles.first()).getDisk().copy();
-    context.cluster.getNetwork().setRefusesCutLinks(true);
     context
         .cluster
         .getObserver()
         .setTrigger(
             LogObserver.Milestone.PARTITION_MEMBERSHIP_CHANGE,
-            _ -> context.cutFromNodes(roles.leader()));
-    context.cutLinks(roles.leader(), roles.second());
-    context.runUntil(2000, () -> countVoters(context, roles.leader()) == 2);
+            _ -> {
+              context.cutFromNodes(roles.leader());
+              context.restoreLinks(roles.first(), roles.second());
+            });
+    cutOffUntilRemoval(context, roles.second(), roles.leader());
     context.runBetween(900, 1200);
     context.cutFromNodes(roles.second());
     context.restartWithDisk(roles.first(), backup);
@@ -68,12 +69,11 @@ final class PairScenarios {
    */
   static void hidePromotionFromOtherVoter(ScenarioContext context) {
     Roles roles = context.waitForRoles();
-    context.cluster.getNetwork().setRefusesCutLinks(true);
-    context.cutLinks(roles.leader(), roles.second());
-    context.runUntil(2000, () -> countVoters(context, roles.first()) == 2);
+    cutOffUntilRemoval(context, roles.second(), roles.first());
     context.runBetween(100, 200);
     SimulatedDisk backup = context.getMachine(roles.leader()).getDisk().copy();
     context.restoreLinks(roles.leader(), roles.second());
+    context.restoreLinks(roles.first(), roles.second());
     if (context.random.nextInt(3) > 0) {
       context.runUntil(
           3000, () -> !context.findGroup(roles.first()).getMembership().learners().isEmpty());
@@ -106,6 +106,15 @@ final class PairScenarios {
     context.restartWithDisk(roles.leader(), backup);
     context.restoreLinks(roles.leader(), roles.first());
     context.runBetween(1000, 1500);
+  }
+
+  /** A voter that still reaches a peer is not removed after 1 s, so all of its links refuse. */
+  private static void cutOffUntilRemoval(ScenarioContext context, int voterId, int observerId) {
+    context.cluster.getNetwork().setRefusesCutLinks(true);
+    context.cutFromNodes(voterId);
+    context.requireProgress(
+        "node " + observerId + " has the removal of node " + voterId,
+        () -> countVoters(context, observerId) == 2);
   }
 
   /** One voter of a pair dies too. An operator lets the other continue with the removed replica. */
