@@ -35,3 +35,9 @@ a resend. The cause was not isolated: three runs with the checker and transfer c
 
 Beside `kestrel.yaml` on day 35, three HTTP producers each sent 3,000 events a second that were up to 3 days late. All 90 requests succeeded, in 3.3 s at most,
 where [48 of 135 had failed](bug-late-events-block-other-producers.md). Their 5 s timeout leaves little to pace, and 0.8% of decisions were late in that one run, on six CPUs of a busy machine.
+
+## Producers that share a client
+
+A gateway kept one order for each key across all of its producers, so a current event waited up to 3.7 s behind another producer's backlog. No promise needs that order.
+A write now names its producer: an HTTP request, a Kafka producer's host and `client.id`, or a topic's reader. Only that producer's later records wait.
+A Kafka connection would be too narrow, since a producer that reconnects may still have a write in progress.

@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param timeout how long to resend before the result is {@code UNKNOWN}
  * @param session a session whose later reads must include the acknowledged events
  * @param rejectsWholeBatch whether one invalid event rejects all events, before any is sent
+ * @param producer identifies one of several producers that share the client. A key's order is kept
+ *     only among calls with equal producers, so that none waits for another's backlog.
  */
 public record WriteOptions(
     Duration timeout,
     @Nullable Session session,
     boolean rejectsWholeBatch,
-    @Nullable KeyListener keyListener) {
+    @Nullable KeyListener keyListener,
+    @Nullable Object producer) {
   /** The timeout leaves 10 s of the 2 minutes in which a resend may carry a new event time. */
   public static final WriteOptions DEFAULT = new WriteOptions(Duration.ofSeconds(110), null, false);
 
@@ -26,16 +29,28 @@ public record WriteOptions(
     this(timeout, session, rejectsWholeBatch, null);
   }
 
+  public WriteOptions(
+      Duration timeout,
+      @Nullable Session session,
+      boolean rejectsWholeBatch,
+      @Nullable KeyListener keyListener) {
+    this(timeout, session, rejectsWholeBatch, keyListener, null);
+  }
+
   public WriteOptions withTimeout(Duration newTimeout) {
-    return new WriteOptions(newTimeout, session, rejectsWholeBatch, keyListener);
+    return new WriteOptions(newTimeout, session, rejectsWholeBatch, keyListener, producer);
   }
 
   public WriteOptions withSession(Session newSession) {
-    return new WriteOptions(timeout, newSession, rejectsWholeBatch, keyListener);
+    return new WriteOptions(timeout, newSession, rejectsWholeBatch, keyListener, producer);
   }
 
   public WriteOptions withWholeBatchRejection() {
-    return new WriteOptions(timeout, session, true, keyListener);
+    return new WriteOptions(timeout, session, true, keyListener, producer);
+  }
+
+  public WriteOptions withProducer(Object newProducer) {
+    return new WriteOptions(timeout, session, rejectsWholeBatch, keyListener, newProducer);
   }
 
   /** Adds a listener, which runs after any earlier one. */
@@ -59,6 +74,7 @@ public record WriteOptions(
                 earlier.onEventEncodedAgain(eventIndex, event);
                 listener.onEventEncodedAgain(eventIndex, event);
               }
-            });
+            },
+        producer);
   }
 }

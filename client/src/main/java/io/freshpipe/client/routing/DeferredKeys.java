@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of one partition that have a backlog, or whose records a leader has deferred for a slow
@@ -23,19 +24,22 @@ final class DeferredKeys {
   private static final long MIN_LATE_AGE_MILLIS = 120_000;
 
   private final Consumer<PendingRecord> deferredSink;
-  private final Map<ByteBuffer, KeyState> statesByKey = new HashMap<>();
+  private final Map<ProducerKey, KeyState> statesByKey = new HashMap<>();
 
   // In the order in which they are sent.
   private final Deque<DeferredRecord> deferredRecords = new ArrayDeque<>();
 
+  /** Records keep their order only within one of these. */
+  private record ProducerKey(@Nullable Object producer, ByteBuffer bytes) {}
+
   private record DeferredRecord(PendingRecord record, KeyState state) {}
 
   private static final class KeyState {
-    final ByteBuffer key;
+    final ProducerKey key;
     final List<PendingRecord> heldRecords = new ArrayList<>();
     int deferredCount;
 
-    KeyState(ByteBuffer key) {
+    KeyState(ProducerKey key) {
       this.key = key;
     }
   }
@@ -43,7 +47,7 @@ final class DeferredKeys {
   /** The keys of a growing list of records, which are decoded only on demand. */
   static final class BatchKeys {
     private final List<PendingRecord> records;
-    private final Set<ByteBuffer> keys = new HashSet<>();
+    private final Set<ProducerKey> keys = new HashSet<>();
     private int decodedCount;
 
     BatchKeys(List<PendingRecord> records) {
@@ -117,8 +121,10 @@ final class DeferredKeys {
     state.heldRecords.clear();
   }
 
-  private static ByteBuffer readKey(PendingRecord record) {
+  private static ProducerKey readKey(PendingRecord record) {
     RecordCursor cursor = RecordCursor.openRecord(record.getBytes());
-    return ByteBuffer.wrap(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength());
+    return new ProducerKey(
+        record.getProducer(),
+        ByteBuffer.wrap(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength()));
   }
 }

@@ -84,6 +84,10 @@ final class WriteOperation {
       return event;
     }
 
+    @Nullable Object getProducer() {
+      return options.producer();
+    }
+
     boolean isProvisional() {
       return event.isProvisional();
     }

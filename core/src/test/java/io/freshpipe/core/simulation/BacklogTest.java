@@ -63,6 +63,24 @@ class BacklogTest {
   }
 
   @Test
+  void eventWaitsOnlyForTheBacklogOfItsOwnProducer() {
+    delayLoopForEachRecord(0);
+    List<WriteResult> results = writeBacklog(WriteOptions.DEFAULT.withProducer("lagging"));
+    test.timeline.runFor(300 * MILLISECOND);
+
+    List<WriteResult> ownResults = writeCurrentEvent("c-0", "lagging");
+    List<WriteResult> otherResults = writeCurrentEvent("c-0", "current");
+    test.timeline.runFor(150 * MILLISECOND);
+
+    assertThat(otherResults).singleElement().matches(WriteResult::isAcknowledged);
+    assertThat(ownResults).isEmpty();
+    test.waitUntil(() -> !results.isEmpty() && !ownResults.isEmpty());
+    assertAcceptedInOrder(results);
+    assertThat(ownResults.getFirst().offsets().get("card"))
+        .isGreaterThan(results.get(EVENT_COUNT - KEY_COUNT).offsets().get("card"));
+  }
+
+  @Test
   void backlogEndsWithinItsTimeoutAtTheLowestLimit() {
     // An endless lookup keeps the limit at its minimum.
     var _ =
@@ -162,6 +180,14 @@ class BacklogTest {
 
   private List<WriteResult> writeCurrentEvent(String key) {
     return test.startWrite(client, "payments", List.of(createEvent(key, 0)));
+  }
+
+  private List<WriteResult> writeCurrentEvent(String key, String producer) {
+    return test.startWrite(
+        client,
+        "payments",
+        List.of(createEvent(key, 0)),
+        WriteOptions.DEFAULT.withProducer(producer));
   }
 
   private Map<String, ?> createEvent(String key, long ageMillis) {

@@ -175,8 +175,12 @@ final class EventRoutes {
     long timeoutMillis =
         request.getOptionalLong(
             "timeout_ms", 1, WRITE_TIMEOUT.toMillis(), WRITE_TIMEOUT.toMillis());
+    // A connection has one request at a time, and concurrent requests have no order.
     WriteOptions options =
-        WriteOptions.DEFAULT.withSession(session).withTimeout(Duration.ofMillis(timeoutMillis));
+        WriteOptions.DEFAULT
+            .withProducer(new Object())
+            .withSession(session)
+            .withTimeout(Duration.ofMillis(timeoutMillis));
     SourceWrite sourceWrite =
         request.findString("source") == null
             ? null

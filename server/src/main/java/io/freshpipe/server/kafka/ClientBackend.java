@@ -196,9 +196,10 @@ public record ClientBackend(
 
   @Override
   public CompletableFuture<List<WriteResult>> writeEvents(
-      List<EncodedEvent> events, boolean rejectsWholeBatch) {
+      String producer, List<EncodedEvent> events, boolean rejectsWholeBatch) {
     WriteOptions options =
-        rejectsWholeBatch ? WRITE_OPTIONS.withWholeBatchRejection() : WRITE_OPTIONS;
+        (rejectsWholeBatch ? WRITE_OPTIONS.withWholeBatchRejection() : WRITE_OPTIONS)
+            .withProducer(producer);
     int byteCount = 0;
     for (EncodedEvent event : events) {
       for (EncodedEvent.KeyRecord record : event.getRecords()) {

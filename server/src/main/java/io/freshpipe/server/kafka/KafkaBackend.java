@@ -52,11 +52,11 @@ public interface KafkaBackend {
   RejectedRecordEncoder createRejectedRecordEncoder(StreamSchema schema, long partitionHash);
 
   /**
-   * Writes in order. With {@code rejectsWholeBatch}, one invalid event rejects all before any is
-   * sent.
+   * Writes in order after the earlier calls for {@code producer}. With {@code rejectsWholeBatch},
+   * one invalid event rejects all before any is sent.
    */
   CompletableFuture<List<WriteResult>> writeEvents(
-      List<EncodedEvent> events, boolean rejectsWholeBatch);
+      String producer, List<EncodedEvent> events, boolean rejectsWholeBatch);
 
   /** Advances a sequence on a quorum of nodes, or reads it if {@code position} is unknown. */
   CompletableFuture<SequenceQuorum.Result> advanceSequence(ProducerSequence sequence, int position);

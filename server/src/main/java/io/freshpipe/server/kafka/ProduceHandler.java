@@ -199,6 +199,7 @@ final class ProduceHandler {
       }
       return backend
           .writeEvents(
+              remoteHost + "/" + clientId,
               events,
               admittedBatches.stream().anyMatch(batch -> batch.getSchema().rejectsInvalidBatch()))
           .thenComposeAsync(

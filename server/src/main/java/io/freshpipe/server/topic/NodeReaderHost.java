@@ -118,7 +118,9 @@ final class NodeReaderHost implements ReaderHost {
       events.forEach(event -> unpaidBytes += event.getRecords().getFirst().bytes().length);
       Integer partition = events.getFirst().getRecords().getFirst().partition();
       WriteOptions options =
-          WRITE_OPTIONS.withKeyListener((_, _) -> progressingPartitions.add(partition));
+          WRITE_OPTIONS
+              .withProducer(this)
+              .withKeyListener((_, _) -> progressingPartitions.add(partition));
       results.add(start.thenCompose(_ -> client.write(events, options)));
     }
     client

@@ -43,10 +43,10 @@ final class ClientBackendTest {
               new ValueDecoder(Map.of()),
               admission);
 
-      var _ = backend.writeEvents(Collections.nCopies(10_000, event), false);
+      var _ = backend.writeEvents("producer", Collections.nCopies(10_000, event), false);
       assertThat(getBufferedBytes(client)).isZero();
 
-      var _ = backend.writeEvents(Collections.nCopies(1, event), false);
+      var _ = backend.writeEvents("producer", Collections.nCopies(1, event), false);
       long eventBytes = getBufferedBytes(client);
       assertThat(eventBytes).isPositive();
 

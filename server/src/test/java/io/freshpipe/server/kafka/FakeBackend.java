@@ -157,7 +157,7 @@ final class FakeBackend implements KafkaBackend {
 
   @Override
   public CompletableFuture<List<WriteResult>> writeEvents(
-      List<EncodedEvent> events, boolean rejectsWholeBatch) {
+      String producer, List<EncodedEvent> events, boolean rejectsWholeBatch) {
     int writeNumber = writeCount.incrementAndGet();
     return writeGate.thenApply(
         _ -> Collections.nCopies(events.size(), storeEvents(writeNumber, events)));
