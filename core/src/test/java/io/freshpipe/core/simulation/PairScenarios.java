@@ -6,6 +6,8 @@ import io.freshpipe.core.simulation.ScenarioContext.Roles;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** Restarts while a group has removed a voter that is down, and while that voter returns. */
 final class PairScenarios {
@@ -45,20 +47,26 @@ final class PairScenarios {
    */
   static void reportUncommittedRemoval(ScenarioContext context) {
     Roles roles = context.waitForRoles();
-    SimulatedDisk backup = context.getMachine(roles.first()).getDisk().copy();
+    // The leadership can move before the removal, so either of these may be the follower.
+    TreeMap<Integer, SimulatedDisk> followerBackups = new TreeMap<>();
+    for (int nodeId : List.of(roles.leader(), roles.first())) {
+      followerBackups.put(nodeId, context.getMachine(nodeId).getDisk().copy());
+    }
     context
         .cluster
         .getObserver()
         .setTrigger(
             LogObserver.Milestone.PARTITION_MEMBERSHIP_CHANGE,
-            _ -> {
-              context.cutFromNodes(roles.leader());
-              context.restoreLinks(roles.first(), roles.second());
+            leaderId -> {
+              followerBackups.remove(leaderId);
+              context.cutFromNodes(leaderId);
+              context.restoreLinks(followerBackups.firstKey(), roles.second());
             });
-    cutOffUntilRemoval(context, roles.second(), roles.leader());
+    cutOffUntilRemoval(context, roles.second(), () -> followerBackups.size() == 1);
+    int followerId = followerBackups.firstKey();
     context.runBetween(900, 1200);
     context.cutFromNodes(roles.second());
-    context.restartWithDisk(roles.first(), backup);
+    context.restartWithDisk(followerId, followerBackups.get(followerId));
     context.restoreLinks(roles.leader(), roles.first());
     context.runBetween(1000, 1500);
   }
@@ -69,7 +77,7 @@ final class PairScenarios {
    */
   static void hidePromotionFromOtherVoter(ScenarioContext context) {
     Roles roles = context.waitForRoles();
-    cutOffUntilRemoval(context, roles.second(), roles.first());
+    cutOffUntilRemoval(context, roles.second(), () -> countVoters(context, roles.first()) == 2);
     context.runBetween(100, 200);
     SimulatedDisk backup = context.getMachine(roles.leader()).getDisk().copy();
     context.restoreLinks(roles.leader(), roles.second());
@@ -109,12 +117,11 @@ final class PairScenarios {
   }
 
   /** A voter that still reaches a peer is not removed after 1 s, so all of its links refuse. */
-  private static void cutOffUntilRemoval(ScenarioContext context, int voterId, int observerId) {
+  private static void cutOffUntilRemoval(
+      ScenarioContext context, int voterId, BooleanSupplier isRemoved) {
     context.cluster.getNetwork().setRefusesCutLinks(true);
     context.cutFromNodes(voterId);
-    context.requireProgress(
-        "node " + observerId + " has the removal of node " + voterId,
-        () -> countVoters(context, observerId) == 2);
+    context.requireProgress("node " + voterId + " is removed", isRemoved);
   }
 
   /** One voter of a pair dies too. An operator lets the other continue with the removed replica. */
