@@ -3,7 +3,7 @@
 All of these runs had sparse rows, evenly spaced arrivals and rows in memory. [Benchmarks](../docs/benchmarks.md) has the current figures.
 The peer's replay ran at normal priority, which [later runs](peer-comparison.md) showed to be the cause of the read p99 ratio.
 
-The figures come from [`freshpipe bench`](../docs/bench.md), which is open loop and checks the recorded answers. The checker found no
+The figures come from [`freshpipe bench`](../docs/development/bench.md), which is open loop and checks the recorded answers. The checker found no
 violation in any run on this page. A decision that takes over 50 ms is late, and counts as not fresh. All machines are AMD EPYC virtual
 machines on shared hosts, whose speed differs by up to a factor of two. Times are in ms unless a unit is given.
 

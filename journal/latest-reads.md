@@ -21,7 +21,7 @@ A proof shows more than such a read needs. It covers every accepted event, and t
 
 `CommitPoller` sends its polls and answers in frames of their own, at most once in the pacer's interval for that many frames.
 The asking replica adopts a higher commit index of its term, so it normally answers at once. The proof is still requested, and
-releases the read if a voter is slow or down. [Watermarks](../docs/watermarks.md#latest-reads) lists the conditions, and
+releases the read if a voter is slow or down. [Watermarks](../docs/development/watermarks.md#latest-reads) lists the conditions, and
 `scripts/mutations/latest-reads.toml` removes four of them in turn. The simulator now also requires a `latest` read to reach every offset that
 any client was served.
 

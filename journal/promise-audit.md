@@ -60,7 +60,7 @@ Counts are from run 5 and `bench/audit`, unless they say otherwise.
 Not checked: damaged files, a failed fsync, a restart with a wrong clock, a suspended machine, packet loss, drains and added nodes,
 revocation, `recover`, upgrades and restores, new fields through Kafka or the Java client, HTTP and Kafka declared sources, oversized
 rows, day-35 data, 2,000 partitions, and other clients and file formats. Nothing shows that a replay had enough segments to use
-partial aggregates, or that the full disk stalled the WAL, which reuses its files. The [drills](../docs/drills.md) and the test suite
+partial aggregates, or that the full disk stalled the WAL, which reuses its files. The [drills](../docs/development/drills.md) and the test suite
 have most of those.
 
 ## Availability

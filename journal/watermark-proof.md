@@ -18,7 +18,7 @@ Delay before the log is real, but only the producer knows it. Declared sources c
 
 ## The proof
 
-[The manual](../docs/watermarks.md) has it. At first the leader claimed its last index at the time of the reply, which is one
+[The manual](../docs/development/watermarks.md) has it. At first the leader claimed its last index at the time of the reply, which is one
 rule for both roles. It now claims its index at the echoed instant; see [context-age.md](context-age.md).
 
 The proof costs no disk write and no message of its own. On an idle partition the bound moves between

@@ -1,6 +1,6 @@
 # One keyed aggregation, for comparison with Kafka, Flink and Redis. On 3 nodes it is 9,000 events,
 # 1,800 reads and 500 probes a second, over 1.2 million cards and 60 partitions, with 4 million
-# events of history. See docs/bench.md for the format.
+# events of history. See docs/development/bench.md for the format.
 load:
   events_per_second_per_node: 3000
   decisions_per_second_per_node: 600

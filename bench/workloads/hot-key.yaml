@@ -1,5 +1,5 @@
 # One merchant takes 96% of all payments and decisions: on 3 nodes, 48,000 a second of each.
-# See docs/bench.md for the format.
+# See docs/development/bench.md for the format.
 load:
   events_per_second_per_node: 16667
   decisions_per_second_per_node: 16667

@@ -1,4 +1,4 @@
-# Kestrel Pay: payments, device events and account changes. See docs/bench.md for the format.
+# Kestrel Pay: payments, device events and account changes. See docs/development/bench.md for the format.
 load:
   events_per_second_per_node: 3000
   decisions_per_second_per_node: 600

@@ -1,5 +1,5 @@
 # The traffic of kestrel.yaml over a tenth of the keys, with 200 features a decision
-# (100 card, 60 device and 40 merchant features). See docs/bench.md for the format.
+# (100 card, 60 device and 40 merchant features). See docs/development/bench.md for the format.
 load:
   events_per_second_per_node: 3000
   decisions_per_second_per_node: 600

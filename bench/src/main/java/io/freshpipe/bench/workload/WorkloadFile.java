@@ -18,7 +18,9 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
-/** The contents of a workload file, as written. docs/bench.md describes each property. */
+/**
+ * The contents of a workload file, as written. docs/development/bench.md describes each property.
+ */
 public record WorkloadFile(
     Load load,
     Map<String, Entity> entities,

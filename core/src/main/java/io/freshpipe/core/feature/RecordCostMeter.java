@@ -1,6 +1,5 @@
 package io.freshpipe.core.feature;
 
-import io.freshpipe.core.processor.LiveGroups;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -13,6 +12,9 @@ import java.util.function.LongSupplier;
  * updates into a scratch row. No estimate would do, since an expression's cost depends on the data.
  */
 public final class RecordCostMeter {
+  /** One record cannot be interrupted, and evaluating this much can take tens of milliseconds. */
+  public static final long MAX_EVALUATED_BYTES = 4 << 20;
+
   /** The clock is read after this many bytes. A client's smallest batch is one such chunk. */
   private static final int CHUNK_BYTES = 1 << 10;
 
@@ -61,7 +63,7 @@ public final class RecordCostMeter {
   private boolean hasCostlyRecord(byte[] records) {
     cursor.reset(records, 0, records.length);
     while (cursor.next()) {
-      if (estimateEvaluatedBytes() > LiveGroups.MAX_EVALUATED_BYTES) {
+      if (estimateEvaluatedBytes() > MAX_EVALUATED_BYTES) {
         return true;
       }
     }

@@ -2,7 +2,7 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.CodedEnum;
 
-/** How a column page stores its values; see docs/formats.md. */
+/** How a column page stores its values; see docs/development/formats.md. */
 enum ColumnEncoding implements CodedEnum {
   PLANES(0),
   /** Only in files of version 1. */

@@ -10,7 +10,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
-/** The constants and checksums of the segment format, which docs/formats.md describes. */
+/**
+ * The constants and checksums of the segment format, which docs/development/formats.md describes.
+ */
 final class SegmentFormat {
   static final int VERSION = 3;
 

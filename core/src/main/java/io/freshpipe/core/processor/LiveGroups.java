@@ -29,9 +29,6 @@ public final class LiveGroups {
   /** Leaves the other half of the budget for the index's own age. */
   public static final long MAX_LAG_NANOS = FreshnessBudget.MAX_PROOF_AGE_NANOS / 2;
 
-  /** One record cannot be interrupted, and evaluating this much can take tens of milliseconds. */
-  public static final long MAX_EVALUATED_BYTES = 4 << 20;
-
   /**
    * The sum of {@link ViewProgram#getMaxRecordCost} over the inactive groups that the processor
    * takes. Deferring them would cost more than projecting them does.

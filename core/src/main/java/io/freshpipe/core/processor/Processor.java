@@ -1,5 +1,6 @@
 package io.freshpipe.core.processor;
 
+import io.freshpipe.core.feature.RecordCostMeter;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.StageGate;
@@ -149,7 +150,7 @@ public final class Processor {
           }
           int previousBytes = viewUpdates.getByteCount();
           long groupBytes = projection.estimateEvaluatedBytes(cursor);
-          boolean isCostly = evaluatedBytes + groupBytes > LiveGroups.MAX_EVALUATED_BYTES;
+          boolean isCostly = evaluatedBytes + groupBytes > RecordCostMeter.MAX_EVALUATED_BYTES;
           if (!isCostly) {
             evaluatedBytes += groupBytes;
             projection.projectRecord(cursor, offset, batch.backfill(), viewUpdates);

@@ -1,6 +1,7 @@
 package io.freshpipe.core.processor;
 
 import io.freshpipe.core.feature.Projector;
+import io.freshpipe.core.feature.RecordCostMeter;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -184,7 +185,7 @@ public final class ViewProjection {
       WorkerOptions options,
       BooleanSupplier canContinue) {
     long maxBytes =
-        options.isActive() ? MIN_WORKER_EVALUATED_BYTES : LiveGroups.MAX_EVALUATED_BYTES;
+        options.isActive() ? MIN_WORKER_EVALUATED_BYTES : RecordCostMeter.MAX_EVALUATED_BYTES;
     long offset = projectRecords(batch, afterOffset, output, maxBytes, canContinue);
     if (offset > afterOffset || isAwaitingWorker(options.isActive())) {
       return offset;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The immutable description of a base file, with a reference count. Consecutive entries of the
  * file's index form a <em>leaf</em>. Only the root above the leaves is always in memory. See
- * docs/formats.md.
+ * docs/development/formats.md.
  *
  * <pre>
  * block*   rows in ascending key order, each: key, state length, data length, data

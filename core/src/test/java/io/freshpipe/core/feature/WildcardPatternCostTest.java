@@ -2,7 +2,6 @@ package io.freshpipe.core.feature;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.processor.LiveGroups;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
@@ -28,7 +27,7 @@ class WildcardPatternCostTest {
     cursor.reset(record, 0, record.length);
     cursor.next();
 
-    assertThat(program.exceedsEvaluatedBytes(cursor, LiveGroups.MAX_EVALUATED_BYTES)).isTrue();
+    assertThat(program.exceedsEvaluatedBytes(cursor, RecordCostMeter.MAX_EVALUATED_BYTES)).isTrue();
   }
 
   @Test
@@ -49,7 +48,8 @@ class WildcardPatternCostTest {
     cursor.reset(record, 0, record.length);
     cursor.next();
 
-    assertThat(program.exceedsEvaluatedBytes(cursor, LiveGroups.MAX_EVALUATED_BYTES)).isFalse();
+    assertThat(program.exceedsEvaluatedBytes(cursor, RecordCostMeter.MAX_EVALUATED_BYTES))
+        .isFalse();
   }
 
   @ParameterizedTest
