@@ -52,3 +52,5 @@ Three nodes, SeaweedFS 4.18 on loopback, one run each.
 - The first ten-minute outage lasted five: the kernel resumed the paused server when its process group was orphaned. The metric showed that, so the drill checks it.
 - Rewriting the groups did not remove a dropped stream from the WAL, since recycled and preallocated files keep their old bytes. A purge now fills those files with padding, and deletes them.
 - `recover` invalidates the earlier history ids and so their tails, but surviving leaders continued after them. That tester's `latest` then lacked 72 of 200 events. Tails now start again.
+- Reusing the key repaired too little: a new leader has other boundaries, so its replacement has other bytes, and earlier backups stayed `COMPLETE` but unusable. The leader now records each replacement under `repairs/`,
+  which restores follow and collectors respect. Taking any current object with the same offsets would have been wrong after `drop --stream`. Replicas record corruption under `suspects/`, since no listing shows it.

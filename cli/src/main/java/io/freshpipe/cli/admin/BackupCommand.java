@@ -25,11 +25,13 @@ public final class BackupCommand {
 
   private static String formatBackup(JsonNode backup) {
     long timeMillis = backup.path("time").asLong();
-    return "%-30s  %-10s  %s"
+    return "%-30s  %-10s  %s  %s"
         .formatted(
             backup.path("backup_id").asString(),
             backup.path("state").asString(),
-            timeMillis == 0 ? "" : Instant.ofEpochMilli(timeMillis));
+            timeMillis == 0 ? "" : Instant.ofEpochMilli(timeMillis),
+            backup.path("problem").asString(""))
+        .strip();
   }
 
   @Command(

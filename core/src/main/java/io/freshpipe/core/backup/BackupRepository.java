@@ -6,6 +6,7 @@ import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The backups in an object store. Methods block, and throw {@link IllegalArgumentException} for an
@@ -31,14 +33,17 @@ public final class BackupRepository {
    * A backup, or a cluster's continuous upload.
    *
    * @param timeMillis the backup's start or the last upload; 0 if it is unknown
+   * @param problem why the state is {@code DAMAGED}, and otherwise null
    */
-  public record Summary(String id, State state, long timeMillis) {}
+  public record Summary(String id, State state, long timeMillis, @Nullable String problem) {}
 
   /** What an id stands for. */
   public enum State {
     COMPLETE,
     INCOMPLETE,
-    CONTINUOUS
+    CONTINUOUS,
+    /** A backup or continuous upload for which the store lacks data. */
+    DAMAGED
   }
 
   public BackupRepository(ObjectStore store, RequestRunner runner) {
@@ -48,6 +53,24 @@ public final class BackupRepository {
 
   /** Returns everything that keeps objects, oldest first. */
   public List<Summary> listBackups() throws IOException {
+    List<Summary> backups = new ArrayList<>();
+    for (Summary backup : listUnverifiedBackups()) {
+      backups.add(backup.state() == State.INCOMPLETE ? backup : verifyBackup(backup));
+    }
+    return backups;
+  }
+
+  private Summary verifyBackup(Summary backup) throws IOException {
+    try {
+      RestorePoint point = readRestorePoint(backup.id());
+      runner.runRequests(point.logs(), point::verifyLog);
+      return backup;
+    } catch (MissingDataException | ObjectStore.MissingObjectException | MalformedDataException e) {
+      return new Summary(backup.id(), State.DAMAGED, backup.timeMillis(), e.getMessage());
+    }
+  }
+
+  private List<Summary> listUnverifiedBackups() throws IOException {
     Map<HistoryId, Long> times = new HashMap<>();
     ClusterKey.listKeys(store, ClusterKey.Kind.BACKUPS)
         .forEach(key -> times.put(key.owner(), key.number()));
@@ -58,11 +81,13 @@ public final class BackupRepository {
                         new Summary(
                             ObjectKey.formatId(id),
                             times.containsKey(id) ? State.COMPLETE : State.INCOMPLETE,
-                            times.getOrDefault(id, 0L))),
+                            times.getOrDefault(id, 0L),
+                            null)),
             UploadHistory.listHistories(store).stream()
                 .map(
                     history ->
-                        new Summary(history.formatId(), State.CONTINUOUS, history.getLastTime())))
+                        new Summary(
+                            history.formatId(), State.CONTINUOUS, history.getLastTime(), null)))
         .sorted(Comparator.comparingLong(Summary::timeMillis))
         .toList();
   }
@@ -171,7 +196,7 @@ public final class BackupRepository {
     return new IllegalArgumentException(
         problem
             + "; its newest ids are "
-            + listBackups().reversed().stream()
+            + listUnverifiedBackups().reversed().stream()
                 .filter(backup -> backup.state() != State.INCOMPLETE)
                 .limit(10)
                 .map(backup -> backup.id() + " (" + Instant.ofEpochMilli(backup.timeMillis()) + ")")

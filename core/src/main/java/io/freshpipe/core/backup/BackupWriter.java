@@ -8,6 +8,7 @@ import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.List;
@@ -73,7 +74,7 @@ public final class BackupWriter {
   static void requireOffsets(List<StoredLog> logs, List<Long> offsets) throws IOException {
     for (int partition = 0; partition < logs.size(); partition++) {
       if (logs.get(partition).getLastOffset() < offsets.get(partition)) {
-        throw new IOException(
+        throw new MissingDataException(
             "the object store has partition %d up to offset %d, but the backup needs %d"
                 .formatted(partition, logs.get(partition).getLastOffset(), offsets.get(partition)));
       }
@@ -85,6 +86,7 @@ public final class BackupWriter {
    * afterwards.
    */
   private ObjectKey pinManifest(ObjectKey key) throws IOException {
+    Catalog catalog = start.metadata().catalog();
     ObjectManifest manifest = null;
     try {
       manifest = ObjectManifest.readObject(store, key);
@@ -110,7 +112,7 @@ public final class BackupWriter {
     if (newest == null || manifest == null) {
       throw new ObjectStore.MissingObjectException(key.format());
     }
-    manifest.requireObjects(store, key.partition());
+    new StoredSegments(store, key.partition()).resolveManifest(manifest, catalog);
     return key;
   }
 }

@@ -7,6 +7,7 @@ import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.OfflineHistory;
 import io.freshpipe.core.objects.LogTail;
+import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.partition.SnapshotStateCodec;
 import io.freshpipe.core.restore.LogStart;
@@ -55,10 +56,32 @@ public record RestorePoint(
       return encodeGroupState(restored);
     }
     StoredLog log = logs.get(groupId);
-    ObjectManifest manifest = ObjectManifest.readObject(store, log.manifestKey());
-    manifest.requireObjects(store, groupId);
+    ObjectManifest manifest = readManifest(log.manifestKey());
     return SnapshotStateCodec.encodeState(
         new IndexedWatermark(0, sealChunks(files, log, manifest)), LogStart.NONE, manifest);
+  }
+
+  /** Throws if {@link #restoreGroup} would not find the segments of {@code log}. */
+  StoredLog verifyLog(StoredLog log) throws IOException {
+    ObjectKey key = log.manifestKey();
+    try {
+      readManifest(key);
+    } catch (ObjectStore.MissingObjectException e) {
+      // A running cluster replaces its manifests.
+      ObjectKey newest =
+          ObjectKey.findNewest(
+              ObjectKey.listKeys(store, key.kind(), key.partition()), metadata.history());
+      if (newest == null) {
+        throw e;
+      }
+      readManifest(newest);
+    }
+    return log;
+  }
+
+  private ObjectManifest readManifest(ObjectKey key) throws IOException {
+    ObjectManifest manifest = ObjectManifest.readObject(store, key);
+    return new StoredSegments(store, key.partition()).resolveManifest(manifest, metadata.catalog());
   }
 
   private byte[] encodeGroupState(ClusterMetadata groupMetadata) {

@@ -52,16 +52,19 @@ final class StoredLogReader {
   }
 
   private void readTails(Predicate<ObjectKey> isSelected) throws IOException {
+    Map<ObjectKey, Long> sizes = ObjectKey.listSizes(store, ObjectKey.Kind.TAILS);
     List<ObjectKey> keys =
-        ObjectKey.listKeys(store, ObjectKey.Kind.TAILS).stream()
+        sizes.keySet().stream()
             .filter(key -> isSelected.test(key) && !indexedTails.contains(key))
             .toList();
     for (List<LogTail.Chunk> index : runner.runRequests(keys, this::readIndex)) {
-      index.forEach(
-          chunk ->
-              chunksByPartition
-                  .computeIfAbsent(chunk.partition(), _ -> new ArrayList<>())
-                  .add(chunk));
+      index.stream()
+          .filter(chunk -> chunk.position() + chunk.length() <= sizes.getOrDefault(chunk.key(), 0L))
+          .forEach(
+              chunk ->
+                  chunksByPartition
+                      .computeIfAbsent(chunk.partition(), _ -> new ArrayList<>())
+                      .add(chunk));
     }
     indexedTails.addAll(keys);
   }
@@ -90,7 +93,8 @@ final class StoredLogReader {
     for (int partition = 0; partition < partitionCount; partition++) {
       ObjectKey key = newestKeys.get(partition);
       if (key == null) {
-        throw new IOException("the object store has no manifest of partition " + partition);
+        throw new MissingDataException(
+            "the object store has no manifest of partition " + partition);
       }
       logs.add(StoredLog.joinChunks(key, chunksByPartition.getOrDefault(partition, List.of())));
     }

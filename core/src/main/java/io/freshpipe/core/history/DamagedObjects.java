@@ -42,6 +42,15 @@ public final class DamagedObjects {
         .toList();
   }
 
+  /** Returns the objects whose damage no listing shows. */
+  public List<StoredObject> listCorruptObjects() {
+    return objects.entrySet().stream()
+        .filter(Map.Entry::getValue)
+        .map(Map.Entry::getKey)
+        .sorted(Comparator.comparingLong(StoredObject::lastOffset))
+        .toList();
+  }
+
   boolean containsObject(@Nullable StoredObject object) {
     return object != null && objects.containsKey(object);
   }

@@ -78,6 +78,7 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
             this::listManifests,
             this::listTails,
             this::listPins,
+            this::readRepairs,
             this::readTailPins,
             this::planDeletions));
   }
@@ -96,7 +97,9 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
   }
 
   private void listSegments() throws IOException {
+    unusedKeys.addAll(listKeys(ObjectKey.Kind.SUSPECTS));
     segmentSizes = ObjectKey.listSizes(store, ObjectKey.Kind.SEGMENTS, ownKey.partition());
+    unusedKeys.removeIf(key -> segmentSizes.containsKey(key.withKind(ObjectKey.Kind.SEGMENTS)));
   }
 
   private void listManifests() throws IOException {
@@ -128,6 +131,27 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
 
   private void addNames(ObjectManifest manifest) {
     manifest.objects().forEach(object -> namedKeys.add(object.formatKey(ownKey.partition())));
+  }
+
+  /**
+   * Keeps the replacement of each named object, and so on for a replacement that was damaged too.
+   */
+  private void readRepairs() throws IOException {
+    List<ObjectRepair> repairs = ObjectRepair.readRepairs(store, ownKey.partition());
+    int previousCount;
+    do {
+      previousCount = namedKeys.size();
+      repairs.forEach(this::addRepair);
+    } while (namedKeys.size() > previousCount);
+  }
+
+  private void addRepair(ObjectRepair repair) {
+    int partition = ownKey.partition();
+    unusedKeys.add(repair.createKey(partition));
+    if (namedKeys.contains(repair.damaged().formatKey(partition))) {
+      namedKeys.add(repair.replacement().formatKey(partition));
+      namedKeys.add(repair.createKey(partition).format());
+    }
   }
 
   private void listTails() throws IOException {

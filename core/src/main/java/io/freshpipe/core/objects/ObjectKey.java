@@ -45,7 +45,11 @@ public record ObjectKey(
     /** The manifests of backups. */
     PINS,
     /** Recent log entries of several partitions, under the first of those. */
-    TAILS;
+    TAILS,
+    /** Empty objects, each named like a segment that a replica has found corrupt. */
+    SUSPECTS,
+    /** {@link ObjectRepair}s, each named like its replacement. */
+    REPAIRS;
 
     String getDirectory() {
       return name().toLowerCase(Locale.ROOT);
@@ -70,6 +74,10 @@ public record ObjectKey(
     return parseListing(kind, store.listObjects(kind.getDirectory() + "/" + partition));
   }
 
+  public static Map<ObjectKey, Long> listSizes(ObjectStore store, Kind kind) throws IOException {
+    return parseListing(kind, store.listObjects(kind.getDirectory()));
+  }
+
   public static Set<ObjectKey> listKeys(ObjectStore store, Kind kind, int partition)
       throws IOException {
     return listSizes(store, kind, partition).keySet();
@@ -77,13 +85,17 @@ public record ObjectKey(
 
   /** Returns the objects of all partitions. */
   public static Set<ObjectKey> listKeys(ObjectStore store, Kind kind) throws IOException {
-    return parseListing(kind, store.listObjects(kind.getDirectory())).keySet();
+    return listSizes(store, kind).keySet();
   }
 
   /** Returns the newest of a partition's manifests that {@code history} continues, or null. */
   public static @Nullable ObjectKey findNewest(
       Collection<ObjectKey> manifests, ClusterHistory history) {
     return manifests.stream().filter(key -> history.isValid(key.owner)).max(LOG_ORDER).orElse(null);
+  }
+
+  public ObjectKey withKind(Kind newKind) {
+    return new ObjectKey(newKind, partition, owner, term, sequence, lastOffset);
   }
 
   public String format() {

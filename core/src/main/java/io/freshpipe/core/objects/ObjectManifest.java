@@ -59,16 +59,6 @@ public record ObjectManifest(List<StoredObject> objects) {
         .toList();
   }
 
-  /** Throws if the store lacks one of the objects. */
-  public void requireObjects(ObjectStore store, int partition) throws IOException {
-    List<StoredObject> lost =
-        findLostObjects(partition, ObjectKey.listSizes(store, ObjectKey.Kind.SEGMENTS, partition));
-    if (!lost.isEmpty()) {
-      throw new IOException(
-          "object " + lost.getFirst().formatKey(partition) + " is missing or truncated");
-    }
-  }
-
   /** Returns the objects that a new one with these offsets would make redundant. */
   public List<StoredObject> findReplaced(long firstOffset, long lastOffset) {
     List<StoredObject> replaced = new ArrayList<>();

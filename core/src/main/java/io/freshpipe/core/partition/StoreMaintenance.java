@@ -2,8 +2,10 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.history.SegmentDownloads;
 import io.freshpipe.core.objects.CollectionTask;
+import io.freshpipe.core.objects.Envelope;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
+import io.freshpipe.core.objects.ObjectRepair;
 import io.freshpipe.core.objects.StoredMetadata;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.raft.RaftGroup;
@@ -13,6 +15,7 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +42,7 @@ final class StoreMaintenance {
   private final ObjectStorage storage;
   private final LongSupplier restartOffset;
   private final Map<ObjectKey, Long> unusedSinceNanos = new LinkedHashMap<>();
+  private List<StoredObject> storedSuspects = List.of();
   private @Nullable ObjectKey storedKey;
   private ObjectManifest storedManifest = ObjectManifest.EMPTY;
   private boolean isBusy;
@@ -93,6 +97,9 @@ final class StoreMaintenance {
                 timeMillis - storage.localHistoryMillis(),
                 restartOffset,
                 group.isLeader()));
+    if (!isBusy && nowNanos >= retryNanos) {
+      storeSuspects();
+    }
     if (!isBusy && nowNanos >= retryNanos && group.canPropose() && hasCommittedInTerm()) {
       ObjectManifest committed = log.getManifests().findLastManifest(group.getCommitIndex());
       StoredMetadata metadata = tails.findCurrentMetadata();
@@ -140,13 +147,48 @@ final class StoreMaintenance {
                   manifest,
                   lastOffset ->
                       createKey(ObjectKey.Kind.SEGMENTS, historyId, ++uploadCount, lastOffset),
-                  this::commitObject,
+                  object -> handleUpload(object, manifest, metadata),
                   this::handleFailure);
     }
   }
 
-  private void commitObject(StoredObject object) {
+  private void storeSuspects() {
+    List<StoredObject> suspects = log.getHistory().getDamagedObjects().listCorruptObjects();
+    if (!storedSuspects.containsAll(suspects)) {
+      submitTask(
+          () -> {
+            for (StoredObject suspect : suspects) {
+              ObjectKey key =
+                  suspect.createKey(group.getGroupId()).withKind(ObjectKey.Kind.SUSPECTS);
+              storage.store().writeObject(key.format(), Envelope.encodeContents(_ -> {}));
+            }
+            return suspects;
+          },
+          _ -> storedSuspects = suspects);
+    }
+  }
+
+  private void handleUpload(StoredObject object, ObjectManifest manifest, StoredMetadata metadata) {
     isBusy = false;
+    for (StoredObject damaged : log.getHistory().getDamagedObjects().listObjects(manifest)) {
+      if (!damaged.equals(object)
+          && damaged.firstOffset() == object.firstOffset()
+          && damaged.lastOffset() == object.lastOffset()) {
+        ObjectRepair repair =
+            new ObjectRepair(damaged, object, host.getTrustedTimeMillis(), metadata.catalog());
+        submitTask(
+            () -> {
+              repair.writeObject(storage.store(), group.getGroupId());
+              return object;
+            },
+            this::commitObject);
+        return;
+      }
+    }
+    commitObject(object);
+  }
+
+  private void commitObject(StoredObject object) {
     // The leader of a term in between may have deleted it.
     if (object.term() == group.getTerm()
         && !log.getManifests().getManifest(group.getLastIndex()).containsObject(object)) {

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups of a running cluster, restored onto other nodes that share the original's store. */
 class OnlineBackupTest {
@@ -180,6 +182,43 @@ class OnlineBackupTest {
 
     assertThat(store.tryBackup(original.test.cluster, List.of(), 1)).isNull();
     assertThatThrownBy(() -> restoreCluster(id, 3)).hasMessageContaining(key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"segments", "pins", "tails"})
+  void backupThatLacksObjectsIsListedAsDamaged(String directory) throws IOException {
+    original.writeEvents(60);
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    assertThat(getState(id)).isEqualTo(BackupRepository.State.COMPLETE);
+    original
+        .store
+        .objects
+        .listObjects(directory)
+        .forEach(object -> original.store.objects.deleteObject(object.name()));
+    assertThat(getState(id)).isEqualTo(BackupRepository.State.DAMAGED);
+  }
+
+  @Test
+  void backupIsDamagedWhileAnEvictedObjectIsCorrupt() throws IOException {
+    original.writeEvents(60);
+    original.runSeconds(200);
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    String key = original.store.listSegmentKeys().getFirst();
+    byte[] contents = store.readObject(key);
+    original.store.objects.files.corruptByte(key, 3);
+    original.applyVersion(2);
+    original.runSeconds(10);
+    assertThat(getState(id)).isEqualTo(BackupRepository.State.DAMAGED);
+    store.writeObject(key, contents);
+    assertThat(getState(id)).isEqualTo(BackupRepository.State.COMPLETE);
+  }
+
+  private BackupRepository.State getState(String id) throws IOException {
+    return repository.listBackups().stream()
+        .filter(backup -> backup.id().equals(id))
+        .findFirst()
+        .orElseThrow()
+        .state();
   }
 
   /** Makes the cluster merge its segments, and collect the objects that it has replaced. */

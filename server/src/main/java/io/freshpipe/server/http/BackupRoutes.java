@@ -78,5 +78,8 @@ final class BackupRoutes {
     json.writeStringProperty("backup_id", backup.id());
     json.writeStringProperty("state", backup.state().name());
     json.writeNumberProperty("time", backup.timeMillis());
+    if (backup.problem() != null) {
+      json.writeStringProperty("problem", backup.problem());
+    }
   }
 }

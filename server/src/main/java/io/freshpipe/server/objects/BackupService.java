@@ -101,7 +101,8 @@ public final class BackupService {
                 return new BackupRepository.Summary(
                     ObjectKey.formatId(start.id()),
                     BackupRepository.State.COMPLETE,
-                    start.timeMillis());
+                    start.timeMillis(),
+                    null);
               });
         });
   }
