@@ -2,19 +2,32 @@
 
 from .async_client import AsyncClient
 from .client import Client
-from .results import Context, EventWrite, KeyRead, ReadResult, ReadStatus, WriteResult, WriteStatus
+from .results import (
+    Context,
+    EventWrite,
+    Explanation,
+    KeyRead,
+    ReadResult,
+    ReadStatus,
+    StoredEvent,
+    WriteResult,
+    WriteStatus,
+)
 from .training import read_training_set
-from .transport import RequestError
+from .transport import NodeError, RequestError
 
 __all__ = [
     "AsyncClient",
     "Client",
     "Context",
     "EventWrite",
+    "Explanation",
     "KeyRead",
+    "NodeError",
     "ReadResult",
     "ReadStatus",
     "RequestError",
+    "StoredEvent",
     "WriteResult",
     "WriteStatus",
     "read_training_set",

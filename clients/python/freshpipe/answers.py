@@ -3,10 +3,19 @@
 import math
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from typing import Any
 
-from .results import STATUS_RANKS, Context, ReadResult, ReadStatus, WriteResult, WriteStatus
+from .results import (
+    STATUS_RANKS,
+    Context,
+    Explanation,
+    ReadResult,
+    ReadStatus,
+    StoredEvent,
+    WriteResult,
+    WriteStatus,
+)
 from .transport import NodeConnections, Reply
 
 
@@ -53,6 +62,17 @@ def parse_write_result(result: Mapping[str, Any]) -> WriteResult:
         result.get("offsets", {}),
         result.get("error"),
         result.get("conflict", False),
+    )
+
+
+def parse_explanation(reply: Reply) -> Explanation:
+    names = [field.name for field in fields(StoredEvent)]
+    return Explanation(
+        reply["features"],
+        reply.get("feature_errors", {}),
+        tuple(reply.get("incomplete_features", ())),
+        tuple(StoredEvent(*(event[name] for name in names)) for event in reply["events"]),
+        reply.get("has_earlier_events", False),
     )
 
 

@@ -10,10 +10,20 @@ from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
-from .answers import classify_resend, parse_write_result
-from .encoding import encode_event, list_events
+from .answers import classify_resend, parse_explanation, parse_write_result
+from .encoding import encode_event, encode_json, list_events
 from .hedging import HedgedRequests
-from .results import Context, EventWrite, KeyRead, KeySource, ReadStatus, WriteResult, WriteStatus
+from .results import (
+    Context,
+    EventWrite,
+    Explanation,
+    KeyRead,
+    KeySource,
+    ReadResult,
+    ReadStatus,
+    WriteResult,
+    WriteStatus,
+)
 from .transport import (
     ConnectError,
     NodeConnections,
@@ -150,6 +160,37 @@ class AsyncClient:
         if context.status is not ReadStatus.FRESH:
             self._nodes.sort(key=lambda node: node in nodes)
         return context
+
+    async def explain(
+        self,
+        result: ReadResult,
+        *,
+        request: Mapping[str, object] | None = None,
+        timeout_ms: int = 30_000,
+    ) -> Explanation:
+        """Computes `result` again from history. `request` is that of its read.
+
+        Each node in turn gets `timeout_ms`. Raises NodeError if none of up to three answers.
+        """
+        _check_timeout(timeout_ms)
+        if result.offset is None or result.evaluated_at is None:
+            raise ValueError(f"result is {result.status.value}, and lacks offset or evaluated_at")
+        names = "view", "version", "key", "offset", "evaluated_at"
+        properties = {name: getattr(result, name) for name in names}
+        body = encode_json(_omit_none({**properties, "request": request})).encode()
+        errors: list[NodeError] = []
+        for node in self._nodes[:_MAX_READ_ATTEMPTS]:
+            post = node.post_request(
+                "/v1/explain", body, lambda reply: "events" in reply, is_write=False
+            )
+            try:
+                return parse_explanation(await asyncio.wait_for(post, timeout_ms / 1000))
+            except asyncio.TimeoutError:
+                errors.append(NodeError(f"{node.url}: no answer within {timeout_ms} ms"))
+            except NodeError as error:
+                errors.append(error)
+        check_certificates(errors, len(errors))
+        raise NodeError("; ".join(map(str, errors)))
 
     def _update_token(self, sent_token_count: int, reply: Reply) -> None:
         """`sent_token_count` is the number of tokens that had arrived when the call was sent."""

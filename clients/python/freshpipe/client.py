@@ -10,7 +10,7 @@ from typing import Any, Literal, TypeVar
 
 from .async_client import STALENESS_BUDGET_MS, AsyncClient
 from .encoding import list_events
-from .results import Context, EventWrite, KeyRead, WriteResult
+from .results import Context, EventWrite, Explanation, KeyRead, ReadResult, WriteResult
 
 _Result = TypeVar("_Result")
 
@@ -82,6 +82,18 @@ class Client:
                 consistency=consistency,
                 timeout_ms=timeout_ms,
             )
+        )
+
+    def explain(
+        self,
+        result: ReadResult,
+        *,
+        request: Mapping[str, object] | None = None,
+        timeout_ms: int = 30_000,
+    ) -> Explanation:
+        """See AsyncClient.explain."""
+        return _run_coroutine(
+            self._get_client().explain(result, request=request, timeout_ms=timeout_ms)
         )
 
     def _get_client(self) -> AsyncClient:

@@ -105,3 +105,26 @@ class Context:
         """The greatest bound of the results that are not SKIPPED, or None if one has no bound."""
         bounds = [r.staleness_bound_ms for r in self.results if r.status is not ReadStatus.SKIPPED]
         return None if None in bounds else max(filter(None, bounds), default=0)
+
+
+@dataclass(frozen=True)
+class StoredEvent:
+    """An event as one of its keys has stored it. Times are in epoch milliseconds."""
+
+    offset: int
+    stream: str
+    event_id: str
+    event_time: int
+    source_time: int
+    fields: Mapping[str, Any]
+
+
+@dataclass(frozen=True)
+class Explanation:
+    """A past answer's features, and the events in their windows by ascending offset."""
+
+    features: Mapping[str, Any]
+    feature_errors: Mapping[str, str]
+    incomplete_features: tuple[str, ...]
+    events: tuple[StoredEvent, ...]
+    has_earlier_events: bool

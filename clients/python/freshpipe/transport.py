@@ -10,6 +10,7 @@ import re
 import ssl
 import time
 from collections.abc import Iterable
+from collections.abc import Callable
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -69,13 +70,23 @@ class NodeConnections:
         self, path: str, body: bytes, result_count: int, *, is_write: bool
     ) -> Reply:
         """Returns a reply with `result_count` results, or raises NodeError or RequestError."""
+
+        def has_results(reply: Reply) -> bool:
+            results = reply.get("results")
+            return isinstance(results, list) and len(results) == result_count
+
+        return await self.post_request(path, body, has_results, is_write=is_write)
+
+    async def post_request(
+        self, path: str, body: bytes, is_complete: Callable[[Reply], bool], *, is_write: bool
+    ) -> Reply:
+        """Returns a reply that passes `is_complete`, or raises NodeError or RequestError."""
         status_code, content = await self._send_request("POST", path, body, is_write)
         reply = _parse_object(content)
         message = str(reply.get("error", "the reply is not a freshpipe result"))
         if 400 <= status_code < 500 and status_code not in (408, 429):
             raise RequestError(status_code, message)
-        results = reply.get("results")
-        if not isinstance(results, list) or len(results) != result_count:
+        if not is_complete(reply):
             raise NodeError(f"{self.url}: HTTP {status_code}: {message}")
         return reply
 

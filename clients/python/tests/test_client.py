@@ -8,7 +8,18 @@ import unittest
 from datetime import datetime, timezone
 from unittest import mock
 
-from freshpipe import AsyncClient, Client, EventWrite, KeyRead, ReadStatus, RequestError, WriteStatus
+from freshpipe import (
+    AsyncClient,
+    Client,
+    EventWrite,
+    KeyRead,
+    NodeError,
+    ReadResult,
+    ReadStatus,
+    RequestError,
+    StoredEvent,
+    WriteStatus,
+)
 
 from .stub_node import Reply, StubNode
 
@@ -45,6 +56,23 @@ class ClientTest(unittest.TestCase):
             file.write(b"# revoked: CN=node-4,O=test\n")
             with self.assertRaisesRegex(ValueError, "revoke-node"):
                 Client("https://127.0.0.1:7001", ca_file=file.name)
+
+    def test_explains_a_result_on_the_next_node(self) -> None:
+        event = StoredEvent(7, "payments", "p-1", 90, 95, {"amount": 3})
+        node = StubNode(Reply({"features": {"count": 1}, "events": [vars(event)]}))
+        client = self.create_client(StubNode(NO_RESPONSE), node)
+        result = ReadResult("card_risk", "c-1", ReadStatus.FRESH, 5, 2, evaluated_at=100, offset=7)
+
+        explanation = client.explain(result, request={"amount": 4})
+
+        self.assertEqual((explanation.features, explanation.events), ({"count": 1}, (event,)))
+        expected = {"view": "card_risk", "version": 2, "key": "c-1", "offset": 7}
+        expected |= {"evaluated_at": 100, "request": {"amount": 4}}
+        self.assertEqual(node.requests, [("/v1/explain", expected)])
+        with self.assertRaisesRegex(ValueError, "REFUSED"):
+            client.explain(ReadResult("card_risk", "c-1", ReadStatus.REFUSED))
+        with self.assertRaisesRegex(NodeError, "no slack"):
+            self.create_client(StubNode(Reply({"error": "no slack"}, 503))).explain(result)
 
     def test_reports_incomplete_features(self) -> None:
         result = {"view": "card_risk", "key": "c-1", "status": "FRESH", "staleness_bound_ms": 5}
