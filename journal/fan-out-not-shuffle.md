@@ -23,6 +23,6 @@ log, so its bound does too, and replay is local to a node.
   result is `UNKNOWN`, and the resend is removed as a duplicate wherever the first copy arrived.
 - Event times are judged once, in the client, in cluster time. If each leader judged, an event at the
   edge of the 5-minute limit could be accepted for one key and rejected for another.
-- An entity that is added to a stream later has no history.
+- An entity that is added to a stream later has no history until it is [rekeyed](rekeying.md).
 
 The shuffle was not built: it cannot keep a stalled partition from affecting other partitions' keys.

@@ -14,6 +14,7 @@ import membership
 import objects
 import overload
 import recovery
+import rekey
 import resources
 import scale
 import sources
@@ -26,6 +27,7 @@ DRILLS = {
     **bulk.DRILLS,
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
     **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS, **training.DRILLS, **objects.DRILLS,
+    **rekey.DRILLS,
 }
 
 

@@ -95,7 +95,7 @@ public final class DeclaredSource implements AutoCloseable {
 
   /** Lets the watermark pass an {@code UNKNOWN} event, which fresh answers may then lack. */
   public void abandonEvent(EncodedEvent event) {
-    tracker.releaseEvent(event);
+    tracker.releaseEvent(client.getEncoder().addNewKeys(event));
   }
 
   /** Returns why the last report of the watermark failed, or null if it succeeded. */

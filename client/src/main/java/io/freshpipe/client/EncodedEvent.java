@@ -3,10 +3,12 @@ package io.freshpipe.client;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.StreamFingerprint;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,8 @@ public final class EncodedEvent {
   private final @Nullable EventLayout layout;
   private final boolean hasConvertedValue;
   private final boolean isExpired;
-  // The only entity that a write of the event reaches, or null for all.
-  private final @Nullable String selectedEntity;
+  // The entities that a write of the event reaches, or null for all.
+  private final @Nullable Predicate<String> selection;
 
   /** The event's copy for one key, in the format of {@code RecordCursor}. */
   @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
@@ -64,7 +66,7 @@ public final class EncodedEvent {
       @Nullable EventLayout layout,
       boolean hasConvertedValue,
       boolean isExpired,
-      @Nullable String selectedEntity) {
+      @Nullable Predicate<String> selection) {
     this.records = records;
     this.eventTime = eventTime;
     this.error = error;
@@ -73,7 +75,7 @@ public final class EncodedEvent {
     this.layout = layout;
     this.hasConvertedValue = hasConvertedValue;
     this.isExpired = isExpired;
-    this.selectedEntity = selectedEntity;
+    this.selection = selection;
   }
 
   /**
@@ -110,11 +112,12 @@ public final class EncodedEvent {
         layout,
         hasConvertedValue,
         isExpired,
-        selectedEntity);
+        selection);
   }
 
   /**
    * Returns the event with only its record for {@code entity}, so that keys can be resent apart.
+   * Keys that the stream gains later go with the first record.
    */
   public EncodedEvent selectEntity(String entity) {
     for (int i = 0; i < records.size(); i++) {
@@ -128,7 +131,7 @@ public final class EncodedEvent {
             layout,
             hasConvertedValue,
             false,
-            entity);
+            i == 0 ? selectWithNewKeys(entity, layout) : entity::equals);
       }
     }
     return error == null ? createInvalid("the event has no key of entity '" + entity + "'") : this;
@@ -136,7 +139,50 @@ public final class EncodedEvent {
 
   /** Applies this event's {@link #selectEntity} to {@code newEncoding}. */
   EncodedEvent applySelection(EncodedEvent newEncoding) {
-    return selectedEntity == null ? newEncoding : newEncoding.selectEntity(selectedEntity);
+    return selection == null || newEncoding.error != null
+        ? newEncoding
+        : newEncoding.withSelection(selection);
+  }
+
+  EncodedEvent withSelection(Predicate<String> newSelection) {
+    List<KeyRecord> selected =
+        records.stream().filter(record -> newSelection.test(record.entity())).toList();
+    return selected.isEmpty()
+        ? createInvalid("a new field of the stream has removed one of the event's keys")
+        : new EncodedEvent(
+            selected,
+            eventTime,
+            null,
+            newSelection.test(records.get(0).entity()) ? unknownFieldCount : 0,
+            input,
+            layout,
+            hasConvertedValue,
+            false,
+            newSelection);
+  }
+
+  EncodedEvent withAddedRecords(EventLayout newLayout, List<KeyRecord> addedRecords) {
+    List<KeyRecord> allRecords = new ArrayList<>(records);
+    addedRecords.stream()
+        .filter(record -> selection == null || selection.test(record.entity()))
+        .forEach(allRecords::add);
+    return new EncodedEvent(
+        List.copyOf(allRecords),
+        eventTime,
+        null,
+        unknownFieldCount,
+        input,
+        newLayout,
+        hasConvertedValue,
+        false,
+        selection);
+  }
+
+  private static Predicate<String> selectWithNewKeys(String entity, @Nullable EventLayout layout) {
+    return other ->
+        other.equals(entity)
+            || (layout != null
+                && layout.getSchema().keys().stream().noneMatch(key -> key.entity().equals(other)));
   }
 
   /** Returns whether the event is invalid because it is older than its stream's retention. */

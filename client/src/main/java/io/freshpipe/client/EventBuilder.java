@@ -134,7 +134,8 @@ public final class EventBuilder {
       for (int i = 0; i < isPresent.length; i++) {
         encodeField(i);
       }
-      return EncodedEvent.createValid(encodeRecords(), eventTime, layout, hasConvertedValue);
+      return encoder.addNewKeys(
+          EncodedEvent.createValid(encodeRecords(), eventTime, layout, hasConvertedValue));
     } catch (IllegalArgumentException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }

@@ -1,14 +1,23 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordWriter;
+import io.freshpipe.protocol.record.ScalarValues;
+import io.freshpipe.protocol.rejected.RejectedFormat;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +91,7 @@ public final class EventEncoder {
           && !(input == null
               ? layout.lacksIdentityField(catalog)
               : layout.hasChangedNames(catalog))) {
-        return event;
+        return addNewKeys(event);
       }
       if (input == null) {
         input = layout.decodeInput(event.getRecords().get(0).bytes());
@@ -92,9 +101,73 @@ public final class EventEncoder {
       }
     }
     return input == null
-        ? event
+        ? addNewKeys(event)
         : event.applySelection(
             encode(input.stream(), input.properties(), input.importStartMillis()));
+  }
+
+  /**
+   * Returns {@code event} with a record for each key that its stream has gained since its encoding.
+   */
+  public EncodedEvent addNewKeys(EncodedEvent event) {
+    EventLayout layout = event.getLayout();
+    if (layout == null) {
+      return event;
+    }
+    Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
+    StreamSchema current = catalog.findStream(layout.getSchema().id());
+    int keyCount = layout.getSchema().keys().size();
+    if (current == null || current.keys().size() == keyCount || !layout.matchesCatalog(catalog)) {
+      return event;
+    }
+    RecordCursor source = RecordCursor.openRecord(event.getRecords().get(0).bytes());
+    List<EncodedEvent.KeyRecord> newRecords = new ArrayList<>(1);
+    for (StreamSchema.KeyBinding key : current.keys().subList(keyCount, current.keys().size())) {
+      EncodedEvent.KeyRecord record = copyRecord(source, current, key);
+      if (record != null) {
+        newRecords.add(record);
+      }
+    }
+    return event.withAddedRecords(layout.withKeysOf(current), newRecords);
+  }
+
+  /**
+   * Returns a function from a stored record to its event for {@code key} alone, or null if it lacks
+   * that key.
+   */
+  public Function<RecordCursor, @Nullable EncodedEvent> createRekeyEncoder(
+      StreamSchema stream, StreamSchema.KeyBinding key) {
+    EventLayout layout = new EventLayout(getMapping(stream), OptionalLong.empty());
+    return source -> {
+      EncodedEvent.KeyRecord record = copyRecord(source, stream, key);
+      return record == null
+          ? null
+          : EncodedEvent.createValid(List.of(record), source.getTimeMillis(), layout, false)
+              .withSelection(key.entity()::equals);
+    };
+  }
+
+  /** Returns null for a value that is null, or that a field can hold and a key cannot. */
+  private EncodedEvent.@Nullable KeyRecord copyRecord(
+      RecordCursor source, StreamSchema stream, StreamSchema.KeyBinding binding) {
+    int index = binding.fieldIndex();
+    if (source.getEntityId() == RejectedFormat.ENTITY_ID || source.isNull(index)) {
+      return null;
+    }
+    byte[] key =
+        String.valueOf(ScalarValues.getField(source, index, stream.fields().get(index).type()))
+            .getBytes(StandardCharsets.UTF_8);
+    if (key.length == 0 || key.length > Limits.MAX_KEY_BYTES) {
+      return null;
+    }
+    RecordWriter writer = new RecordWriter();
+    ByteWriter output = new ByteWriter();
+    writer.copyEvent(source);
+    writer.writeRecord(stream.id(), binding.entityId(), key, output);
+    return new EncodedEvent.KeyRecord(
+        binding.entity(),
+        Partitioner.computePartition(binding.entityId(), key, getPartitionCount()),
+        output.toByteArray());
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,16 @@ final class EventLayout {
   private final OptionalLong importStartMillis;
   // A builder's events share a layout, so its fields are compared once for each catalog.
   private volatile StreamSchema lastCompatibleSchema;
+  private volatile EventLayout extendedLayout = this;
 
   EventLayout(InputMapping mapping, OptionalLong importStartMillis) {
-    schema = mapping.getSchema();
-    fingerprint = mapping.getFingerprint();
+    this(mapping.getSchema(), mapping.getFingerprint(), importStartMillis);
+  }
+
+  private EventLayout(
+      StreamSchema schema, StreamFingerprint fingerprint, OptionalLong importStartMillis) {
+    this.schema = schema;
+    this.fingerprint = fingerprint;
     this.importStartMillis = importStartMillis;
     lastCompatibleSchema = schema;
   }
@@ -52,6 +59,23 @@ final class EventLayout {
     }
     lastCompatibleSchema = current;
     return true;
+  }
+
+  /**
+   * Returns the layout with these fields, and the keys of {@code current}, which extends the
+   * schema.
+   */
+  EventLayout withKeysOf(StreamSchema current) {
+    EventLayout extended = extendedLayout;
+    if (!extended.schema.keys().equals(current.keys())) {
+      extended =
+          new EventLayout(
+              schema.withKeys(current.keys()),
+              StreamFingerprint.of(current, schema.fields().size()),
+              importStartMillis);
+      extendedLayout = extended;
+    }
+    return extended;
   }
 
   /** Returns whether {@code catalog} may take or reject a name that the schema ignores. */
@@ -127,7 +151,9 @@ final class EventLayout {
 
   private boolean isExtendedBy(StreamSchema other) {
     if (!other.name().equals(schema.name())
-        || !other.keys().equals(schema.keys())
+        || other.keys().size() < schema.keys().size()
+        || !IntStream.range(0, schema.keys().size())
+            .allMatch(i -> other.keys().get(i).hasSameDefinition(schema.keys().get(i)))
         || !other.eventIdField().equals(schema.eventIdField())
         || !other.eventTimeField().equals(schema.eventTimeField())
         || other.fields().size() < schema.fields().size()) {

@@ -17,6 +17,7 @@ import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.rejected.RejectedQuery;
+import io.freshpipe.protocol.scan.RekeyRange;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -388,6 +389,15 @@ public final class FreshpipeClient implements AutoCloseable {
   public HistoryScan openScan(int partition, ScanQuery query, byte[] position) {
     byte[] encodedQuery = query.encode();
     return new HistoryScan(driver, () -> core.openScan(partition, encodedQuery, position));
+  }
+
+  EventEncoder getEncoder() {
+    return core.getEncoder();
+  }
+
+  /** Copies a range of events to an added key. For nodes. */
+  public CompletableFuture<RekeyRange.Result> copyRange(RekeyRange range) {
+    return driver.submit(future -> core.copyRange(range, future::complete));
   }
 
   /**

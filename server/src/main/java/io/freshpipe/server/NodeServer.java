@@ -8,6 +8,7 @@ import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.rekey.RekeyWorker;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ObjectStorage;
@@ -52,6 +53,7 @@ import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.Role;
 import io.freshpipe.server.security.TokenStore;
 import io.freshpipe.server.topic.TopicReaders;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -192,6 +194,12 @@ public final class NodeServer {
         security,
         node.getHeapBudget(),
         clientLoop -> createRequestHandler(loops, clientLoop, client));
+    RekeyCopier copier =
+        new RekeyCopier(
+            () ->
+                configureClient(loops, Sockets.createEventLoops("rekey", 1).next(), isPeerBlocked)
+                    .build());
+    loop.execute(() -> node.startRekeyWorker(copier, RekeyWorker.DEFAULT_RANGE_OFFSETS));
     WalDamageMarker damageMarker = new WalDamageMarker(directory.getWalDirectory());
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
     NodeGateway gateway = new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
@@ -363,16 +371,19 @@ public final class NodeServer {
     return GatewayClients.create(
         Sockets.createEventLoops("client", clientCount),
         eventLoop ->
-            FreshpipeClient.builder()
-                .bootstrap(config.getAddress().clientAddress())
-                .localNode(config.clusterId(), loops.createRequestHandler(node, eventLoop))
-                .sslContext(security.transport().getClientContext())
-                .eventLoop(eventLoop)
-                .preferredNode(config.getNodeId())
-                .zone(config.endpoint().zone())
-                .blockedNodes(isPeerBlocked)
-                .maxBufferedBytes(bufferBytes)
-                .build());
+            configureClient(loops, eventLoop, isPeerBlocked).maxBufferedBytes(bufferBytes).build());
+  }
+
+  private FreshpipeClient.Builder configureClient(
+      ShardLoops loops, EventLoop eventLoop, IntPredicate isPeerBlocked) {
+    return FreshpipeClient.builder()
+        .bootstrap(config.getAddress().clientAddress())
+        .localNode(config.clusterId(), loops.createRequestHandler(node, eventLoop))
+        .sslContext(security.transport().getClientContext())
+        .eventLoop(eventLoop)
+        .preferredNode(config.getNodeId())
+        .zone(config.endpoint().zone())
+        .blockedNodes(isPeerBlocked);
   }
 
   private InetSocketAddress getListenAddress(int port) {

@@ -48,7 +48,8 @@ public final class StatusCommand implements Runnable {
                   formatNodes(status.path("nodes")),
                   formatPartitions(status.path("partitions"))
                       + formatSources(api.getJson("/v1/sources").path("sources"))
-                      + formatTopics(status.path("topics")),
+                      + formatTopics(status.path("topics"))
+                      + formatRekeys(status.path("rekeys")),
                   ViewProgress.formatTable(status.path("views"))));
     }
   }
@@ -190,6 +191,18 @@ public final class StatusCommand implements Runnable {
               .toList());
     }
     return "\n" + TextFormats.formatTable(rows);
+  }
+
+  private static String formatRekeys(JsonNode rekeys) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("STREAM", "NEW KEY", "COPIED EVENTS", "PERCENT"));
+    for (JsonNode rekey : rekeys) {
+      rows.add(
+          Stream.of("stream", "entity", "copied_event_count", "percent")
+              .map(name -> formatValue(rekey.path(name)))
+              .toList());
+    }
+    return rekeys.isEmpty() ? "" : "\n" + TextFormats.formatTable(rows);
   }
 
   static boolean isHealthy(JsonNode partition) {

@@ -28,8 +28,24 @@ final class EventIdDeriver {
     properties =
         mapping.getProperties().stream()
             .filter(property -> fieldNames.contains(property.name()) || property.equals(time))
-            .map(property -> property.equals(time) ? hashedTime : property)
+            .map(
+                property ->
+                    property.equals(time) ? hashedTime : selectHashedField(mapping, property))
             .toList();
+  }
+
+  /** An empty string is null only in a key, so a field that became one must be hashed as before. */
+  private static InputProperty selectHashedField(InputMapping mapping, InputProperty property) {
+    boolean isAddedKey =
+        mapping.getSchema().keys().stream()
+            .filter(key -> key.fieldIndex() == property.index())
+            .allMatch(key -> key.addedTime() != 0);
+    return isAddedKey
+            && property.role() == InputProperty.Role.KEY
+            && property.type() == FieldType.STRING
+        ? new InputProperty(
+            property.index(), property.name(), property.type(), InputProperty.Role.VALUE)
+        : property;
   }
 
   /**
@@ -40,7 +56,8 @@ final class EventIdDeriver {
       InputMapping mapping, List<String> fieldNames, @Nullable IdTimeForm timeForm) {
     InputProperty time = mapping.getEventTime();
     boolean isInEveryImport =
-        mapping.getSchema().keys().stream().anyMatch(key -> key.fieldIndex() >= time.index())
+        mapping.getSchema().keys().stream()
+                .anyMatch(key -> key.addedTime() == 0 && key.fieldIndex() >= time.index())
             || mapping.getSchema().fields().stream()
                 .skip(time.index() + 1L)
                 .anyMatch(field -> fieldNames.contains(field.name()));

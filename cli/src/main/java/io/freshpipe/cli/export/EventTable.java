@@ -1,5 +1,6 @@
 package io.freshpipe.cli.export;
 
+import io.freshpipe.cli.CommandException;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -85,6 +86,11 @@ final class EventTable {
   /** Stores the selected events of some keys; see {@link KeyedScans#submitScans}. */
   void fetchKeyEvents(EventSelection selection, StreamSchema.KeyBinding key, String keySelection)
       throws InterruptedException, ExecutionException, SQLException {
+    if (key.isRekeying() && job.getDatabase().countRows("(" + keySelection + ")") > 0) {
+      throw new CommandException(
+          "stream '%s' is still being rekeyed by '%s'; wait, or select the events by another key"
+              .formatted(stream.name(), key.entity()));
+    }
     ScanQuery query =
         new ScanQuery(ScanQuery.Kind.EVENTS, key.entityId(), List.of(), selection, List.of());
     new KeyedScans(

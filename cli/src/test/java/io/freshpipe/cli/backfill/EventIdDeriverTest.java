@@ -33,6 +33,30 @@ final class EventIdDeriverTest {
         .isEqualTo(hashText("20:2027-01-07T12:00:00Z,1:c,"));
   }
 
+  @Test
+  void idDoesNotChangeWhenAnEmptyFieldBecomesAKey() {
+    InputMapping mapping =
+        new InputMapping(
+            new StreamSchema(
+                1,
+                "payments",
+                86_400_000,
+                Stream.of("card", "ip")
+                    .map(name -> new StreamSchema.Field(name, FieldType.STRING))
+                    .toList(),
+                List.of(
+                    new StreamSchema.KeyBinding(1, "card", 0),
+                    new StreamSchema.KeyBinding(2, "ip", 1, 1000, 2000, null)),
+                "event_id",
+                "event_time",
+                List.of()));
+    Object[] values =
+        mapping.matchNames(Map.of("card", "", "ip", "", "event_time", 1799323200000L)).values();
+
+    assertThat(new EventIdDeriver(mapping, List.of("card", "ip"), null).deriveId(values))
+        .isEqualTo(hashText(",0:,13:1799323200000,"));
+  }
+
   private static String hashText(String text) {
     return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
   }

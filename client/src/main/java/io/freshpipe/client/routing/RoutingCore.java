@@ -20,8 +20,10 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.rejected.RejectedQuery;
+import io.freshpipe.protocol.scan.RekeyRange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -331,6 +333,31 @@ public final class RoutingCore {
   public ScanCursor openScan(int partition, byte[] query, byte[] position) {
     checkOpen();
     return new ScanCursor(context, random, partition, query, position);
+  }
+
+  /** Copies a range of events to an added key. Nodes do this after an {@code apply}. */
+  public void copyRange(RekeyRange range, Consumer<RekeyRange.Result> callback) {
+    Predicate<RoutingTable> hasKey =
+        table -> {
+          StreamSchema stream = table.catalog().findStream(range.streamId());
+          return stream != null
+              && stream.findKey(range.entityId()) != null
+              && range.partition() < table.replicas().size();
+        };
+    Consumer<String> onFailure = reason -> callback.accept(new RekeyRange.Result(0, reason));
+    refreshRouting(
+        hasKey,
+        Limits.STALENESS_BUDGET,
+        table -> {
+          if (hasKey.test(table)) {
+            StreamSchema stream =
+                Objects.requireNonNull(table.catalog().findStream(range.streamId()));
+            new RekeyCopy(this, scheduler, range, stream, callback).scanNextKey();
+          } else {
+            onFailure.accept("the client's catalog lacks the key");
+          }
+        },
+        onFailure);
   }
 
   /** The callback gets {@link Response.RejectedRecords} or a {@link Response.Failure}. */

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,8 @@ final class WriteOperation {
   private RecordListener recordListener;
   private Consumer<List<WriteResult>> callback;
   private final Scheduler.Timer timeoutTimer;
+  private final Scheduler scheduler;
+  private Consumer<List<PendingRecord>> sink = unsent -> {};
   private List<PendingRecord> records = new ArrayList<>();
   // By entity and key, the first record that the caller must resend. No later one may overtake it.
   private final Map<EntityKey, PendingRecord> firstFailedRecords = new HashMap<>();
@@ -126,19 +129,22 @@ final class WriteOperation {
       }
     }
 
-    /** Encodes the event with the fields that its stream has gained. */
+    /** Encodes the event with the fields and keys that its stream has gained. */
     private void encodeAgain() {
       EncodedEvent newEvent = encoder.encodeAgain(events.get(eventIndex));
       if (newEvent.equals(event)) {
         return;
       }
+      List<EncodedEvent.KeyRecord> addedRecords =
+          listAddedRecords(events.get(eventIndex), newEvent);
       for (EncodedEvent.KeyRecord newRecord : newEvent.getRecords()) {
-        if (newEvent.getRecords().size() == event.getRecords().size()
+        if (addedRecords != null
             && newRecord.entity().equals(record.entity())
             && newRecord.partition() == record.partition()) {
           events.set(eventIndex, newEvent);
           event = newEvent;
           record = newRecord;
+          addRecords(eventIndex, addedRecords, metadataVersion);
           return;
         }
       }
@@ -249,6 +255,7 @@ final class WriteOperation {
     this.encoder = encoder;
     this.recordListener = recordListener;
     counters = context.counters();
+    scheduler = context.scheduler();
     routing = context.routing();
     timeoutTimer = context.scheduler().createTimeout(() -> timeoutHandler.accept(this));
   }
@@ -312,7 +319,8 @@ final class WriteOperation {
   }
 
   /** Settles which events are valid, and passes each one's records to {@code sink} in order. */
-  void dispatch(RoutingTable table, Consumer<List<PendingRecord>> sink) {
+  void dispatch(RoutingTable table, Consumer<List<PendingRecord>> newSink) {
+    sink = newSink;
     isDispatched = true;
     encodeEventsAgain(event -> true);
     if (options.rejectsWholeBatch()) {
@@ -357,6 +365,34 @@ final class WriteOperation {
                 events.size(), WriteResult.createFailure(WriteStatus.UNKNOWN, routingError)));
   }
 
+  /**
+   * Returns the records that follow those of {@code oldEvent}'s entities, or null if one of those
+   * is gone.
+   */
+  private static @Nullable List<EncodedEvent.KeyRecord> listAddedRecords(
+      EncodedEvent oldEvent, EncodedEvent newEvent) {
+    List<EncodedEvent.KeyRecord> oldRecords = oldEvent.getRecords();
+    List<EncodedEvent.KeyRecord> newRecords = newEvent.getRecords();
+    for (int i = 0; i < oldRecords.size(); i++) {
+      if (i == newRecords.size()
+          || !newRecords.get(i).entity().equals(oldRecords.get(i).entity())) {
+        return null;
+      }
+    }
+    return newRecords.subList(oldRecords.size(), newRecords.size());
+  }
+
+  private void addRecords(
+      int eventIndex, List<EncodedEvent.KeyRecord> addedRecords, long metadataVersion) {
+    for (EncodedEvent.KeyRecord added : addedRecords) {
+      PendingRecord record = new PendingRecord(eventIndex, added, metadataVersion);
+      records.add(record);
+      unresolvedCount++;
+      // The caller is forming a batch, perhaps of the same partition.
+      scheduler.createTimer(() -> sink.accept(List.of(record))).scheduleAfter(0);
+    }
+  }
+
   private void rejectAllIfAnyIsInvalid() {
     for (int i = 0; i < events.size(); i++) {
       String error = events.get(i).getError();
@@ -396,6 +432,7 @@ final class WriteOperation {
     events = List.of();
     records = List.of();
     firstFailedRecords.clear();
+    sink = unsent -> {};
     options = WriteOptions.DEFAULT;
     recordListener = RecordListener.NONE;
     callback = results -> {};
@@ -421,6 +458,8 @@ final class WriteOperation {
         record.error = RESTORED_ERROR;
       }
     }
+    // The records of added keys are at the end.
+    records.sort(Comparator.comparingInt(record -> record.eventIndex));
     List<WriteResult> results = new ArrayList<>(events.size());
     int start = 0;
     for (EncodedEvent event : events) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.backup;
 
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
+import io.freshpipe.core.control.RekeyCoordinator;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
@@ -45,8 +46,9 @@ public record RestorePoint(
     ByteWriter state = new ByteWriter();
     state.writeBytes(encodeGroupState(metadata));
     logs.forEach(log -> state.writeVarLong(log.getLastOffset()));
-    return metadata.moveToNodes(
-        founding, UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits());
+    return RekeyCoordinator.reopenRekeys(metadata, completeTime)
+        .moveToNodes(
+            founding, UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits());
   }
 
   /** Writes the files of one replica, and returns the state of its log's snapshot. */

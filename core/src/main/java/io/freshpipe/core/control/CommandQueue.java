@@ -245,9 +245,7 @@ final class CommandQueue {
     }
     for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
       List<Integer> outdatedIds =
-          metadata.getPlacement(partition).hosts().stream()
-              .filter(nodeId -> !tracker.hasStoredVersion(nodeId, outcome.version()))
-              .toList();
+          tracker.findHostsBelowStoredVersion(metadata, partition, outcome.version());
       if (outdatedIds.size() > 1) {
         return AdminResult.of(
             Status.UNAVAILABLE,

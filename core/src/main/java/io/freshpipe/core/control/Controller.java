@@ -45,6 +45,7 @@ final class Controller {
   private final ReadinessTracker readiness;
 
   private final Regrouper regrouper;
+  private final RekeyCoordinator rekeys;
   private final TopologyManager topology;
   private final RetentionHorizons horizons = new RetentionHorizons();
   private long round = FIRST_ROUND;
@@ -90,6 +91,7 @@ final class Controller {
     commands = new CommandQueue(channel, executor, tracker);
     readiness = new ReadinessTracker(tracker, progress, () -> ++round);
     regrouper = new Regrouper(tracker, readiness, () -> ++round);
+    rekeys = new RekeyCoordinator(tracker);
     statuses = new StatusService(channel, executor, tracker, progress);
 
     topology =
@@ -218,6 +220,9 @@ final class Controller {
     // Horizons precede commands, so that an apply after an upgrade finds one.
     if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {
       Catalog catalog = horizons.raiseHorizons(metadata.catalog(), timeMillis, nowNanos);
+      if (catalog == null) {
+        catalog = rekeys.advanceRekeys(metadata, timeMillis, nowNanos);
+      }
       if (catalog == null) {
         catalog = regrouper.advanceRegrouping(metadata, timeMillis, nowNanos);
       }

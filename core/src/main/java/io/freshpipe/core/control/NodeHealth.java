@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.rekey.RekeyReport;
 import io.freshpipe.core.topic.TopicReaderStatus;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,17 @@ public record NodeHealth(
     boolean hasWrongClock,
     List<Integer> oversizedGroupIds,
     List<TopicReaderStatus> topicReaders,
-    NodeActivity activity) {
+    NodeActivity activity,
+    List<RekeyReport> rekeys) {
   public static final NodeHealth HEALTHY =
       new NodeHealth(
-          null, List.of(), Map.of(), null, false, List.of(), List.of(), NodeActivity.NONE);
+          null,
+          List.of(),
+          Map.of(),
+          null,
+          false,
+          List.of(),
+          List.of(),
+          NodeActivity.NONE,
+          List.of());
 }

@@ -180,6 +180,12 @@ final class NodeTracker {
     return contact != null && contact.metadataVersion >= version;
   }
 
+  List<Integer> findHostsBelowStoredVersion(ClusterMetadata metadata, int partition, long version) {
+    return metadata.getPlacement(partition).hosts().stream()
+        .filter(nodeId -> !hasStoredVersion(nodeId, version))
+        .toList();
+  }
+
   /** Returns the running nodes that have not confirmed {@code version}. */
   List<Integer> findNodesBelowVersion(ClusterMetadata metadata, long version, long nowNanos) {
     return findRunningNodes(metadata, contact -> contact.metadataVersion < version, nowNanos);

@@ -54,7 +54,8 @@ final class ReadinessTracker {
     Set<Integer> checkedIds = new HashSet<>();
     for (ViewEntry view : ReplayQueue.listAdmittedVersions(catalog)) {
       int viewId = view.definition().id();
-      if (view.state() != ViewState.REPLAYING) {
+      if (view.state() != ViewState.REPLAYING
+          || RekeyCoordinator.findIncompleteKey(catalog, view) != null) {
         continue;
       }
       checkedIds.add(viewId);

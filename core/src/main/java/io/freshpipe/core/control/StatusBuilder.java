@@ -1,6 +1,8 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.freshness.FreshnessBudget;
+import io.freshpipe.protocol.catalog.RekeyProgress;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -170,13 +172,23 @@ final class StatusBuilder {
         progress.raiseCount(viewId, metadata.replayedEventCounts().getOrDefault(viewId, 0L));
     long totalCount = Math.max(eventCount, progress.getTotalEventCount(viewId));
     boolean isReplaying = view.state() == ViewState.REPLAYING;
+    StreamSchema.KeyBinding incompleteKey =
+        view.state() == ViewState.READY
+            ? null
+            : RekeyCoordinator.findIncompleteKey(metadata.catalog(), view);
+    RekeyProgress rekey = incompleteKey == null ? null : incompleteKey.progress();
+    if (rekey != null && rekey.countEvents() > 0) {
+      // The version folds the copies as they arrive.
+      eventCount = progress.raiseCount(viewId, rekey.countEvents());
+      totalCount = Math.round(eventCount / rekey.computeFraction());
+    }
     // A former leader still has its last samples.
     long rate =
         isReplaying && metadataLeaderId != NodeAddress.NO_NODE
             ? progress.computeEventsPerSecond(viewId)
             : 0;
     long remainingMillis = view.state() == ViewState.READY ? 0 : ClusterStatus.UNKNOWN;
-    if (rate > 0) {
+    if (rate > 0 && incompleteKey == null) {
       remainingMillis = (totalCount - eventCount) * 1000 / rate;
     }
     return new ClusterStatus.View(
@@ -190,7 +202,7 @@ final class StatusBuilder {
         rate,
         remainingMillis,
         view.maxReplayRate(),
-        isReplaying ? findThrottleReason(viewId, admittedIds) : null,
+        isReplaying ? findThrottleReason(viewId, admittedIds, incompleteKey) : null,
         view.failure(),
         countFailedEvents(view));
   }
@@ -211,7 +223,19 @@ final class StatusBuilder {
     return countsByPartition.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  private @Nullable String findThrottleReason(int viewId, Set<Integer> admittedIds) {
+  private @Nullable String findThrottleReason(
+      int viewId, Set<Integer> admittedIds, StreamSchema.@Nullable KeyBinding incompleteKey) {
+    if (incompleteKey != null) {
+      return RekeyCoordinator.describeProgress(incompleteKey)
+          + reports.values().stream()
+              .flatMap(report -> report.getReport().health().rekeys().stream())
+              .filter(
+                  report ->
+                      report.entityId() == incompleteKey.entityId() && report.failure() != null)
+              .map(report -> "; retrying after: " + report.failure())
+              .findFirst()
+              .orElse("");
+    }
     if (!admittedIds.contains(viewId)) {
       return "waiting for earlier replays";
     }

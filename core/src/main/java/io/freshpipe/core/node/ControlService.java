@@ -7,6 +7,7 @@ import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.PeerGate;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.rekey.RekeyWorker;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.transport.MetadataStamp;
@@ -32,6 +33,7 @@ final class ControlService implements ControlHost {
   private List<NodeReport> otherReports = List.of();
   private long otherStateHash;
   private boolean isHashPending;
+  private @Nullable RekeyWorker rekeys;
 
   /** Loads the cached metadata, blocking. {@code shards} may still be empty. */
   ControlService(NodeServices services, NodeRuntime runtime, ShardSet shards) {
@@ -72,9 +74,19 @@ final class ControlService implements ControlHost {
     return plane;
   }
 
+  void setRekeyWorker(RekeyWorker worker) {
+    rekeys = worker;
+  }
+
   void onTick() {
     plane.onTick();
     publishState();
+    if (rekeys != null && metadata != null) {
+      rekeys.onTick(
+          metadata.catalog(),
+          metadata.version(),
+          shards.getControlShard().getContext().getNowNanos());
+    }
   }
 
   void onMessage(int senderId, byte[] payload) {

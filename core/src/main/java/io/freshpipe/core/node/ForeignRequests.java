@@ -56,7 +56,8 @@ final class ForeignRequests {
       StreamSchema stream = catalog.findStream(fingerprint.streamId());
       boolean isForeign =
           (stream != null && stream.fields().size() >= fingerprint.fieldCount())
-              ? !fingerprint.equals(StreamFingerprint.of(stream, fingerprint.fieldCount()))
+              ? (!fingerprint.equals(StreamFingerprint.of(stream, fingerprint.fieldCount()))
+                  && !fingerprint.lacksAddedKey(stream))
               : (write.metadataVersion() <= context.getMetadataVersion()
                   && !catalog.isStreamDropped(fingerprint.streamId()));
       if (isForeign) {

@@ -13,6 +13,7 @@ import io.freshpipe.core.raft.GroupStorage;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.rekey.RekeyWorker;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ShardId;
@@ -24,7 +25,9 @@ import io.freshpipe.protocol.message.SourceProgress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -140,6 +143,15 @@ public class Node {
   /** Sets what the node reports about its readers of Kafka topics. */
   public void setTopicReaders(List<TopicReaderStatus> statuses) {
     monitor.setTopicReaders(statuses);
+  }
+
+  /** Lets the node copy history to added keys, in ranges of {@code rangeOffsets}. Call it once. */
+  public void startRekeyWorker(RekeyWorker.Copier copier, long rangeOffsets) {
+    RekeyWorker worker =
+        new RekeyWorker(
+            this::collectProvenOffsets, controlService.getEventLoop(), copier, rangeOffsets);
+    controlService.setRekeyWorker(worker);
+    monitor.setRekeyReports(worker::createReports);
   }
 
   public SourceWatermarks getSourceWatermarks() {
@@ -306,6 +318,16 @@ public class Node {
   /** Frees all row memory. No worker may be running, and the node is not used afterwards. */
   public void releaseMemory() {
     services.getRowMemory().close();
+  }
+
+  private void collectProvenOffsets(long sinceNanos, Consumer<Map<Integer, Long>> reply) {
+    shards.queryShards(
+        shard -> shard.collectProvenOffsets(sinceNanos),
+        parts -> {
+          Map<Integer, Long> offsets = new TreeMap<>();
+          parts.forEach(offsets::putAll);
+          reply.accept(offsets);
+        });
   }
 
   private void matchAnyShard(Predicate<Shard> condition, Consumer<Boolean> reply) {

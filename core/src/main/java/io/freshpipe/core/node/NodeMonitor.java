@@ -18,6 +18,7 @@ import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.core.rekey.RekeyReport;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.scan.ScanService;
@@ -55,6 +56,7 @@ final class NodeMonitor {
   private final Supplier<List<RejectedStore.Usage>> rejectedUsages;
   private final ProducerMonitor producers;
   private List<TopicReaderStatus> topicReaders = List.of();
+  private Supplier<List<RekeyReport>> rekeyReports = List::of;
   private boolean hasBeenReady;
 
   NodeMonitor(
@@ -79,6 +81,10 @@ final class NodeMonitor {
 
   ProducerMonitor getProducers() {
     return producers;
+  }
+
+  void setRekeyReports(Supplier<List<RekeyReport>> reports) {
+    rekeyReports = reports;
   }
 
   void setTopicReaders(List<TopicReaderStatus> statuses) {
@@ -271,7 +277,8 @@ final class NodeMonitor {
         !context.getClusterClock().isOwnClockRight(),
         listOversizedGroupIds(),
         topicReaders,
-        describeActivity());
+        describeActivity(),
+        rekeyReports.get());
   }
 
   private NodeActivity describeActivity() {

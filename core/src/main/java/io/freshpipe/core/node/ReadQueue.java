@@ -361,7 +361,11 @@ final class ReadQueue implements ReadHandler {
     for (RowStore rows : groups) {
       hasOneOffset &= getWatermark(rows).offset() == watermark.offset();
     }
-    if (hasOneOffset && read.isSatisfiedBy(watermark)) {
+    // An earlier proof may lack old events that a rekey has copied since.
+    boolean hasRekeyedEvents =
+        plan.getRekeyedTime() == 0
+            || watermark.proofNanos() > context.getRekeyedNanos(plan.getRekeyedTime());
+    if (hasOneOffset && read.isSatisfiedBy(watermark) && hasRekeyedEvents) {
       return tryAnswerFromRows(read, plan, groups, watermark, nowNanos);
     }
     if (nowNanos < read.deadlineNanos()) {
@@ -377,6 +381,7 @@ final class ReadQueue implements ReadHandler {
     boolean isReached = true;
     for (RowStore rows : groups) {
       if (position.offset() < rows.getMinOffset()
+          || position.sourceTime() < plan.getRekeyedTime()
           || position.sourceTime() < rows.getEvictionTime()) {
         fail(
             read,

@@ -5,6 +5,7 @@ import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.StageGate;
+import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.FeedMessage;
 import io.freshpipe.core.indexnode.FeedMessageCodec;
 import io.freshpipe.core.indexnode.FeedService;
@@ -35,6 +36,8 @@ import io.freshpipe.protocol.message.Stage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -302,6 +305,21 @@ public final class Shard {
         .filter(RaftGroup::isLeader)
         .map(RaftGroup::getGroupId)
         .toList();
+  }
+
+  /**
+   * Returns the offset of each log that the shard leads, and that has a proof after {@code
+   * sinceNanos}.
+   */
+  Map<Integer, Long> collectProvenOffsets(long sinceNanos) {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    for (Replica replica : replicaSet.getReplicas()) {
+      Watermark watermark = replica.getLog().getMark().watermark();
+      if (replica.getGroup().isLeader() && watermark.proofNanos() > sinceNanos) {
+        offsets.put(replica.getGroup().getGroupId(), watermark.offset());
+      }
+    }
+    return offsets;
   }
 
   IndexService getIndexService() {

@@ -39,7 +39,10 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -74,6 +77,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private final ProjectionWorkers projectionWorkers;
   private final AnswerComposers composers = new AnswerComposers();
   private volatile @Nullable ClusterMetadata metadata;
+  private final Map<Long, Long> nanosByRekeyedTime = new HashMap<>();
   private long readyPropagationDeadlineNanos;
 
   ShardContext(NodeServices services, ShardId shardId, NodeRuntime runtime) {
@@ -262,7 +266,15 @@ final class ShardContext implements PartitionHost, ServingHost {
     return metadata;
   }
 
+  /** Returns when this shard learned of the end of the rekey with {@code rekeyedTime}. */
+  long getRekeyedNanos(long rekeyedTime) {
+    return Objects.requireNonNull(nanosByRekeyedTime.get(rekeyedTime));
+  }
+
   void setMetadata(ClusterMetadata metadata) {
+    metadata.catalog().streams().stream()
+        .flatMap(stream -> stream.keys().stream())
+        .forEach(key -> nanosByRekeyedTime.computeIfAbsent(key.rekeyedTime(), _ -> getNowNanos()));
 
     this.metadata = metadata;
     replication.getPacer().setNodeCount(metadata.nodes().size());

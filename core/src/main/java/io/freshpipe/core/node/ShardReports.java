@@ -83,7 +83,8 @@ final class ShardReports {
         parts.stream().anyMatch(NodeHealth::hasWrongClock),
         concatLists(parts, NodeHealth::oversizedGroupIds).stream().distinct().toList(),
         concatLists(parts, NodeHealth::topicReaders),
-        NodeActivity.merge(parts.stream().map(NodeHealth::activity).toList()));
+        NodeActivity.merge(parts.stream().map(NodeHealth::activity).toList()),
+        concatLists(parts, NodeHealth::rekeys));
   }
 
   private static IngestStatistics.Sample mergeStreams(

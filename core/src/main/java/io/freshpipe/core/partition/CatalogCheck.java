@@ -36,12 +36,12 @@ public final class CatalogCheck {
    * since the client's catalog.
    */
   static boolean hasOutdatedEncoding(PartitionHost host, Write request) {
-    if (request.metadataVersion() >= host.getMetadataVersion()) {
-      return false;
-    }
+    boolean isOlder = request.metadataVersion() < host.getMetadataVersion();
     for (StreamFingerprint fingerprint : request.streams()) {
       StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
-      if (stream != null && stream.hasIdentityFieldFrom(fingerprint.fieldCount())) {
+      if (stream != null
+          && ((isOlder && stream.hasIdentityFieldFrom(fingerprint.fieldCount()))
+              || fingerprint.lacksAddedKey(stream))) {
         return true;
       }
     }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
-  static final long RESEND_WINDOW_MILLIS = 125_000;
+  static final long RESEND_WINDOW_MILLIS = RecordTimes.RESEND_WINDOW_MILLIS;
 
   /** A slot of 20 bytes at a load of one half. A steady stream's mean load is higher. */
   static final long BYTES_PER_ID = 40;

@@ -28,8 +28,24 @@ final class WriteGuard {
     } else if (exceededLimit != null) {
       refuseForLoad(write, exceededLimit);
     } else {
+      // A rekey copies only what was appended before the leader had the new key.
+      return write.validatedVersion == 0
+          || write.validatedVersion == host.getMetadataVersion()
+          || checkEncoding(write);
+    }
+    return false;
+  }
+
+  /** Returns whether the write's encoding is current; otherwise fails it. */
+  boolean checkEncoding(PendingWrite write) {
+    if (!CatalogCheck.hasOutdatedEncoding(host, write.request)) {
       return true;
     }
+    failWrite(
+        write,
+        ErrorCode.STALE_CATALOG,
+        "a stream's encoding has changed since metadata version "
+            + write.request.metadataVersion());
     return false;
   }
 

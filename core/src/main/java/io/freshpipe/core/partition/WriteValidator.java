@@ -60,7 +60,7 @@ final class WriteValidator {
     }
     write.validatedVersion = host.getMetadataVersion();
     write.arrivalIndex = log.getGroup().getLastIndex();
-    if (!checkEncoding(write)) {
+    if (!guard.checkEncoding(write)) {
       return false;
     }
     if (request.dropsFields() || !hasMetadataOfVoters()) {
@@ -99,7 +99,7 @@ final class WriteValidator {
                 + write.request.metadataVersion());
       } else {
         confirmedTerm = log.getGroup().getTerm();
-        if (checkEncoding(write)) {
+        if (guard.checkEncoding(write)) {
           nextStage.accept(write);
         }
       }
@@ -112,18 +112,5 @@ final class WriteValidator {
       confirmedTerm = term;
     }
     return confirmedTerm == term;
-  }
-
-  /** Returns whether the write's encoding is current; otherwise fails it. */
-  private boolean checkEncoding(PendingWrite write) {
-    if (!CatalogCheck.hasOutdatedEncoding(host, write.request)) {
-      return true;
-    }
-    guard.failWrite(
-        write,
-        ErrorCode.STALE_CATALOG,
-        "a stream's encoding has changed since metadata version "
-            + write.request.metadataVersion());
-    return false;
   }
 }

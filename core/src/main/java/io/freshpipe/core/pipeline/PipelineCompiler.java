@@ -140,6 +140,13 @@ public final class PipelineCompiler {
         .skip(previous.fields().size())
         .forEach(
             field -> changes.add("added field " + field.name() + " to stream " + stream.name()));
+    stream.keys().stream()
+        .skip(previous.keys().size())
+        .forEach(
+            key ->
+                changes.add(
+                    "added key %s to stream %s, which stores one more copy of each retained event"
+                        .formatted(key.entity(), stream.name())));
     stream.sources().stream()
         .filter(source -> !previous.sources().contains(source))
         .forEach(source -> changes.add("added source " + source + " to stream " + stream.name()));

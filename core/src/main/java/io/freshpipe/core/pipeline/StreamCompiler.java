@@ -32,7 +32,7 @@ final class StreamCompiler {
   private final String name;
   private final YamlValue.Section section;
   private final @Nullable StreamSchema existing;
-  private final long fieldAddedTime;
+  private final long addedTime;
   private final List<Field> fields = new ArrayList<>();
   private final List<KeyBinding> keys = new ArrayList<>();
   private final Set<String> sources = new LinkedHashSet<>();
@@ -65,7 +65,7 @@ final class StreamCompiler {
             "on_invalid",
             "on_unknown_field");
     existing = catalog.findStream(name);
-    fieldAddedTime = existing == null ? 0 : options.timeMillis();
+    addedTime = existing == null ? 0 : options.timeMillis();
     if (existing != null) {
       fields.addAll(existing.fields());
       keys.addAll(existing.keys());
@@ -176,7 +176,7 @@ final class StreamCompiler {
 
   private void addField(YamlValue value) {
     Field field =
-        new Field(value.getFieldName(), value.readEnum("type", FieldType.values()), fieldAddedTime);
+        new Field(value.getFieldName(), value.readEnum("type", FieldType.values()), addedTime);
     if (field.name().equalsIgnoreCase(ViewScopes.EVENT_TIME)) {
       throw value.createError("event_time is predefined; remove it from 'fields'");
     }
@@ -222,13 +222,16 @@ final class StreamCompiler {
     if (type != FieldType.STRING && type != FieldType.LONG) {
       throw value.createError("key field " + quoteText(fieldName) + " must be a string or a long");
     }
-    KeyBinding key = new KeyBinding(resolveEntityId(entity), entity, fieldIndex);
-    if (existing == null) {
-      keys.add(key);
-    } else if (!keys.contains(key)) {
+    int entityId = resolveEntityId(entity);
+    KeyBinding previous = existing == null ? null : existing.findKey(entityId);
+    if (previous == null) {
+      keys.add(new KeyBinding(entityId, entity, fieldIndex, addedTime, 0, null));
+      value.requireSize(keys.size(), MAX_KEYS);
+    } else if (previous.fieldIndex() != fieldIndex) {
       throw value.createError(
-          "the keys of an existing stream cannot change, since its history is stored by key;"
-              + " define a new stream and backfill it");
+          "the field of an existing key cannot change from "
+              + quoteText(fieldNames.get(previous.fieldIndex()))
+              + ", since history is stored by key; add a key with another entity name");
     }
   }
 

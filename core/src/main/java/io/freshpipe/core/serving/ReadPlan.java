@@ -14,6 +14,7 @@ public final class ReadPlan {
   private final Catalog catalog;
   private final AnswerComposers composers;
   private final int[] groupIds;
+  private final long rekeyedTime;
   private @Nullable AnswerComposer composer;
   private long fingerprint;
   private int fingerprintPartitionCount = -1;
@@ -24,11 +25,17 @@ public final class ReadPlan {
     this.view = view;
     this.catalog = catalog;
     this.composers = composers;
+    rekeyedTime = catalog.computeRekeyedTime(view.definition());
     groupIds = view.listGroupIds().stream().mapToInt(Integer::intValue).toArray();
   }
 
   public ViewEntry getView() {
     return view;
+  }
+
+  /** See {@link Catalog#computeRekeyedTime}. */
+  public long getRekeyedTime() {
+    return rekeyedTime;
   }
 
   /** Returns null until the version is compiled. */

@@ -50,7 +50,8 @@ class ReplacementTest {
               false,
               List.of(),
               List.of(),
-              NodeActivity.NONE);
+              NodeActivity.NONE,
+              List.of());
       cluster.runFor(2000);
     }
 

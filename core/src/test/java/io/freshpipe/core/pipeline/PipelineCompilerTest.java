@@ -168,7 +168,7 @@ class PipelineCompilerTest {
       amount: long | event_time: long | 4 | predefined
       amount: long | country: string | 4 | duplicate key
       device: device_id | device: approved | 5 | must be a string or a long
-      device: device_id | region: country | 5 | keys of an existing stream cannot change
+      device: device_id | device: country | 5 | field of an existing key cannot change
       [east] | [east, east] | 10 | duplicate source
       activity: | a/b: | 12 | invalid name
       window: 24h | window: 25h | 12 | changes spend; use 'version: 2'

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -29,6 +30,7 @@ final class SimulatedClient implements ClientTransport {
   private final Map<Long, SimulatedProcess> connections = new HashMap<>();
   private IntFunction<SimulatedClient> forwarders;
   private long routingBytes;
+  private Executor thread = Runnable::run;
   private long timerDueNanos = Long.MAX_VALUE;
 
   SimulatedClient(SimulatedCluster cluster, int id) {
@@ -70,8 +72,17 @@ final class SimulatedClient implements ClientTransport {
     return getCore().getEncoder().encode(SimulatedPipeline.PAYMENTS, event, OptionalLong.empty());
   }
 
+  /** Makes the client pause and end with {@code process}. */
+  void moveToProcess(SimulatedProcess process) {
+    thread = process::runOnLoop;
+  }
+
   /** Runs an action on the client's thread, and then polls the core. */
   void runOnLoop(Runnable action) {
+    thread.execute(() -> runAndPoll(action));
+  }
+
+  private void runAndPoll(Runnable action) {
     action.run();
     long dueNanos = timeline.getNowNanos() + core.poll() + 1000;
     if (dueNanos < timerDueNanos) {

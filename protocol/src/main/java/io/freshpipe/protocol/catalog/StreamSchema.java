@@ -122,7 +122,8 @@ public record StreamSchema(
    * knows all of its names.
    */
   public boolean hasChangedEncoding() {
-    return fields.stream().anyMatch(field -> field.addedTime() != 0 && isIdentityField(field));
+    return hasAddedKey()
+        || fields.stream().anyMatch(field -> field.addedTime() != 0 && isIdentityField(field));
   }
 
   private boolean isIdentityField(Field field) {

@@ -1,6 +1,7 @@
 package io.freshpipe.protocol.message;
 
 import io.freshpipe.protocol.catalog.StreamSchema;
+import java.util.List;
 
 /**
  * What a stream id and its first {@code fieldCount} field indexes mean to a client. Metadata
@@ -11,10 +12,27 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 public record StreamFingerprint(int streamId, int fieldCount, long hash) {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  /** Uses {@link String#hashCode}, which is specified and cached, since each write needs this. */
+  /** Returns whether this describes {@code stream} as it was before it gained a key. */
+  public boolean lacksAddedKey(StreamSchema stream) {
+    List<StreamSchema.KeyBinding> keys = stream.keys();
+    for (int count = keys.size() - 1; count > 0 && keys.get(count).addedTime() != 0; count--) {
+      if (fieldCount <= stream.fields().size() && hash == computeHash(stream, count, fieldCount)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public static StreamFingerprint of(StreamSchema stream, int fieldCount) {
+    return new StreamFingerprint(
+        stream.id(), fieldCount, computeHash(stream, stream.keys().size(), fieldCount));
+  }
+
+  /** Uses {@link String#hashCode}, which is specified and cached, since each write needs this. */
+  private static long computeHash(StreamSchema stream, int keyCount, int fieldCount) {
     long hash = stream.name().hashCode();
-    for (StreamSchema.KeyBinding key : stream.keys()) {
+    for (int i = 0; i < keyCount; i++) {
+      StreamSchema.KeyBinding key = stream.keys().get(i);
       hash = hash * MULTIPLIER + key.entity().hashCode();
       hash = hash * MULTIPLIER + key.entityId();
       hash = hash * MULTIPLIER + key.fieldIndex();
@@ -23,6 +41,6 @@ public record StreamFingerprint(int streamId, int fieldCount, long hash) {
       hash = hash * MULTIPLIER + stream.fields().get(i).name().hashCode();
       hash = hash * MULTIPLIER + stream.fields().get(i).type().getCode();
     }
-    return new StreamFingerprint(stream.id(), fieldCount, hash);
+    return hash;
   }
 }

@@ -14,6 +14,9 @@ public final class RecordTimes {
   /** The order cap of a backfill row, and of a record without a source time. */
   public static final long NO_ORDER_CAP = Long.MAX_VALUE;
 
+  /** For this long after its first live copy, a live resend may have any event time. */
+  public static final long RESEND_WINDOW_MILLIS = 125_000;
+
   private RecordTimes() {}
 
   /**

@@ -16,6 +16,14 @@ public final class RecordWriter {
     event.writeLong(eventTime);
   }
 
+  /** Makes the event of {@code record}, with all of its fields, the current one. */
+  public void copyEvent(RecordCursor record) {
+    int start = record.getKeyStart() + record.getKeyLength();
+    event.truncate(0);
+    event.writeRaw(
+        record.getArray(), start, record.getRecordStart() + record.getRecordLength() - start);
+  }
+
   public void addNull() {
     event.writeByte(ValueTag.NULL);
   }

@@ -86,6 +86,7 @@ final class MonitoringRoutes {
   private void writeStatus(
       JsonGenerator json, ClusterStatus status, List<SourceWatermarks.Status> sources) {
     StatusEncoder.writeStatus(json, status, sources);
+    StatusEncoder.writeRekeys(json, node.getCatalog());
     RoutingTable table = ClusterRouting.findCachedTable(client);
     json.writeNumberProperty(
         "partition_count", table == null ? status.partitions().size() : table.replicas().size());

@@ -5,6 +5,9 @@ import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.RekeyProgress;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Response;
@@ -80,6 +83,30 @@ final class StatusEncoder {
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  static void writeRekeys(JsonGenerator json, Catalog catalog) {
+    json.writeArrayPropertyStart("rekeys");
+    for (StreamSchema stream : catalog.streams()) {
+      stream.keys().stream()
+          .filter(StreamSchema.KeyBinding::isRekeying)
+          .forEach(key -> writeRekey(json, stream, key));
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeRekey(
+      JsonGenerator json, StreamSchema stream, StreamSchema.KeyBinding key) {
+    RekeyProgress progress = key.progress();
+    json.writeStartObject();
+    json.writeStringProperty("stream", stream.name());
+    json.writeStringProperty("entity", key.entity());
+    json.writeNumberProperty("copied_event_count", progress == null ? 0 : progress.countEvents());
+    writeQuantity(
+        json,
+        "percent",
+        progress == null ? ClusterStatus.UNKNOWN : (long) (100 * progress.computeFraction()));
+    json.writeEndObject();
   }
 
   static void writeViews(JsonGenerator json, ClusterStatus status) {

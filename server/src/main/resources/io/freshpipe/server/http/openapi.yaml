@@ -809,6 +809,16 @@ components:
         busiest_partitions: {type: array, items: {$ref: "#/components/schemas/Load"}}
         busiest_keys: {type: array, items: {$ref: "#/components/schemas/Load"}}
         scans: {type: object, additionalProperties: {type: integer}, description: The open scans of history by job.}
+        rekeys:
+          description: The added keys whose history is being copied.
+          type: array
+          items:
+            type: object
+            properties:
+              stream: {type: string}
+              entity: {type: string}
+              copied_event_count: {type: integer, format: int64}
+              percent: {type: [integer, "null"], description: Null until the copies start.}
         feature_level: {type: integer, description: Which formats the nodes use. 0 if this node has no metadata.}
         restored_at: {type: [string, "null"], format: date-time, description: The last restore from a backup.}
         partition_count: {type: integer}

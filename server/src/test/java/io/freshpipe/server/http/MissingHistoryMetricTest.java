@@ -27,7 +27,8 @@ class MissingHistoryMetricTest {
             false,
             List.of(),
             List.of(),
-            NodeActivity.NONE);
+            NodeActivity.NONE,
+            List.of());
     NodeMetrics sample =
         new NodeMetrics(
             List.of(),

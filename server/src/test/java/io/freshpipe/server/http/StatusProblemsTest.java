@@ -53,7 +53,8 @@ class StatusProblemsTest {
                     false,
                     List.of(),
                     List.of(),
-                    NodeActivity.NONE)))
+                    NodeActivity.NONE,
+                    List.of())))
         .isEqualTo("STARTING");
     assertThat(describeState(NodeState.UP, NodeHealth.HEALTHY)).isEqualTo("UP");
   }

@@ -1,0 +1,124 @@
+package io.freshpipe.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Adds a key to a stream of node processes, with events from before, during and after the rekey.
+ */
+class RekeyIntegrationTest {
+  private static final String NEW_KEY =
+      """
+      streams: {payments: {keys: {amount: amount}}}
+      views:
+        amounts:
+          version: 1
+          entity: amount
+          features:
+            payment_count: {stream: payments, function: count, window: 30d}
+            last_card: {stream: payments, function: last, value: card_id}
+      """;
+
+  @TempDir Path directory;
+  private final List<ObjectNode> events = new ArrayList<>();
+  private final long startTime = System.currentTimeMillis() - 86_400_000;
+
+  @Test
+  void newKeyHasEveryEventOnceAfterANodeFailure() throws Exception {
+    try (ClusterFixture fixture = new ClusterFixture(directory)) {
+      fixture.startCluster();
+      fixture.runSuccessfully(
+          "backfill", "payments", fixture.writeFile("before.jsonl", createEvents(2000)));
+      assertThat(fixture.writePayments(createEvents(200))).containsOnly("ACCEPTED");
+      String file = fixture.writeFile("key.yaml", NEW_KEY);
+
+      assertThat(fixture.runSuccessfully("apply", file, "--max-rate", "1").output())
+          .contains("added key amount to stream payments");
+      assertThat(fixture.writePayments(createEvents(200))).isSubsetOf("ACCEPTED", "DUPLICATE");
+      fixture.runSuccessfully(
+          "backfill", "payments", fixture.writeFile("during.jsonl", createEvents(200)));
+      assertThat(
+              fixture
+                  .callRoute(1, "GET", "/v1/status", "")
+                  .json()
+                  .at("/rekeys/0/entity")
+                  .asString())
+          .isEqualTo("amount");
+      assertThat(fixture.runSuccessfully("status").output())
+          .contains("NEW KEY", "rekeying by amount");
+      Path output = directory.resolve("rows.parquet");
+      assertThat(
+              fixture
+                  .runCommand(
+                      "export",
+                      "payments",
+                      "--key",
+                      "amount=1",
+                      "--output",
+                      directory.resolve("key.jsonl").toString())
+                  .errors())
+          .contains("still being rekeyed");
+      fixture.getCluster().killNode(2);
+      fixture.runSuccessfully("apply", file, "--max-rate", "1000000", "--wait");
+      fixture.runSuccessfully(
+          "training-set", "payments", "--view", "amounts", "--output", output.toString());
+      assertRowsEqualRecomputation(output);
+      assertThat(fixture.writePayments(createEvents(200))).isSubsetOf("ACCEPTED", "DUPLICATE");
+
+      JsonNode answer =
+          fixture
+              .callRoute(
+                  1,
+                  "POST",
+                  "/v1/context",
+                  "{\"reads\": [{\"view\": \"amounts\", \"key\": 1}], \"timeout_ms\": 20000}")
+              .json();
+      assertThat(answer.at("/results/0/features/payment_count").asLong(-1))
+          .as("%s", answer)
+          .isEqualTo(events.stream().filter(event -> event.path("amount").asInt(0) == 1).count());
+    }
+  }
+
+  private String createEvents(int count) {
+    List<String> lines = new ArrayList<>();
+    while (lines.size() < count) {
+      int index = events.size();
+      ObjectNode event =
+          ClusterFixture.createPayment(
+                  "p-" + index, startTime + 10L * index, index % 5 == 0 ? null : "c-" + index % 97)
+              .put("device_id", "d-" + index % 31)
+              .put("amount", index % 7 == 0 ? null : Integer.valueOf(index % 11));
+      events.add(event);
+      lines.add(event.toString());
+    }
+    return String.join("\n", lines);
+  }
+
+  private void assertRowsEqualRecomputation(Path file) throws Exception {
+    String sql =
+        """
+        SELECT count(*), count(*) FILTER (is_equal) FROM (
+          SELECT if(amount IS NULL, amounts__payment_count IS NULL,
+            amounts__payment_count = count(*) OVER earlier
+              AND amounts__last_card IS NOT DISTINCT FROM last_value(card_id IGNORE NULLS) OVER earlier) AS is_equal
+          FROM '%s'
+          WINDOW earlier AS (PARTITION BY amount ORDER BY event_time ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING))
+        """
+            .formatted(file);
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        ResultSet counts = connection.createStatement().executeQuery(sql)) {
+      counts.next();
+      assertThat(List.of(counts.getInt(1), counts.getInt(2))).containsOnly(events.size());
+    }
+  }
+}

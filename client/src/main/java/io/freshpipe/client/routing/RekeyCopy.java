@@ -1,0 +1,197 @@
+package io.freshpipe.client.routing;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.RekeyRange;
+import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies one {@link RekeyRange}: it scans each event under its first key, and writes it under the
+ * added one. Leaders discard the copies that they have, so any node may repeat a range. See
+ * journal/rekeying.md.
+ */
+final class RekeyCopy {
+  private static final long PACING_INTERVAL_NANOS = 20 * Scheduler.MILLISECOND;
+  private static final long PAUSE_INTERVAL_NANOS = 250 * Scheduler.MILLISECOND;
+
+  private final RoutingCore core;
+  private final Scheduler scheduler;
+  private final RekeyRange range;
+  private final Consumer<RekeyRange.Result> callback;
+  private final Iterator<StreamSchema.KeyBinding> sourceKeys;
+  private final Function<RecordCursor, @Nullable EncodedEvent> encoder;
+  private final RekeyResends resends;
+  private long eventCount;
+
+  /** A scanned row, and its event for the added key. */
+  record Event(ScanRow row, EncodedEvent copy) {}
+
+  RekeyCopy(
+      RoutingCore core,
+      Scheduler scheduler,
+      RekeyRange range,
+      StreamSchema stream,
+      Consumer<RekeyRange.Result> callback) {
+    this.core = core;
+    this.scheduler = scheduler;
+    this.range = range;
+    this.callback = callback;
+    StreamSchema.KeyBinding key = Objects.requireNonNull(stream.findKey(range.entityId()));
+    sourceKeys = stream.keys().subList(0, stream.keys().indexOf(key)).iterator();
+    encoder = core.getEncoder().createRekeyEncoder(stream, key);
+    resends = new RekeyResends(this, core::getClusterTimeMillis, scheduler, range, key.addedTime());
+  }
+
+  void scanNextKey() {
+    if (!sourceKeys.hasNext()) {
+      callback.accept(new RekeyRange.Result(eventCount, null));
+      return;
+    }
+    ScanQuery query =
+        new ScanQuery(
+            ScanQuery.Kind.REKEYED_EVENTS,
+            sourceKeys.next().entityId(),
+            List.of(),
+            new EventSelection(range.streamId(), Long.MIN_VALUE, Long.MAX_VALUE),
+            List.of(),
+            range.minOffset(),
+            range.maxOffset(),
+            0);
+    scanRows(range.partition(), query, this::copyRows, this::scanNextKey);
+  }
+
+  /**
+   * Passes each page to {@code handler}, with the action that continues after it. A failure ends
+   * the copy.
+   */
+  void scanRows(
+      int partition, ScanQuery query, BiConsumer<List<ScanRow>, Runnable> handler, Runnable onEnd) {
+    fetchPage(core.openScan(partition, query.encode(), new byte[0]), handler, onEnd);
+  }
+
+  /** Runs {@code onStored} once all events are acknowledged. A failure ends the copy. */
+  void writeEvents(List<Event> events, boolean isLive, WriteOptions options, Runnable onStored) {
+    List<EncodedEvent> copies = events.stream().map(Event::copy).toList();
+    Consumer<List<WriteResult>> onResults =
+        results ->
+            results.stream()
+                .filter(result -> !result.isAcknowledged())
+                .findFirst()
+                .ifPresentOrElse(result -> failCopy(String.valueOf(result.error())), onStored);
+    if (copies.isEmpty()) {
+      onStored.run();
+    } else if (isLive) {
+      core.write(copies, options, deferCallback(onResults));
+    } else {
+      core.writeBackfill(copies, options, deferCallback(onResults));
+    }
+  }
+
+  /** A write's callback runs inside the writers, and also when the client closes. */
+  private <T> Consumer<T> deferCallback(Consumer<T> action) {
+    return value -> scheduler.createTimer(() -> action.accept(value)).scheduleAfter(0);
+  }
+
+  private void fetchPage(
+      ScanCursor cursor, BiConsumer<List<ScanRow>, Runnable> handler, Runnable onEnd) {
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    var unused =
+        result.thenAccept(
+            deferCallback(
+                response -> {
+                  if (response instanceof Response.ScanPage page) {
+                    handler.accept(
+                        ScanRow.decodeRows(page.rows()),
+                        page.isLast() ? onEnd : () -> fetchPage(cursor, handler, onEnd));
+                  } else {
+                    failCopy(Endpoint.describeFailure(response));
+                  }
+                }));
+    cursor.fetchPage(result);
+  }
+
+  private void copyRows(List<ScanRow> rows, Runnable onCopied) {
+    List<Event> events = new ArrayList<>(rows.size());
+    for (ScanRow row : rows) {
+      EncodedEvent copy = encoder.apply(RecordCursor.openRecord(row.record()));
+      if (copy != null) {
+        events.add(new Event(row, copy));
+      }
+    }
+    eventCount += events.size();
+    Map<Boolean, List<Event>> eventsByRecency =
+        events.stream().collect(Collectors.partitioningBy(resends::mayHaveResend));
+    runWhenAllowed(
+        events.size(),
+        scheduler.getNow(),
+        () ->
+            writeEvents(
+                eventsByRecency.getOrDefault(false, List.of()),
+                /* isLive= */ false,
+                WriteOptions.DEFAULT,
+                () -> resends.copyEvents(eventsByRecency.getOrDefault(true, List.of()), onCopied)));
+  }
+
+  private void runWhenAllowed(int count, long startNanos, Runnable action) {
+    double maxRate = computeMaxRate();
+    if (maxRate > 0 && count / maxRate * Scheduler.SECOND <= scheduler.getNow() - startNanos) {
+      action.run();
+    } else {
+      scheduler
+          .createTimer(() -> runWhenAllowed(count, startNanos, action))
+          .scheduleAfter(maxRate > 0 ? PACING_INTERVAL_NANOS : PAUSE_INTERVAL_NANOS);
+    }
+  }
+
+  /**
+   * Returns this range's share of the highest rate that a version which waits for the key allows.
+   */
+  private double computeMaxRate() {
+    RoutingTable table = core.getRoutingTable();
+    double rate =
+        table.catalog().views().stream()
+            .filter(view -> view.state() != ViewState.FAILED && readsKey(view.definition()))
+            .mapToDouble(RekeyCopy::getMaxRate)
+            .max()
+            .orElse(Double.POSITIVE_INFINITY);
+    return rate
+        / Math.min(table.replicas().size(), RekeyRange.MAX_COUNT_PER_NODE * table.nodes().size());
+  }
+
+  private boolean readsKey(ViewDefinition view) {
+    return view.entityId() == range.entityId()
+        && view.features().stream().anyMatch(feature -> feature.streamId() == range.streamId());
+  }
+
+  private static double getMaxRate(ViewEntry view) {
+    if (view.state() == ViewState.PAUSED) {
+      return 0;
+    }
+    return view.maxReplayRate() == 0 ? Double.POSITIVE_INFINITY : (double) view.maxReplayRate();
+  }
+
+  private void failCopy(String reason) {
+    callback.accept(new RekeyRange.Result(0, reason));
+  }
+}

@@ -1,0 +1,236 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.RekeyFixture.STREAM;
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.Consistency;
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.EventBuilder;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.Session;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.control.AdminCommand;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Adds a key under random faults, while events arrive in every way. {@code -Dseeds=N} runs more
+ * seeds.
+ */
+class RandomRekeyTest {
+  private static final int IP_COUNT = 7;
+  private static final WriteOptions OPTIONS =
+      WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
+
+  private final List<Payment> payments = new ArrayList<>();
+  private final Map<SimulatedClient, EventBuilder> outdatedBuilders = new LinkedHashMap<>();
+  private RekeyFixture fixture;
+  private Timeline timeline;
+  private RandomGenerator random;
+  private boolean isLoadStopped;
+
+  private final class Payment {
+    final long amount = payments.size();
+    // The times are distinct, so that they alone define the order.
+    final long time = (timeline.getWallMillis() / 10_000 - random.nextInt(1, 30)) * 10_000 + amount;
+    final String card = random.nextInt(4) == 0 ? null : "c-" + random.nextInt(20);
+    final String device = card != null && random.nextInt(4) == 0 ? null : "d-" + random.nextInt(20);
+    final String ip =
+        random.nextInt(8) == 0
+            ? (random.nextBoolean() ? null : "")
+            : "ip-" + random.nextInt(IP_COUNT);
+    int pendingWriteCount;
+    long acknowledgedNanos = Long.MAX_VALUE;
+  }
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("firstSeed", 3);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("seeds", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyEventCountsOnceUnderTheNewKey(long seed) {
+    random = new SplittableRandom(seed);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            random,
+            Scenario.RANDOM_FAULTS.createShape(random, seed % 5 == 0),
+            id -> id,
+            _ -> seed % 3 == 0 ? random.nextInt(4) : 0,
+            null,
+            null);
+    try (RekeyFixture opened =
+        new RekeyFixture(new DirectedCluster(cluster), random.nextInt(10, 200))) {
+      fixture = opened;
+      timeline = fixture.timeline;
+      List<SimulatedClient> clients =
+          Stream.generate(fixture.test::connectClient).limit(3).toList();
+      timeline.runFor(SECOND);
+      clients.forEach(client -> outdatedBuilders.put(client, createBuilder(client)));
+      runLoad(clients);
+      timeline.runFor(2 * SECOND);
+
+      FaultInjector faults =
+          new FaultInjector(
+              cluster, clients.stream().map(SimulatedClient::getId).toList(), _ -> {});
+      faults.start();
+      timeline.schedule(random.nextLong(2 * SECOND), this::applyKey);
+      timeline.runFor(random.nextLong(4 * SECOND, 8 * SECOND));
+      faults.stop();
+      isLoadStopped = true;
+      waitUntil("the faults end", faults::areFaultsOver);
+      cluster.getMachines().forEach(SimulatedMachine::startProcess);
+      waitUntil("the view is READY", fixture::isViewReady);
+      waitUntil(
+          "all events are acknowledged",
+          () -> payments.stream().allMatch(payment -> payment.pendingWriteCount == 0));
+
+      IntStream.range(0, IP_COUNT)
+          .forEach(index -> checkFinalAnswer(clients.getFirst(), "ip-" + index));
+    }
+  }
+
+  private void applyKey() {
+    if (fixture.findKey() == null) {
+      fixture.cluster.sendAdminCommand(
+          fixture.cluster.pickMachine(), new AdminCommand.Apply(RekeyFixture.NEW_KEY, 0), _ -> {});
+      timeline.schedule(SECOND, this::applyKey);
+    }
+  }
+
+  private void runLoad(List<SimulatedClient> clients) {
+    if (!isLoadStopped) {
+      writePayment(fixture.cluster.pickOne(clients));
+    }
+    if (fixture.findKey() != null && random.nextInt(4) == 0) {
+      checkAnswer(fixture.cluster.pickOne(clients), "ip-" + random.nextInt(IP_COUNT));
+    }
+    timeline.schedule(random.nextLong(16 * MILLISECOND), () -> runLoad(clients));
+  }
+
+  private static EventBuilder createBuilder(SimulatedClient client) {
+    return client.getCore().getEncoder().newEventBuilder(STREAM, OptionalLong.empty());
+  }
+
+  private void writePayment(SimulatedClient client) {
+    Payment payment = new Payment();
+    payments.add(payment);
+    EncodedEvent event =
+        (random.nextBoolean() ? outdatedBuilders.get(client) : createBuilder(client))
+            .begin("p-" + payment.amount, payment.time)
+            .setLong(0, payment.amount)
+            .setString(1, payment.card)
+            .setString(2, payment.device)
+            .setString(3, payment.ip)
+            .build();
+    // A topic's reader writes each key apart.
+    List<EncodedEvent> parts =
+        random.nextInt(4) == 0
+            ? event.getRecords().stream()
+                .map(record -> event.selectEntity(record.entity()))
+                .toList()
+            : List.of(event);
+    boolean isBackfill = random.nextInt(3) == 0;
+    payment.pendingWriteCount = parts.size();
+    parts.forEach(part -> writeUntilAcknowledged(client, payment, part, isBackfill));
+  }
+
+  private void writeUntilAcknowledged(
+      SimulatedClient client, Payment payment, EncodedEvent event, boolean isBackfill) {
+    Consumer<List<WriteResult>> callback =
+        results -> {
+          assertThat(results.getFirst().status())
+              .as("%s", results)
+              .isNotEqualTo(WriteStatus.REJECTED);
+          if (!results.getFirst().isAcknowledged()) {
+            timeline.schedule(
+                SECOND, () -> writeUntilAcknowledged(client, payment, event, isBackfill));
+          } else if (--payment.pendingWriteCount == 0) {
+            payment.acknowledgedNanos = timeline.getNowNanos();
+          }
+        };
+    client.runOnLoop(
+        isBackfill
+            ? () -> client.getCore().writeBackfill(List.of(event), OPTIONS, callback)
+            : () -> client.getCore().write(List.of(event), OPTIONS, callback));
+  }
+
+  private void checkAnswer(SimulatedClient client, String ip) {
+    Consumer<DecisionContext> callback =
+        context -> {
+          ReadResult result = context.results().getFirst();
+          if (result.status() == ReadStatus.FRESH) {
+            long coveredNanos =
+                timeline.getNowNanos() - result.stalenessBoundMillis().getAsLong() * MILLISECOND;
+            List<?> amounts = (List<?>) result.features().getValue("amounts");
+            assertThat(Set.copyOf(amounts)).hasSameSizeAs(amounts);
+            assertThat(
+                    selectPayments(ip)
+                        .filter(payment -> payment.acknowledgedNanos < coveredNanos)
+                        .map(payment -> payment.amount))
+                .allMatch(amounts::contains, "is in the fresh answer");
+          }
+        };
+    ReadOptions options =
+        ReadOptions.DEFAULT.withConsistency(Consistency.SESSION).withSession(new Session());
+    client.runOnLoop(
+        () -> client.getCore().read(List.of(new KeyRead("ips", ip)), options, callback));
+  }
+
+  private void checkFinalAnswer(SimulatedClient client, String ip) {
+    ReadResult result = fixture.test.readKey(client, new KeyRead("ips", ip));
+    for (int attempt = 0; attempt < 60 && result.status() != ReadStatus.FRESH; attempt++) {
+      timeline.runFor(SECOND);
+      result = fixture.test.readKey(client, new KeyRead("ips", ip));
+    }
+    List<Long> amounts =
+        selectPayments(ip)
+            .sorted(Comparator.comparingLong(payment -> -payment.time))
+            .map(payment -> payment.amount)
+            .toList();
+    assertThat(result.features().getValues())
+        .as("%s", result.error())
+        .isEqualTo(
+            Map.of(
+                "count",
+                (long) amounts.size(),
+                "total",
+                amounts.stream().mapToLong(Long::longValue).sum(),
+                "amounts",
+                amounts));
+  }
+
+  private Stream<Payment> selectPayments(String ip) {
+    return payments.stream().filter(payment -> ip.equals(payment.ip));
+  }
+
+  private void waitUntil(String goal, BooleanSupplier condition) {
+    assertThat(timeline.runUntil(condition, 150 * SECOND))
+        .as("%s; the key is %s", goal, fixture.findKey())
+        .isTrue();
+  }
+}

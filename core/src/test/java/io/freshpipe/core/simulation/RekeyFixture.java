@@ -1,0 +1,86 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+
+import io.freshpipe.core.rekey.RekeyWorker;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.scan.RekeyRange;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A cluster whose nodes rekey, with a stream that can gain the key {@code ip}. */
+final class RekeyFixture implements AutoCloseable {
+  static final String STREAM = "payments";
+  static final int IP_ENTITY_ID = 3;
+  static final String NEW_KEY =
+      """
+      streams: {payments: {keys: {ip: ip}}}
+      views:
+        ips:
+          version: 1
+          entity: ip
+          features:
+            count: {stream: payments, function: count, window: 1d}
+            total: {stream: payments, function: sum, value: amount, window: 1d}
+            amounts: {stream: payments, function: last_n, n: 1000, value: amount, window: 1d}
+      """;
+
+  final DirectedCluster test;
+  final SimulatedCluster cluster;
+  final Timeline timeline;
+  final List<RekeyRange> startedRanges = new ArrayList<>();
+  private final Set<SimulatedProcess> workerProcesses = new HashSet<>();
+  private final long rangeOffsets;
+
+  RekeyFixture(DirectedCluster test, long rangeOffsets) {
+    this.test = test;
+    this.rangeOffsets = rangeOffsets;
+    cluster = test.cluster;
+    timeline = test.timeline;
+    test.applyPipeline(
+        1,
+        """
+        streams:
+          payments:
+            retention: 35d
+            fields: {amount: long, card: string, device: string, ip: string}
+            keys: {card: card, device: device}
+        """);
+    startWorkers();
+  }
+
+  StreamSchema.KeyBinding findKey() {
+    return cluster.getNewestMetadata().catalog().findStream(STREAM).findKey(IP_ENTITY_ID);
+  }
+
+  boolean isViewReady() {
+    ViewEntry view = cluster.getNewestMetadata().catalog().findView("ips", 1);
+    return view != null && view.state() == ViewState.READY;
+  }
+
+  @Override
+  public void close() {
+    test.close();
+  }
+
+  private void startWorkers() {
+    for (SimulatedMachine machine : cluster.getMachines()) {
+      SimulatedProcess process = machine.getProcess();
+      if (process != null && workerProcesses.add(process)) {
+        SimulatedClient client = new SimulatedClient(cluster, machine.getId());
+        client.moveToProcess(process);
+        RekeyWorker.Copier copier =
+            (range, callback) -> {
+              startedRanges.add(range);
+              client.runOnLoop(() -> client.getCore().copyRange(range, callback));
+            };
+        process.runOnLoop(() -> process.getNode().startRekeyWorker(copier, rangeOffsets));
+      }
+    }
+    timeline.schedule(50 * MILLISECOND, this::startWorkers);
+  }
+}

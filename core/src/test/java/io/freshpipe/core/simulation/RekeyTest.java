@@ -1,0 +1,301 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.RekeyFixture.IP_ENTITY_ID;
+import static io.freshpipe.core.simulation.RekeyFixture.NEW_KEY;
+import static io.freshpipe.core.simulation.RekeyFixture.STREAM;
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.Features;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.node.Fault;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The rules of a rekey that random faults rarely reach. */
+class RekeyTest {
+  private static final String IP = "ip-1";
+
+  private final DirectedCluster test = new DirectedCluster(3, 1);
+  private final RekeyFixture fixture = new RekeyFixture(test, 10);
+  private final SimulatedClient client = test.connectClient();
+  private final long startTime = test.timeline.getWallMillis() / 1000 * 1000 + 1;
+
+  @AfterEach
+  void closeCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void outdatedClientWritesAKeyThatIsAddedWithItsField() {
+    test.applyPipeline(
+        1, NEW_KEY.replace("keys: {ip: ip}", "fields: {address: string}, keys: {ip: address}"));
+
+    WriteResult result =
+        writeEvent(
+            Map.of(
+                "event_id", "a", "event_time", startTime, "card", "c", "address", IP, "amount", 1));
+
+    assertThat(result.status()).isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(result.offsets()).containsOnlyKeys("card", "ip");
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void leaderRefusesAWriteThatItQueuedBeforeTheApply() {
+    test.cluster.getMachines().forEach(machine -> machine.getProcess().setReplayStalled(true));
+    List<WriteResult> results = new ArrayList<>();
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .writeBackfill(
+                    List.of(client.encodePayment(createEvent(1, 0))),
+                    WriteOptions.DEFAULT,
+                    results::addAll));
+    test.applyPipeline(1, NEW_KEY);
+    test.timeline.runFor(300 * MILLISECOND);
+    assertThat(results).isEmpty();
+    test.cluster.getMachines().forEach(machine -> machine.getProcess().setReplayStalled(false));
+    test.waitUntil(() -> !results.isEmpty());
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void copiesWaitUntilTwoReplicasHaveStoredTheKey() {
+    List<SimulatedMachine> machines = test.cluster.getMachines().subList(1, 3);
+    machines.forEach(machine -> machine.setIoErrorProbability(1));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
+
+    assertThat(fixture.findKey().isRekeying()).isTrue();
+    assertThat(fixture.findKey().progress()).isNull();
+    machines.forEach(machine -> machine.setIoErrorProbability(0));
+    test.waitUntilReady("ips", 1);
+  }
+
+  @Test
+  void eventThatCommitsAfterTheStartIsCopied() {
+    test.cluster
+        .getMachines()
+        .forEach(
+            machine ->
+                machine
+                    .getProcess()
+                    .getNode()
+                    .injectFault(new Fault.SlowStage(Stage.LOG, 0, 1500, 1500)));
+    List<WriteResult> results = test.startWrite(client, STREAM, List.of(createEvent(1, 0)));
+    test.timeline.runFor(30 * MILLISECOND);
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntil(() -> !results.isEmpty());
+
+    assertThat(results.getFirst().offsets()).containsOnlyKeys("card");
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130})
+  void resendWithANewTimeBeforeTheCopyCountsOnce(int pauseSeconds) {
+    writeEvent(createEvent(1, 0));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    assertThat(writeEvent(createEvent(1, 500)).status()).isEqualTo(WriteStatus.DUPLICATE);
+    test.timeline.runFor(pauseSeconds * SECOND);
+    assertThat(fixture.findKey().isRekeying()).isTrue();
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void resendWithANewTimeAfterTheCopyCountsOnce() {
+    writeEvent(createEvent(1, 0));
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+    writeEvent(createEvent(1, 500));
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  @ExpectedToFail(value = "a rekey copies no aliases", withExceptions = AssertionError.class)
+  void lateResendOfAnEarlierDuplicateCountsOnce() {
+    writeEvent(createEvent(1, 0));
+    writeEvent(createEvent(1, 500));
+    test.timeline.runFor(130 * SECOND);
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+    writeEvent(createEvent(1, 500));
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void laggingIndexGivesNoAnswerWithoutTheCopies() {
+    writeEvent(createEvent(1, 0));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.timeline.runFor(800 * MILLISECOND);
+    test.cluster
+        .findProcess(3)
+        .getNode()
+        .injectFault(new Fault.SlowStage(Stage.INDEX, null, 1500, 10_000));
+    test.waitUntil(
+        () ->
+            test.cluster.findProcess(3).getNode().getMetadata().catalog().findView("ips", 1).state()
+                == ViewState.READY);
+
+    Response response =
+        test.sendRequest(
+            3, new Request.Read(1, 0, "ips", 1, IP.getBytes(StandardCharsets.UTF_8), 0, false, 0));
+
+    assertThat(response)
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.BEHIND));
+  }
+
+  @Test
+  void rekeyShowsItsProgressAndContinuesFromItAfterAFullStop() {
+    test.writeEvents(
+        client,
+        STREAM,
+        IntStream.range(0, 100).mapToObj(index -> createEvent(index, -index)).toList());
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 20));
+    test.waitUntil(
+        () ->
+            fixture.findKey().progress() != null && fixture.findKey().progress().countEvents() > 0);
+    long copiedCount = fixture.findKey().progress().countEvents();
+    test.timeline.runFor(SECOND);
+    List<ClusterStatus> statuses = new ArrayList<>();
+    SimulatedProcess process = test.cluster.findProcess(1);
+    process.runOnLoop(
+        () -> process.getNode().getClusterStatus(ClusterStatus.Detail.VIEWS, statuses::add));
+    test.waitUntil(() -> !statuses.isEmpty());
+    assertThat(statuses.getFirst().views().getFirst().throttleReason())
+        .isEqualTo("rekeying by ip: %d%%, %d events", copiedCount, copiedCount);
+    assertThat(test.readKey(client, new KeyRead("ips", IP)).status()).isEqualTo(ReadStatus.REFUSED);
+
+    test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    fixture.startedRanges.clear();
+    test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+
+    assertThat(readAmounts()).isEqualTo(LongStream.range(0, 100).boxed().toList());
+    assertThat(fixture.startedRanges.getFirst().minOffset()).isEqualTo(copiedCount + 1);
+  }
+
+  @Test
+  void trainingRowsFollowEventTimeUntilTheRekeyEnds() {
+    writeEvent(createEvent(1, -200));
+    writeEvent(createEvent(2, -300));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 2));
+    writeEvent(createEvent(3, -100));
+    test.waitUntilReady("ips", 1);
+    long arrivalTime = writeEvent(createEvent(4, -150)).sourceTime();
+
+    ViewDefinition view = test.cluster.getNewestMetadata().catalog().requireReadyView("ips", 1);
+    ScanQuery query =
+        new ScanQuery(
+            ScanQuery.Kind.ARRIVAL_CONTEXTS,
+            IP_ENTITY_ID,
+            List.of(view.id()),
+            new EventSelection(1, 0, Long.MAX_VALUE),
+            List.of());
+    CompletableFuture<Response> page = new CompletableFuture<>();
+    client.runOnLoop(
+        () -> client.getCore().openScan(0, query.encode(), new byte[0]).fetchPage(page));
+    test.waitUntil(page::isDone);
+
+    Map<Long, Object> amountsByTime = new HashMap<>();
+    for (ScanRow row : ScanRow.decodeRows(((Response.ScanPage) page.join()).rows())) {
+      amountsByTime.put(
+          row.time(), new Features(view, row.answers().getFirst().features()).getValue("amounts"));
+    }
+    assertThat(amountsByTime)
+        .isEqualTo(
+            Map.of(
+                startTime - 300,
+                List.of(),
+                startTime - 200,
+                List.of(2L),
+                startTime - 100,
+                List.of(4L, 1L, 2L),
+                arrivalTime,
+                List.of(3L, 1L, 2L)));
+  }
+
+  @Test
+  void restoreOfLogsFromBeforeTheEndRepeatsTheRekey() {
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+    long rekeyedTime = fixture.findKey().rekeyedTime();
+
+    assertThat(restoreCatalog(rekeyedTime - 1).isRekeying()).isTrue();
+    assertThat(restoreCatalog(rekeyedTime - 1).findView("ips", 1).state())
+        .isEqualTo(ViewState.REPLAYING);
+    assertThat(restoreCatalog(rekeyedTime + 5000))
+        .isEqualTo(test.cluster.getNewestMetadata().catalog());
+  }
+
+  private Catalog restoreCatalog(long completeTime) {
+    ClusterMetadata metadata = test.cluster.getNewestMetadata();
+    return new RestorePoint(null, metadata, List.of(), List.of(), completeTime)
+        .createMetadata(metadata)
+        .catalog();
+  }
+
+  private Map<String, ?> createEvent(int amount, long timeOffsetMillis) {
+    return Map.of(
+        "event_id",
+        "p-" + amount,
+        "event_time",
+        startTime + timeOffsetMillis,
+        "card",
+        "c",
+        "ip",
+        IP,
+        "amount",
+        amount);
+  }
+
+  private WriteResult writeEvent(Map<String, ?> event) {
+    return test.writeEvents(client, STREAM, List.of(event)).getFirst();
+  }
+
+  private Object readAmounts() {
+    test.waitUntilReady("ips", 1);
+    ReadResult result = test.readKey(client, new KeyRead("ips", IP));
+    assertThat(result.status()).as("%s", result).isEqualTo(ReadStatus.FRESH);
+    return result.features().getValue("amounts");
+  }
+}

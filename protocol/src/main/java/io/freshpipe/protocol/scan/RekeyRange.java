@@ -1,0 +1,20 @@
+package io.freshpipe.protocol.scan;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of one partition, from {@code minOffset} through {@code maxOffset}, that are to be
+ * copied to a stream's added key of {@code entityId}.
+ */
+public record RekeyRange(
+    int streamId, int entityId, int partition, long minOffset, long maxOffset) {
+  /** The limit on the ranges that one node copies at once for a key. */
+  public static final int MAX_COUNT_PER_NODE = 2;
+
+  /**
+   * The outcome of a copy.
+   *
+   * @param failure null if all of the range's {@code eventCount} events are stored under the key
+   */
+  public record Result(long eventCount, @Nullable String failure) {}
+}
