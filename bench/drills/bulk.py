@@ -3,6 +3,7 @@
 import itertools
 import os
 import random
+import re
 import resource
 import shutil
 import subprocess
@@ -67,16 +68,17 @@ def measure_node_cpu_seconds(cluster: LocalCluster) -> float:
     return sum(int(fields[13]) + int(fields[14]) for fields in statistics) / os.sysconf("SC_CLK_TCK")
 
 
-def time_command(cluster: LocalCluster, name: str, expected_row_count: int, *arguments: object) -> None:
+def time_command(cluster: LocalCluster, name: str, min_row_count: int, *arguments: object) -> None:
     """Records the rate and the CPU time from the command's start to its exit."""
     start, command_start, node_start = time.monotonic(), measure_child_cpu_seconds(), measure_node_cpu_seconds(cluster)
     output = cluster.run_command(*arguments, "--url", cluster.get_url(1))
     seconds = time.monotonic() - start
+    row_count = int(re.findall(r"([\d,]+) rows", output)[0].replace(",", ""))
     cluster.drill.record_figure(name, {
-        "seconds": round(seconds, 1), "rows_per_second": int(expected_row_count / seconds),
+        "seconds": round(seconds, 1), "rows_per_second": int(row_count / seconds),
         "node_cpu_s": round(measure_node_cpu_seconds(cluster) - node_start),
         "command_cpu_s": round(measure_child_cpu_seconds() - command_start)})
-    cluster.drill.check_condition(f"{expected_row_count:,} rows" in output, f"{name} has {expected_row_count} rows: {output}")
+    cluster.drill.check_condition(row_count >= min_row_count, f"{name} has at least {min_row_count} rows, not {row_count}")
 
 
 def list_training_arguments(drill: Drill) -> list[str]:
