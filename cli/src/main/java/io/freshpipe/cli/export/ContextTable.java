@@ -1,4 +1,12 @@
 package io.freshpipe.cli.export;
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import java.io.IOException;
+import java.util.BitSet;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.record.ValueTag;
+import io.freshpipe.protocol.record.ScalarValues;
+import io.freshpipe.protocol.MalformedDataException;
 
 import io.freshpipe.client.Features;
 import io.freshpipe.core.expression.ViewScopes;
@@ -27,37 +35,38 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The table of a job that has one entity's answers for each event of its {@link EventTable}. */
 final class ContextTable {
+  private static final String TEXT_LIST_TYPE = "VARCHAR[]";
+
   private final StreamSchema.KeyBinding key;
+  private final int firstColumnNumber;
   private final List<View> views;
   private final String name;
 
-  /** A view version, with the output column and the table's column of each value of its answers. */
+  /** A view version, with the output column of each value of its answers. */
   record View(
-      ViewDefinition definition, List<OutputFile.Column> columns, List<String> storedColumns) {
+      ViewDefinition definition, List<OutputFile.Column> columns) {
     static View create(ViewDefinition view, String prefix, Catalog catalog) {
       List<FieldType> types = new ArrayList<>(ViewScopes.analyzeResultTypes(view, catalog));
       ViewScopes.compileDerived(view, List.copyOf(types))
           .forEach(derived -> types.add(derived.getType()));
       List<OutputFile.Column> columns = new ArrayList<>();
-      List<String> storedColumns = new ArrayList<>();
       for (String feature : view.listAnswerNames()) {
         int index = columns.size();
         boolean isList =
             index < view.features().size() && view.features().get(index).function().returnsList();
         String stored = "feature_" + view.id() + "_" + index;
         String type = WorkDatabase.getSqlType(types.get(index)) + (isList ? "[]" : "");
-        // Appending a list takes several native calls, and appending its JSON text takes one.
-        storedColumns.add(stored + " " + (isList ? "VARCHAR" : type));
-        columns.add(
-            new OutputFile.Column(
-                prefix + "__" + feature, isList ? stored + "::JSON::" + type : stored, type));
+        // A table function cannot return lists, so it returns their text.
+        String conversion = !isList ? "%s" : (type.equals(TEXT_LIST_TYPE) ? "%s::JSON::" : "%s::") + type;
+        columns.add(new OutputFile.Column(prefix + "__" + feature, stored, type, conversion));
       }
-      return new View(view, columns, storedColumns);
+      return new View(view, columns);
     }
   }
 
-  /** All {@code views} have the entity of {@code key}. */
-  ContextTable(StreamSchema.KeyBinding key, List<View> views) {
+  /** All {@code views} have the entity of {@code key}. The features of all tables are numbered from 1. */
+  ContextTable(StreamSchema.KeyBinding key, List<View> views, List<ContextTable> earlierTables) {
+    firstColumnNumber = 1 + (int) earlierTables.stream().flatMap(ContextTable::streamColumns).count();
     this.key = key;
     this.views = views;
     name = "contexts_" + key.entityId();
@@ -65,47 +74,53 @@ final class ContextTable {
 
   /** Starts the scans. With {@code isLabelled}, they select only the events of the table. */
   void submitScans(ScanJob job, ScanQuery.Kind kind, EventSelection selection, boolean isLabelled)
-      throws SQLException, InterruptedException, ExecutionException {
-    String columns =
-        views.stream()
-            .flatMap(view -> view.storedColumns().stream())
-            .collect(Collectors.joining(", "));
-    job.getDatabase()
-        .executeSql(
-            "CREATE TABLE IF NOT EXISTS %s (key VARCHAR, id VARCHAR, time BIGINT, %s, incomplete VARCHAR)"
-                .formatted(name, columns));
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    SequencedMap<String, String> columns = new LinkedHashMap<>();
+    columns.put("event_hash", "BIGINT");
+    columns.put("record_hash", "BIGINT");
+    streamColumns().forEach(column -> columns.put(column.expression(), column.sqlType().endsWith("[]") ? "VARCHAR" : column.sqlType()));
+    columns.put("incomplete", "VARCHAR");
+    job.openTable(name, columns, this::decodeContext);
     List<Integer> viewIds = views.stream().map(view -> view.definition().id()).toList();
     ScanQuery query = new ScanQuery(kind, key.entityId(), viewIds, selection, List.of());
     new KeyedScans(
             job,
             "features by " + key.entity(),
-            new ScanJob.Scan(name, 0, 0, query, this::appendContext))
+            new ScanJob.Scan(name, 0, 0, query, _ -> true))
         .submitScans(
             "SELECT partition_%1$d, %2$s, %3$s FROM events WHERE partition_%1$d IS NOT NULL"
                 .formatted(key.entityId(), getKeyExpression(), isLabelled ? "hash" : "NULL"));
   }
 
   String getJoinClause() {
-    return " LEFT JOIN %1$s ON %1$s.key = %2$s AND %1$s.id = events.id AND %1$s.time = events.time"
-        .formatted(name, getKeyExpression());
+    return " LEFT JOIN %1$s ON %1$s.event_hash = events.event_hash AND %1$s.record_hash = events.record_hash_%2$d"
+        .formatted(name, key.entityId());
   }
 
-  /** Returns the list of the incomplete columns of {@code tables}. */
-  static String listIncompleteColumns(List<ContextTable> tables) {
-    return tables.stream()
-        .map(ContextTable::getIncompleteExpression)
-        .collect(Collectors.joining(" || ", "string_split(", ", ' ')[2:]"));
+  /** Returns the column that lists the incomplete columns of {@code tables}. */
+  static OutputFile.Column createIncompleteColumn(List<ContextTable> tables) {
+    String names = tables.stream().flatMap(ContextTable::streamColumns).map(column -> WorkDatabase.quoteText(column.name())).collect(Collectors.joining(", "));
+    return new OutputFile.Column(
+        "incomplete_features",
+        tables.stream().map(ContextTable::getIncompleteExpression).collect(Collectors.joining(" || ")),
+        TEXT_LIST_TYPE,
+        "list_transform(string_split(%s, ' ')[2:], lambda number: [" + names.replace("%", "%%") + "][number::INTEGER])");
   }
 
-  /**
-   * Each name follows a space. All columns are incomplete if the event is stored only for other
-   * keys.
-   */
+  /** All columns are incomplete if the event is stored only for other keys. */
   private String getIncompleteExpression() {
-    String allNames =
-        streamColumns().map(column -> " " + column.name()).collect(Collectors.joining());
-    return "coalesce(%s.incomplete, if(%s IS NULL, '', %s))"
-        .formatted(name, getKeyExpression(), WorkDatabase.quoteText(allNames));
+    BitSet allColumns = new BitSet();
+    allColumns.set(0, (int) streamColumns().count());
+    return "coalesce(%s.incomplete, if(events.field_%d IS NULL, '', '%s'))".formatted(name, key.fieldIndex(), formatColumnNumbers(allColumns));
+  }
+
+  /** Each number follows a space. */
+  private String formatColumnNumbers(BitSet indexes) {
+    StringBuilder numbers = new StringBuilder();
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      numbers.append(' ').append(firstColumnNumber + index);
+    }
+    return numbers.toString();
   }
 
   private String getKeyExpression() {
@@ -116,47 +131,59 @@ final class ContextTable {
     return views.stream().flatMap(view -> view.columns().stream());
   }
 
-  private void appendContext(ScanRow row, DuckDBAppender appender) throws SQLException {
-    RecordCursor event = RecordCursor.openRecord(row.record());
-    appender
-        .beginRow()
-        .append(event.decodeKey())
-        .append(event.decodeEventId())
-        .append(event.getTimeMillis());
-    StringBuilder incompleteColumns = new StringBuilder();
-    for (int index = 0; index < views.size(); index++) {
-      appendAnswer(views.get(index), row.answers().get(index), appender, incompleteColumns);
-    }
-    appender.append(incompleteColumns.toString()).endRow();
-  }
-
-  private static void appendAnswer(
-      View view, ScanRow.Answer answer, DuckDBAppender appender, StringBuilder incompleteColumns)
-      throws SQLException {
-    if (answer.features().length == 0) {
-      for (OutputFile.Column column : view.columns()) {
-        appender.appendNull();
-        if (answer.isOversized()) {
-          incompleteColumns.append(' ').append(column.name());
+  private void decodeContext(long unusedRowId, ScanRow row, RecordCursor event, ColumnWriter output) {
+    output.writeLong(JoinHashes.hashEvent(event));
+    output.writeLong(JoinHashes.hashRecord(event, event.getArray(), event.getKeyStart(), event.getKeyLength()));
+    BitSet incompleteColumns = new BitSet();
+    int firstIndex = 0;
+    for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
+      List<OutputFile.Column> columns = views.get(viewIndex).columns();
+      ScanRow.Answer answer = row.answers().get(viewIndex);
+      ByteReader input = new ByteReader(answer.features());
+      for (int index = 0; index < columns.size(); index++) {
+        if (answer.features().length == 0) {
+          output.writeNull();
+          incompleteColumns.set(firstIndex + index, answer.isOversized());
+        } else if (!tryCopyValue(input, columns.get(index), output)) {
+          output.writeNull();
+          incompleteColumns.set(firstIndex + index);
         }
       }
-      return;
-    }
-    Features features = new Features(view.definition(), answer.features());
-    Set<String> incompleteFeatures = new HashSet<>(features.getIncompleteFeatures());
-    incompleteFeatures.addAll(features.getErrors().keySet());
-    Iterator<OutputFile.Column> columns = view.columns().iterator();
-    for (Map.Entry<String, @Nullable Object> feature : features.getValues().entrySet()) {
-      String column = columns.next().name();
-      Object value =
-          feature.getValue() instanceof List<?> list
-              ? JsonMapper.shared().writeValueAsString(list)
-              : feature.getValue();
-      boolean exceedsLong = value instanceof BigInteger;
-      WorkDatabase.appendValue(appender, exceedsLong ? null : value);
-      if (exceedsLong || incompleteFeatures.contains(feature.getKey())) {
-        incompleteColumns.append(' ').append(column);
+      while (input.hasRemaining() && input.readByte() == ValueTag.INCOMPLETE_FEATURES) {
+        for (int count = input.readVarInt(); count > 0; count--) {
+          incompleteColumns.set(firstIndex + input.readVarInt());
+        }
       }
+      firstIndex += columns.size();
     }
+    output.writeText(formatColumnNumbers(incompleteColumns));
+  }
+
+  /** Skips an error or a sum beyond 64 bits, and then returns false. */
+  private static boolean tryCopyValue(ByteReader input, OutputFile.Column column, ColumnWriter output) {
+    int tag = input.readByte();
+    switch (tag) {
+      case ValueTag.NULL -> output.writeNull();
+      case ValueTag.FALSE, ValueTag.TRUE -> output.writeBoolean(tag == ValueTag.TRUE);
+      case ValueTag.LONG -> output.writeLong(input.readSignedVarLong());
+      case ValueTag.DOUBLE -> output.writeDouble(input.readDouble());
+      case ValueTag.STRING -> {
+        int length = input.readVarInt();
+        output.writeText(input.getArray(), input.skipBytes(length), length);
+      }
+      case ValueTag.LIST -> {
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (int count = input.readVarInt(); count > 0; count--) {
+          elements.add(ScalarValues.readValue(input.readByte(), input));
+        }
+        output.writeText(column.sqlType().equals(TEXT_LIST_TYPE) ? JsonMapper.shared().writeValueAsString(elements) : elements.toString());
+      }
+      case ValueTag.BIG_INTEGER, ValueTag.ERROR -> {
+        input.skipBytes(input.readVarInt());
+        return false;
+      }
+      default -> throw new MalformedDataException(column.name() + " has the unknown tag " + tag);
+    }
+    return true;
   }
 }

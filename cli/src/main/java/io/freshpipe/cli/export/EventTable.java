@@ -1,4 +1,7 @@
 package io.freshpipe.cli.export;
+import java.util.SequencedMap;
+import java.io.IOException;
+import java.util.Arrays;
 
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.protocol.Partitioner;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The table {@code events} of a job. It has the scanned record's {@code entity} and {@code key},
- * the event's {@code id}, {@code time} and {@code hash}, each field, and each key's partition.
+ * the event's {@code id}, {@code time} and {@code hash}, each field, each key's partition, and the {@link JoinHashes}.
  */
 final class EventTable {
   static final String NAME = "events";
@@ -28,19 +31,23 @@ final class EventTable {
   private final ScanJob job;
   private final StreamSchema stream;
 
-  EventTable(ScanJob job, StreamSchema stream) throws SQLException {
+  EventTable(ScanJob job, StreamSchema stream) throws IOException, SQLException {
     this.job = job;
     this.stream = stream;
-    StringBuilder columns =
-        new StringBuilder(
-            "entity INTEGER, key VARCHAR, id VARCHAR, time BIGINT, hash BIGINT, log_offset BIGINT");
-    for (int index = 0; index < stream.fields().size(); index++) {
-      columns.append(
-          ", field_%d %s"
-              .formatted(index, WorkDatabase.getSqlType(stream.fields().get(index).type())));
+    SequencedMap<String, String> columns = new LinkedHashMap<>();
+    columns.put("key", "VARCHAR");
+    columns.put("id", "VARCHAR");
+    for (String name : List.of("row_id", "entity", "time", "hash", "log_offset", "event_hash")) {
+      columns.put(name, "BIGINT");
     }
-    stream.keys().forEach(key -> columns.append(", partition_%d BIGINT".formatted(key.entityId())));
-    job.getDatabase().executeSql("CREATE TABLE IF NOT EXISTS events (" + columns + ")");
+    for (int index = 0; index < stream.fields().size(); index++) {
+      columns.put("field_" + index, WorkDatabase.getSqlType(stream.fields().get(index).type()));
+    }
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      columns.put("partition_" + key.entityId(), "BIGINT");
+      columns.put("record_hash_" + key.entityId(), "BIGINT");
+    }
+    job.openTable(NAME, columns, this::decodeEvent);
   }
 
   static long hashEvent(String eventId, long eventTime) {
@@ -77,7 +84,7 @@ final class EventTable {
       for (int partition = 0; partition < job.getPartitionCount(); partition++) {
         job.submitScan(
             "events by " + key.entity(),
-            new ScanJob.Scan(NAME, partition, partition, query, this::appendEvent));
+            new ScanJob.Scan(NAME, partition, partition, query, _ -> true));
       }
     }
     job.awaitAllScans();
@@ -96,7 +103,7 @@ final class EventTable {
     new KeyedScans(
             job,
             "events by " + key.entity(),
-            new ScanJob.Scan(NAME, 0, 0, query, this::appendEvent))
+            new ScanJob.Scan(NAME, 0, 0, query, _ -> true))
         .submitScans(keySelection);
     job.awaitAllScans();
   }
@@ -106,22 +113,35 @@ final class EventTable {
         binding.entityId(), key.getBytes(StandardCharsets.UTF_8), job.getPartitionCount());
   }
 
-  private void appendEvent(ScanRow row, DuckDBAppender appender) throws SQLException {
-    RecordCursor event = RecordCursor.openRecord(row.record());
-    String eventId = event.decodeEventId();
-    long time = event.getTimeMillis();
-    appender.beginRow().append(event.getEntityId()).append(event.decodeKey());
-    appender.append(eventId).append(time).append(hashEvent(eventId, time)).append(row.offset());
-    @Nullable Object[] values = new Object[stream.fields().size()];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = ScalarValues.getField(event, index, stream.fields().get(index).type());
-      WorkDatabase.appendValue(appender, values[index]);
+  private void decodeEvent(long rowId, ScanRow row, RecordCursor event, ColumnWriter output) {
+    output.writeText(event.getArray(), event.getKeyStart(), event.getKeyLength());
+    output.writeText(event.getArray(), event.getEventIdStart(), event.getEventIdLength());
+    output.writeLong(rowId);
+    output.writeLong(event.getEntityId());
+    output.writeLong(event.getTimeMillis());
+    output.writeLong(output.isNextColumnUsed() ? hashEvent(event.decodeEventId(), event.getTimeMillis()) : 0);
+    output.writeLong(row.offset());
+    output.writeLong(output.isNextColumnUsed() ? JoinHashes.hashEvent(event) : 0);
+    for (int index = 0; index < stream.fields().size(); index++) {
+      output.writeField(event, index, stream.fields().get(index).type());
     }
     for (StreamSchema.KeyBinding binding : stream.keys()) {
-      Object key = values[binding.fieldIndex()];
-      WorkDatabase.appendValue(
-          appender, key == null ? null : Long.valueOf(computePartition(binding, key.toString())));
+      if (output.isNextColumnUsed() && !event.isNull(binding.fieldIndex())) {
+        output.writeLong(Partitioner.computePartition(binding.entityId(), encodeKey(event, binding), job.getPartitionCount()));
+      } else {
+        output.writeNull();
+      }
+      if (output.isNextColumnUsed() && !event.isNull(binding.fieldIndex())) {
+        byte[] key = encodeKey(event, binding);
+        output.writeLong(JoinHashes.hashRecord(event, key, 0, key.length));
+      } else {
+        output.writeNull();
+      }
     }
-    appender.endRow();
+  }
+
+  private byte[] encodeKey(RecordCursor event, StreamSchema.KeyBinding binding) {
+    int index = binding.fieldIndex();
+    return String.valueOf(ScalarValues.getField(event, index, stream.fields().get(index).type())).getBytes(StandardCharsets.UTF_8);
   }
 }

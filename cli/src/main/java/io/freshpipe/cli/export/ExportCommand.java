@@ -58,12 +58,11 @@ public final class ExportCommand implements Callable<Integer> {
         } else {
           fetchKeyEvents(events, selection, stream, entityKey);
         }
-        output.writeRows(
+rowCount = output.writeRows(
             job,
             events.listColumns(stream.eventIdField(), stream.eventTimeField()),
             EventTable.NAME,
             "events.time, events.log_offset");
-        rowCount = job.getDatabase().countRows(EventTable.NAME);
         job.markComplete();
       }
     }

@@ -1,4 +1,6 @@
 package io.freshpipe.cli.export;
+import java.util.function.Predicate;
+import io.freshpipe.protocol.scan.ScanRow;
 
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.scan.ScanQuery;
@@ -75,16 +77,11 @@ final class KeyedScans {
             base.viewIds(),
             base.events().withEventHashes(hashes),
             selected.keySet().stream().map(ScanQuery.Key::new).toList());
-    ScanJob.RowAppender appendSelectedRow =
-        (row, appender) -> {
-          // A query has every combination of its keys and hashes, so two can share an event.
-          if (hashes.length == 0 || isSelected(selected, RecordCursor.openRecord(row.record()))) {
-            template.appender().appendRow(row, appender);
-          }
-        };
+    // A query has every combination of its keys and hashes, so two can share an event.
+    Predicate<ScanRow> isRowKept = row -> hashes.length == 0 || isSelected(selected, RecordCursor.openRecord(row.record()));
     job.submitScan(
         stage,
-        new ScanJob.Scan(template.table(), scanCount++, partition, query, appendSelectedRow));
+        new ScanJob.Scan(template.table(), scanCount++, partition, query, isRowKept));
   }
 
   private static boolean isSelected(Map<String, Set<Long>> selected, RecordCursor event) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Labels {
   /** The labels with their events. */
   static final String MATCHED_ROWS =
-      "labels POSITIONAL JOIN label_keys JOIN matches ON matches.row_number = label_keys.row_number JOIN events ON events.rowid = matches.event_row";
+      "labels POSITIONAL JOIN label_keys JOIN matches ON matches.row_number = label_keys.row_number JOIN events ON events.row_id = matches.event_row";
 
   private static final String UNMATCHED_ROWS = "label_keys ANTI JOIN matches USING (row_number)";
   private static final int MAX_LISTED_COUNT = 10;
@@ -49,7 +49,7 @@ final class Labels {
     database = job.getDatabase();
     mapping = new InputMapping(stream);
     file = new LabelFile(database, mapping, path);
-    if (database.countRows("positions") == 0) {
+    if (!job.hasPages()) {
       database.executeSql("DROP TABLE IF EXISTS labels");
       file.createTable();
       createKeyTable();
@@ -74,7 +74,7 @@ final class Labels {
     database.executeSql(
         """
         CREATE OR REPLACE TABLE matches AS
-        SELECT row_number, arg_min(events.rowid, abs(events.time - label_keys.time)) AS event_row
+        SELECT row_number, arg_min(events.row_id, abs(events.time - label_keys.time)) AS event_row
         FROM label_keys JOIN events USING (entity, key, id, hash)
         WHERE events.time = label_keys.time OR events.time % 1000 = 0 OR label_keys.time % 1000 = 0
         GROUP BY row_number

@@ -1,4 +1,5 @@
 package io.freshpipe.cli.export;
+import java.util.StringJoiner;
 
 import io.freshpipe.cli.CommandException;
 import java.io.IOException;
@@ -16,9 +17,6 @@ import org.apache.commons.io.FilenameUtils;
 
 /** A Parquet, JSON Lines or CSV file, which appears only once it is complete. */
 final class OutputFile {
-  /** Each takes a share of the memory limit. */
-  private static final int MAX_THREAD_COUNT = 4;
-
   /** Matches the text that a spreadsheet would evaluate, apart from numbers. */
   private static final String FORMULA_PATTERN = "(?s)^\\s*(=.|[-+@].*[(|!*])";
 
@@ -43,8 +41,16 @@ final class OutputFile {
     }
   }
 
-  /** A column of the file, from a SQL expression. */
-  record Column(String name, String expression, String sqlType) {}
+  /**
+   * A column of the file, from a SQL expression.
+   *
+   * @param conversion gives the expression, for which it has a {@code %s}, the type {@code sqlType}. It runs after the sort, which is slow for lists.
+   */
+  record Column(String name, String expression, String sqlType, String conversion) {
+    Column(String name, String expression, String sqlType) {
+      this(name, expression, sqlType, "%s");
+    }
+  }
 
   private final Path path;
   private final Format format;
@@ -78,29 +84,31 @@ final class OutputFile {
     return path.resolveSibling(path.getFileName() + suffix);
   }
 
-  /** Writes the rows of {@code source}, a FROM clause, in {@code order}. */
-  void writeRows(ScanJob job, List<Column> columns, String source, String order)
+  /** Writes the rows of {@code source}, a FROM clause, in {@code order}, and returns their number. */
+  long writeRows(ScanJob job, List<Column> columns, String source, String order)
       throws IOException, SQLException {
     WorkDatabase database = job.getDatabase();
-    database.executeSql(
-        "SET threads = " + Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+    database.limitThreads(columns.size());
     if (format == Format.CSV) {
       checkFormulas(database, columns, source);
     }
-    String selection =
-        columns.stream()
-            .map(column -> convertColumn(column) + " AS " + WorkDatabase.quoteName(column.name()))
-            .collect(Collectors.joining(", "));
+    StringJoiner expressions = new StringJoiner(", ");
+    StringJoiner conversions = new StringJoiner(", ");
+    for (int index = 0; index < columns.size(); index++) {
+      Column column = columns.get(index);
+      expressions.add(column.expression() + " AS column_" + index);
+      String value = column.conversion().formatted("sorted.column_" + index);
+      conversions.add(convertColumn(column, value) + " AS " + WorkDatabase.quoteName(column.name()));
+    }
     Path partialFile = job.getDirectory().resolve("output");
-    database.executeSql(
-        "COPY (SELECT %s FROM %s ORDER BY %s) TO %s (FORMAT %s)"
-            .formatted(
-                selection, source, order, WorkDatabase.quoteText(partialFile.toString()), format));
+    long rowCount = database.executeUpdate(
+        "COPY (SELECT %s FROM (SELECT %s FROM %s ORDER BY %s) AS sorted) TO %s (FORMAT %s)"
+            .formatted(conversions, expressions, source, order, WorkDatabase.quoteText(partialFile.toString()), format));
     Files.move(partialFile, path, StandardCopyOption.ATOMIC_MOVE);
+    return rowCount;
   }
 
-  private String convertColumn(Column column) {
-    String expression = column.expression();
+  private String convertColumn(Column column, String expression) {
     if (format == Format.PARQUET) {
       return expression;
     }

@@ -1,4 +1,7 @@
 package io.freshpipe.cli.export;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.SequencedMap;
 
 import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.client.FreshpipeClient;
@@ -26,20 +29,12 @@ import org.apache.commons.io.file.PathUtils;
 import org.duckdb.DuckDBAppender;
 
 /**
- * Stores the rows of scans in a directory beside the output. Rows and positions are committed
- * together, so the same command continues an interrupted job with each row once.
+ * Stores the pages of scans in a directory beside the output, so that the same command continues an
+ * interrupted job with each row once.
  */
 final class ScanJob implements AutoCloseable {
-  private static final long COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long MAX_UNCOMMITTED_BYTES = 4 << 20;
-
-  /** Appends a scan's row to a table, or omits it. Several threads call it. */
-  interface RowAppender {
-    void appendRow(ScanRow row, DuckDBAppender appender) throws SQLException;
-  }
-
   /** A scan that {@code table} and {@code number} identify in every run of the job. */
-  record Scan(String table, int number, int partition, ScanQuery query, RowAppender appender) {}
+  record Scan(String table, int number, int partition, ScanQuery query, Predicate<ScanRow> isRowKept) {}
 
   private final FreshpipeClient client;
   private final Path directory;
@@ -47,8 +42,7 @@ final class ScanJob implements AutoCloseable {
   private final ProgressLine progress;
   private final ParallelScans scans;
   private final AtomicLong rowCount = new AtomicLong();
-  // By scan, the last page that an earlier run has committed, without its rows.
-  private final Map<String, HistoryScan.Page> storedPages = new HashMap<>();
+  private final Map<String, PageFile> filesByTable = new HashMap<>();
   private final long startTime;
   private boolean isComplete;
 
@@ -68,14 +62,6 @@ final class ScanJob implements AutoCloseable {
       resetDatabase(description);
     }
     startTime = Long.parseLong(database.queryStrings("SELECT start_time FROM job").getFirst());
-    try (ResultSet rows =
-        database.openQuery("SELECT scan, position, is_last FROM positions ORDER BY rowid")) {
-      while (rows.next()) {
-        storedPages.put(
-            rows.getString(1),
-            new HistoryScan.Page(new byte[0], rows.getBytes(2), rows.getBoolean(3)));
-      }
-    }
     scans = new ParallelScans(client);
   }
 
@@ -96,9 +82,23 @@ final class ScanJob implements AutoCloseable {
     return client.getRoutingTable().replicas().size();
   }
 
+  /** Creates the view {@code table} of the rows that scans store, in this run or an earlier one. */
+  void openTable(String table, SequencedMap<String, String> sqlTypesByColumn, PageTableFunction.RowDecoder decoder) throws IOException, SQLException {
+    // After a power loss, the deleted files of an earlier job may exist again.
+    PageFile file = new PageFile(Files.createDirectories(getPageDirectory()).resolve(table + "-" + startTime));
+    filesByTable.put(table, file);
+    database.createView(table, new PageTableFunction(file, sqlTypesByColumn, decoder));
+  }
+
+  /** Returns whether an open table has a page. */
+  boolean hasPages() {
+    return filesByTable.values().stream().anyMatch(PageFile::hasPages);
+  }
+
   /** Starts or continues a scan. A stage submits its scans by ascending partition. */
   void submitScan(String stage, Scan scan) throws InterruptedException, ExecutionException {
-    scans.submitScan(() -> runScan(stage, scan));
+    PageFile file = Objects.requireNonNull(filesByTable.get(scan.table()));
+    scans.submitScan(() -> runScan(stage, scan, file));
   }
 
   void awaitAllScans() throws InterruptedException, ExecutionException {
@@ -114,13 +114,20 @@ final class ScanJob implements AutoCloseable {
   public void close() throws IOException, SQLException {
     scans.close();
     try (database) {
-      if (isComplete || database.countRows("positions") == 0) {
+      for (PageFile file : filesByTable.values()) {
+        file.close();
+      }
+      if (isComplete || !hasPages()) {
         database.executeSql("PRAGMA disable_checkpoint_on_shutdown");
         PathUtils.deleteDirectory(directory);
       } else {
         progress.printLine("run the command again to continue, or delete " + directory);
       }
     }
+  }
+
+  private Path getPageDirectory() {
+    return directory.resolve("pages");
   }
 
   private boolean canResume(String description) throws SQLException {
@@ -135,10 +142,11 @@ final class ScanJob implements AutoCloseable {
   }
 
   private String quoteDescription(String description) {
-    return WorkDatabase.quoteText(getPartitionCount() + " partitions, " + description);
+    return WorkDatabase.quoteText(getPartitionCount() + " partitions, page files, " + description);
   }
 
-  private void resetDatabase(String description) throws SQLException {
+  private void resetDatabase(String description) throws IOException, SQLException {
+    PathUtils.cleanDirectory(Files.createDirectories(getPageDirectory()));
     database.executeSql("BEGIN; DELETE FROM job");
     for (String table :
         database.queryStrings("SELECT name FROM (SHOW TABLES) WHERE name <> 'job'")) {
@@ -148,7 +156,6 @@ final class ScanJob implements AutoCloseable {
     client.getRoutingTable().history().getCurrentId().writeTo(historyId);
     database.executeSql(
         """
-        CREATE TABLE positions (scan VARCHAR, position BLOB, is_last BOOLEAN);
         INSERT INTO job VALUES (%s, unhex('%s'), %d);
         COMMIT
         """
@@ -158,48 +165,21 @@ final class ScanJob implements AutoCloseable {
                 client.getClusterTimeMillis()));
   }
 
-  private void runScan(String stage, Scan scan) throws InterruptedException, SQLException {
+  private void runScan(String stage, Scan scan, PageFile file) throws InterruptedException, IOException {
     String name = scan.table() + "/" + scan.query().entityId() + "/" + scan.number();
     HistoryScan.Page page =
-        storedPages.getOrDefault(name, new HistoryScan.Page(new byte[0], new byte[0], false));
+file.getLastPage(name);
     HistoryScan pages = client.openScan(scan.partition(), scan.query(), page.position());
-    try (WorkDatabase connection = database.openConnection()) {
-      while (!page.isLast()) {
-        connection.executeSql("BEGIN");
-        page = appendPages(stage, scan, pages, connection);
-        try (DuckDBAppender positions = connection.createAppender("positions")) {
-          positions.beginRow().append(name).append(page.position()).append(page.isLast()).endRow();
-        }
-        connection.executeSql("COMMIT");
-      }
+    while (!page.isLast()) {
+      page = pages.fetchPage();
+      List<ScanRow> rows = page.decodeRows().stream().filter(scan.isRowKept()).toList();
+      file.appendPage(name, page, rows);
+      long count = rowCount.addAndGet(rows.size());
+      progress.showProgress(
+          (double) scan.partition() / getPartitionCount(),
+          () ->
+              "%s: partition %d of %d; %,d rows received"
+                  .formatted(stage, scan.partition() + 1, getPartitionCount(), count));
     }
-  }
-
-  /** Appends the pages of one transaction, and returns the last. */
-  private HistoryScan.Page appendPages(
-      String stage, Scan scan, HistoryScan pages, WorkDatabase connection)
-      throws InterruptedException, SQLException {
-    long startNanos = System.nanoTime();
-    long byteCount = 0;
-    HistoryScan.Page page;
-    try (DuckDBAppender appender = connection.createAppender(scan.table())) {
-      do {
-        page = pages.fetchPage();
-        byteCount += page.encodedRows().length;
-        List<ScanRow> rows = page.decodeRows();
-        for (ScanRow row : rows) {
-          scan.appender().appendRow(row, appender);
-        }
-        long count = rowCount.addAndGet(rows.size());
-        progress.showProgress(
-            (double) scan.partition() / getPartitionCount(),
-            () ->
-                "%s: partition %d of %d; %,d rows received"
-                    .formatted(stage, scan.partition() + 1, getPartitionCount(), count));
-      } while (!page.isLast()
-          && byteCount < MAX_UNCOMMITTED_BYTES
-          && System.nanoTime() - startNanos < COMMIT_INTERVAL_NANOS);
-    }
-    return page;
   }
 }

@@ -197,8 +197,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
     List<OutputFile.Column> columns = new ArrayList<>(events.listColumns("event_id", "event_time"));
     columns.addAll(labels == null ? List.of() : labels.listOtherColumns());
     views.forEach(view -> columns.addAll(view.columns()));
-    String incompleteFeatures = ContextTable.listIncompleteColumns(contexts);
-    columns.add(new OutputFile.Column("incomplete_features", incompleteFeatures, "VARCHAR[]"));
+    columns.add(ContextTable.createIncompleteColumn(contexts));
     OutputFile.checkNames(columns);
     ObjectNode types = summary.putObject("columns");
     columns.forEach(column -> types.put(column.name(), column.sqlType()));
@@ -220,12 +219,11 @@ public final class TrainingSetCommand implements Callable<Integer> {
 
     String source = labels == null ? EventTable.NAME : Labels.MATCHED_ROWS;
     String joins = contexts.stream().map(ContextTable::getJoinClause).collect(Collectors.joining());
-    output.writeRows(
+    rowCount = output.writeRows(
         job,
         columns,
         source + joins,
         labels == null ? "events.time, events.id, events.key" : "matches.row_number");
-    rowCount = job.getDatabase().countRows(source);
     if (labels != null) {
       missingCount =
           labels.reportUnmatchedLabels(
@@ -240,7 +238,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
       List<ContextTable.View> entityViews =
           views.stream().filter(view -> view.definition().entityId() == key.entityId()).toList();
       if (!entityViews.isEmpty()) {
-        tables.add(new ContextTable(key, entityViews));
+        tables.add(new ContextTable(key, entityViews, tables));
       }
     }
     return tables;

@@ -1,4 +1,5 @@
 package io.freshpipe.cli.export;
+import org.duckdb.DuckDBFunctions;
 
 import io.freshpipe.protocol.catalog.FieldType;
 import java.nio.file.Path;
@@ -14,8 +15,13 @@ import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
-/** A connection to the DuckDB file in which a job collects, joins and sorts its rows. */
+/** A connection to the DuckDB file in which a job keeps its labels, and joins and sorts its rows. */
 final class WorkDatabase implements AutoCloseable {
+  /** Each thread takes a share of the memory limit, so wide rows get half as many. */
+  private static final int MAX_THREAD_COUNT = 8;
+
+  private static final int MAX_NARROW_COLUMN_COUNT = 64;
+
   private final DuckDBConnection connection;
 
   private WorkDatabase(DuckDBConnection connection) {
@@ -26,8 +32,7 @@ final class WorkDatabase implements AutoCloseable {
   static WorkDatabase openFile(Path file) throws SQLException {
     Properties settings = new Properties();
     settings.put("memory_limit", "2GB");
-    // With more, a scan's thread spins while another thread runs its COMMIT.
-    settings.put("threads", "1");
+    settings.put("threads", String.valueOf(Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors())));
     settings.put("checkpoint_threshold", "256MB");
     settings.put("force_compression", "uncompressed");
     settings.put("autoinstall_known_extensions", "false");
@@ -54,15 +59,16 @@ final class WorkDatabase implements AutoCloseable {
     };
   }
 
-  /** Appends a null, String, Long, Double or Boolean. */
-  static void appendValue(DuckDBAppender appender, @Nullable Object value) throws SQLException {
-    switch (value) {
-      case null -> appender.appendNull();
-      case Long number -> appender.append(number);
-      case Double number -> appender.append(number);
-      case Boolean flag -> appender.append(flag);
-      default -> appender.append((String) value);
+  void limitThreads(int columnCount) throws SQLException {
+    if (columnCount > MAX_NARROW_COLUMN_COUNT) {
+      executeSql("SET threads = " + Math.min(MAX_THREAD_COUNT / 2, Runtime.getRuntime().availableProcessors()));
     }
+  }
+
+  /** Creates a view for this connection. */
+  void createView(String name, PageTableFunction rows) throws SQLException {
+    DuckDBFunctions.tableFunction().withName("read_" + name).withProjectionPushdown().withFunction(rows).register(connection);
+    executeSql("CREATE TEMPORARY VIEW %1$s AS FROM read_%1$s()".formatted(name));
   }
 
   /** Returns a connection for another thread, or for a query that stays open. */
@@ -73,6 +79,13 @@ final class WorkDatabase implements AutoCloseable {
   void executeSql(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
+    }
+  }
+
+  /** Returns the number of rows that {@code sql} has written. */
+  long executeUpdate(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.executeLargeUpdate(sql);
     }
   }
 
