@@ -209,12 +209,16 @@ public final class AnswerComposer implements FieldValues {
     incompleteSlots.and(selectedSlots);
     if (!incompleteSlots.isEmpty()) {
       output.writeByte(ValueTag.INCOMPLETE_FEATURES);
-      output.writeList(
-          IntStream.range(0, answerSlots.length)
-              .filter(index -> incompleteSlots.get(answerSlots[index]))
-              .boxed()
-              .toList(),
-          index -> output.writeVarLong(index));
+      int count = 0;
+      for (int slot : answerSlots) {
+        count += incompleteSlots.get(slot) ? 1 : 0;
+      }
+      output.writeVarLong(count);
+      for (int index = 0; index < answerSlots.length; index++) {
+        if (incompleteSlots.get(answerSlots[index])) {
+          output.writeVarLong(index);
+        }
+      }
     }
   }
 

@@ -45,6 +45,12 @@ public final class SegmentRange {
     return section == null ? 0 : section.maxTime();
   }
 
+  /** Returns an upper bound of the event times that were not backfilled. */
+  public long getMaxLiveEventTime(int streamId, int entityId) {
+    SectionSummary section = findSection(streamId, entityId);
+    return section == null ? Long.MIN_VALUE : section.maxLiveTime();
+  }
+
   /** Returns a lower bound of the event times of a stream and entity. */
   public long getMinEventTime(int streamId, int entityId) {
     SectionSummary section = findSection(streamId, entityId);

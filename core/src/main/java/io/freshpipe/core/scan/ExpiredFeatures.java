@@ -68,7 +68,9 @@ final class ExpiredFeatures {
     if (!expiredIndexes.isEmpty()) {
       output.writeByte(ValueTag.INCOMPLETE_FEATURES);
       output.writeVarLong(expiredIndexes.cardinality());
-      expiredIndexes.stream().forEach(output::writeVarLong);
+for (int index = -1; (index = expiredIndexes.nextSetBit(index + 1)) >= 0; ) {
+ output.writeVarLong(index);
+}
     }
   }
 }

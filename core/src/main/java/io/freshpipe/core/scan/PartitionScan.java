@@ -78,6 +78,8 @@ public final class PartitionScan implements Closeable {
   private byte[] key = ScanPosition.LOWEST_KEY;
   private KeyRows keyRows = new KeyRows();
   private Rank yieldedRank = Rank.START;
+  // No row needs the current key's records from this rank on.
+  private Rank foldEndRank = Rank.END;
   private Deque<Chunk.Entry> entries = new ArrayDeque<>();
   private boolean isFinished;
 
@@ -102,6 +104,12 @@ public final class PartitionScan implements Closeable {
       selectedKeys
           .computeIfAbsent(selected.toBytes(), _ -> new ArrayList<>(1))
           .add(selected.arguments());
+    }
+    if (query.kind() == ScanQuery.Kind.ARRIVAL_CONTEXTS && startPosition.length == 0
+        && !snapshot.mayHaveLiveEvents(query.events(), query.entityId())) {
+      // The pass in order of arrival would yield no row.
+      position.deferImportedEvent(query.events().endTime() - 1);
+      position.tryStartImportPass();
     }
     startPass();
     startKeyRange();
@@ -249,6 +257,7 @@ public final class PartitionScan implements Closeable {
     if (next != null) {
       selectKey(next.getKey());
       entries = new ArrayDeque<>(next.getValue());
+      foldEndRank = computeFoldEndRank();
     } else if (chunk.getEndRank().isBefore(Rank.END)) {
       recordProgress(chunk.getEndKey());
       chunk =
@@ -259,6 +268,23 @@ public final class PartitionScan implements Closeable {
       position.raiseRanks(chunk.getStartKey(), chunk.getEndKey(), Rank.END);
       startKeyRange();
     }
+  }
+
+  private Rank computeFoldEndRank() {
+    if (query.isLookup() || chunk.getEndRank().isBefore(Rank.END)) {
+      return Rank.END;
+    }
+    for (Chunk.Entry entry : entries.reversed()) {
+      if (entry.isSelected() && !isDeferred(entry)) {
+        return entry.rank();
+      }
+    }
+    return Rank.START;
+  }
+
+  /** Returns whether a selected entry's row belongs to the second pass. */
+  private boolean isDeferred(Chunk.Entry entry) {
+    return query.kind() == ScanQuery.Kind.ARRIVAL_CONTEXTS && !pass.isByEventTime() && pass.isImported(entry.isBackfill(), entry.sourceTime());
   }
 
   private void selectKey(byte[] newKey) {
@@ -279,9 +305,7 @@ public final class PartitionScan implements Closeable {
             : Math.max(pass.getMinAnswerTime(), time - RecordTimes.MAX_ORDER_LEAD_MILLIS);
     Rank rank = entry.rank();
     if (entry.isSelected() && !rank.isBefore(yieldedRank)) {
-      if (query.kind() == ScanQuery.Kind.ARRIVAL_CONTEXTS
-          && !pass.isByEventTime()
-          && pass.isImported(entry.isBackfill(), entry.sourceTime())) {
+      if (isDeferred(entry)) {
         position.deferImportedEvent(record.getTimeMillis());
       } else if (query.kind() == ScanQuery.Kind.REKEYED_EVENTS && entry.isBackfill()) {
         new ScanRow(entry.bytes(), rank.offset(), 0, List.of()).writeTo(output);
@@ -294,7 +318,9 @@ public final class PartitionScan implements Closeable {
             .writeTo(output);
       }
     }
-    fold.addRecord(record, rank.offset(), entry.isBackfill(), rank.sequence(), evictionTime);
+    if (rank.isBefore(foldEndRank)) {
+      fold.addRecord(record, rank.offset(), entry.isBackfill(), rank.sequence(), evictionTime);
+    }
     if (query.kind() == ScanQuery.Kind.EXPLANATION
         && fold.hasUpdatedRow(key, query.keys().getFirst().arguments())) {
       new ScanRow(entry.bytes(), rank.offset(), time, List.of()).writeTo(output);
