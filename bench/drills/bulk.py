@@ -18,6 +18,7 @@ from load import run_load
 
 DAY_COUNT = 30
 DAY_MILLIS = 86_400_000
+GENERATOR_CPU_COUNT = 2
 LOAD_SECONDS = 15
 MAX_AGE_RATIO = 1.25
 VIEWS = ["card_activity", "device_activity", "merchant_activity"]
@@ -106,9 +107,12 @@ def run_bulk_live(drill: Drill) -> None:
     files = write_payments(drill)
     row_count = drill.history_event_count // DAY_COUNT * DAY_COUNT
     drill.history_event_count = 30_000
+    cpus = sorted(os.sched_getaffinity(0))
 
     def measure_age(name: str, warm_up_seconds: int, *arguments: object) -> float:
+        os.sched_setaffinity(0, cpus[:GENERATOR_CPU_COUNT])
         with run_load(cluster, LOAD_SECONDS, "--replay-rate", 0, warm_up_seconds=warm_up_seconds) as load:
+            os.sched_setaffinity(0, cpus[GENERATOR_CPU_COUNT:] or cpus)
             if arguments:
                 time_command(cluster, name, row_count, *arguments)
             result = load.collect_result(must_be_running=False)

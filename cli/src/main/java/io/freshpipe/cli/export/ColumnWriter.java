@@ -50,7 +50,8 @@ final class ColumnWriter {
   int endChunk() {
     for (int column = 0; column < vectors.length; column++) {
       if (texts[column] != null) {
-        Objects.requireNonNull(vectors[column]).setStringUtf8Batch(0, Arrays.copyOf(texts[column], rowIndex));
+        Objects.requireNonNull(vectors[column])
+            .setStringUtf8Batch(0, Arrays.copyOf(texts[column], rowIndex));
       }
     }
     return rowIndex;
@@ -91,14 +92,14 @@ final class ColumnWriter {
   }
 
   void writeText(byte[] array, int start, int length) {
-    byte[][] values = texts[columnIndex++];
+    var values = texts[columnIndex++];
     if (values != null) {
       values[rowIndex] = Arrays.copyOfRange(array, start, start + length);
     }
   }
 
   void writeText(String value) {
-    byte[][] values = texts[columnIndex++];
+    var values = texts[columnIndex++];
     if (values != null) {
       values[rowIndex] = value.getBytes(StandardCharsets.UTF_8);
     }
@@ -110,7 +111,8 @@ final class ColumnWriter {
       return;
     }
     switch (type) {
-      case STRING -> writeText(event.getArray(), event.getStringStart(index), event.getStringLength(index));
+      case STRING ->
+          writeText(event.getArray(), event.getStringStart(index), event.getStringLength(index));
       case LONG -> writeLong(event.getLong(index));
       case DOUBLE -> writeDouble(event.getDouble(index));
       case BOOLEAN -> writeBoolean(event.getBoolean(index));

@@ -1,35 +1,28 @@
 package io.freshpipe.cli.export;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.io.IOException;
-import java.util.BitSet;
-import io.freshpipe.protocol.ByteReader;
-import io.freshpipe.protocol.record.ValueTag;
-import io.freshpipe.protocol.record.ScalarValues;
-import io.freshpipe.protocol.MalformedDataException;
 
-import io.freshpipe.client.Features;
 import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.ScalarValues;
+import io.freshpipe.protocol.record.ValueTag;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
-import java.math.BigInteger;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Iterator;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.duckdb.DuckDBAppender;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -43,8 +36,7 @@ final class ContextTable {
   private final String name;
 
   /** A view version, with the output column of each value of its answers. */
-  record View(
-      ViewDefinition definition, List<OutputFile.Column> columns) {
+  record View(ViewDefinition definition, List<OutputFile.Column> columns) {
     static View create(ViewDefinition view, String prefix, Catalog catalog) {
       List<FieldType> types = new ArrayList<>(ViewScopes.analyzeResultTypes(view, catalog));
       ViewScopes.compileDerived(view, List.copyOf(types))
@@ -57,16 +49,21 @@ final class ContextTable {
         String stored = "feature_" + view.id() + "_" + index;
         String type = WorkDatabase.getSqlType(types.get(index)) + (isList ? "[]" : "");
         // A table function cannot return lists, so it returns their text.
-        String conversion = !isList ? "%s" : (type.equals(TEXT_LIST_TYPE) ? "%s::JSON::" : "%s::") + type;
+        String conversion =
+            !isList ? "%s" : (type.equals(TEXT_LIST_TYPE) ? "%s::JSON::" : "%s::") + type;
         columns.add(new OutputFile.Column(prefix + "__" + feature, stored, type, conversion));
       }
       return new View(view, columns);
     }
   }
 
-  /** All {@code views} have the entity of {@code key}. The features of all tables are numbered from 1. */
+  /**
+   * All {@code views} have the entity of {@code key}. The features of all tables are numbered from
+   * 1.
+   */
   ContextTable(StreamSchema.KeyBinding key, List<View> views, List<ContextTable> earlierTables) {
-    firstColumnNumber = 1 + (int) earlierTables.stream().flatMap(ContextTable::streamColumns).count();
+    firstColumnNumber =
+        1 + (int) earlierTables.stream().flatMap(ContextTable::streamColumns).count();
     this.key = key;
     this.views = views;
     name = "contexts_" + key.entityId();
@@ -78,15 +75,18 @@ final class ContextTable {
     SequencedMap<String, String> columns = new LinkedHashMap<>();
     columns.put("event_hash", "BIGINT");
     columns.put("record_hash", "BIGINT");
-    streamColumns().forEach(column -> columns.put(column.expression(), column.sqlType().endsWith("[]") ? "VARCHAR" : column.sqlType()));
+    streamColumns()
+        .forEach(
+            column ->
+                columns.put(
+                    column.expression(),
+                    column.sqlType().endsWith("[]") ? "VARCHAR" : column.sqlType()));
     columns.put("incomplete", "VARCHAR");
     job.openTable(name, columns, this::decodeContext);
     List<Integer> viewIds = views.stream().map(view -> view.definition().id()).toList();
     ScanQuery query = new ScanQuery(kind, key.entityId(), viewIds, selection, List.of());
     new KeyedScans(
-            job,
-            "features by " + key.entity(),
-            new ScanJob.Scan(name, 0, 0, query, _ -> true))
+            job, "features by " + key.entity(), new ScanJob.Scan(name, 0, 0, query, _ -> true))
         .submitScans(
             "SELECT partition_%1$d, %2$s, %3$s FROM events WHERE partition_%1$d IS NOT NULL"
                 .formatted(key.entityId(), getKeyExpression(), isLabelled ? "hash" : "NULL"));
@@ -99,19 +99,28 @@ final class ContextTable {
 
   /** Returns the column that lists the incomplete columns of {@code tables}. */
   static OutputFile.Column createIncompleteColumn(List<ContextTable> tables) {
-    String names = tables.stream().flatMap(ContextTable::streamColumns).map(column -> WorkDatabase.quoteText(column.name())).collect(Collectors.joining(", "));
+    String names =
+        tables.stream()
+            .flatMap(ContextTable::streamColumns)
+            .map(column -> WorkDatabase.quoteText(column.name()))
+            .collect(Collectors.joining(", "));
     return new OutputFile.Column(
         "incomplete_features",
-        tables.stream().map(ContextTable::getIncompleteExpression).collect(Collectors.joining(" || ")),
+        tables.stream()
+            .map(ContextTable::getIncompleteExpression)
+            .collect(Collectors.joining(" || ")),
         TEXT_LIST_TYPE,
-        "list_transform(string_split(%s, ' ')[2:], lambda number: [" + names.replace("%", "%%") + "][number::INTEGER])");
+        "list_transform(string_split(%s, ' ')[2:], lambda number: ["
+            + names.replace("%", "%%")
+            + "][number::INTEGER])");
   }
 
   /** All columns are incomplete if the event is stored only for other keys. */
   private String getIncompleteExpression() {
     BitSet allColumns = new BitSet();
     allColumns.set(0, (int) streamColumns().count());
-    return "coalesce(%s.incomplete, if(events.field_%d IS NULL, '', '%s'))".formatted(name, key.fieldIndex(), formatColumnNumbers(allColumns));
+    return "coalesce(%s.incomplete, if(events.field_%d IS NULL, '', '%s'))"
+        .formatted(name, key.fieldIndex(), formatColumnNumbers(allColumns));
   }
 
   /** Each number follows a space. */
@@ -131,9 +140,11 @@ final class ContextTable {
     return views.stream().flatMap(view -> view.columns().stream());
   }
 
-  private void decodeContext(long unusedRowId, ScanRow row, RecordCursor event, ColumnWriter output) {
+  private void decodeContext(
+      long unusedRowId, ScanRow row, RecordCursor event, ColumnWriter output) {
     output.writeLong(JoinHashes.hashEvent(event));
-    output.writeLong(JoinHashes.hashRecord(event, event.getArray(), event.getKeyStart(), event.getKeyLength()));
+    output.writeLong(
+        JoinHashes.hashRecord(event, event.getArray(), event.getKeyStart(), event.getKeyLength()));
     BitSet incompleteColumns = new BitSet();
     int firstIndex = 0;
     for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
@@ -160,7 +171,8 @@ final class ContextTable {
   }
 
   /** Skips an error or a sum beyond 64 bits, and then returns false. */
-  private static boolean tryCopyValue(ByteReader input, OutputFile.Column column, ColumnWriter output) {
+  private static boolean tryCopyValue(
+      ByteReader input, OutputFile.Column column, ColumnWriter output) {
     int tag = input.readByte();
     switch (tag) {
       case ValueTag.NULL -> output.writeNull();
@@ -176,7 +188,10 @@ final class ContextTable {
         for (int count = input.readVarInt(); count > 0; count--) {
           elements.add(ScalarValues.readValue(input.readByte(), input));
         }
-        output.writeText(column.sqlType().equals(TEXT_LIST_TYPE) ? JsonMapper.shared().writeValueAsString(elements) : elements.toString());
+        output.writeText(
+            column.sqlType().equals(TEXT_LIST_TYPE)
+                ? JsonMapper.shared().writeValueAsString(elements)
+                : elements.toString());
       }
       case ValueTag.BIG_INTEGER, ValueTag.ERROR -> {
         input.skipBytes(input.readVarInt());

@@ -1,7 +1,4 @@
 package io.freshpipe.cli.export;
-import java.util.SequencedMap;
-import java.io.IOException;
-import java.util.Arrays;
 
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.protocol.Partitioner;
@@ -12,18 +9,19 @@ import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
-import org.duckdb.DuckDBAppender;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The table {@code events} of a job. It has the scanned record's {@code entity} and {@code key},
- * the event's {@code id}, {@code time} and {@code hash}, each field, each key's partition, and the {@link JoinHashes}.
+ * the event's {@code id}, {@code time} and {@code hash}, each field, each key's partition, and the
+ * {@link JoinHashes}.
  */
 final class EventTable {
   static final String NAME = "events";
@@ -100,10 +98,7 @@ final class EventTable {
     }
     ScanQuery query =
         new ScanQuery(ScanQuery.Kind.EVENTS, key.entityId(), List.of(), selection, List.of());
-    new KeyedScans(
-            job,
-            "events by " + key.entity(),
-            new ScanJob.Scan(NAME, 0, 0, query, _ -> true))
+    new KeyedScans(job, "events by " + key.entity(), new ScanJob.Scan(NAME, 0, 0, query, _ -> true))
         .submitScans(keySelection);
     job.awaitAllScans();
   }
@@ -119,7 +114,8 @@ final class EventTable {
     output.writeLong(rowId);
     output.writeLong(event.getEntityId());
     output.writeLong(event.getTimeMillis());
-    output.writeLong(output.isNextColumnUsed() ? hashEvent(event.decodeEventId(), event.getTimeMillis()) : 0);
+    output.writeLong(
+        output.isNextColumnUsed() ? hashEvent(event.decodeEventId(), event.getTimeMillis()) : 0);
     output.writeLong(row.offset());
     output.writeLong(output.isNextColumnUsed() ? JoinHashes.hashEvent(event) : 0);
     for (int index = 0; index < stream.fields().size(); index++) {
@@ -127,7 +123,9 @@ final class EventTable {
     }
     for (StreamSchema.KeyBinding binding : stream.keys()) {
       if (output.isNextColumnUsed() && !event.isNull(binding.fieldIndex())) {
-        output.writeLong(Partitioner.computePartition(binding.entityId(), encodeKey(event, binding), job.getPartitionCount()));
+        output.writeLong(
+            Partitioner.computePartition(
+                binding.entityId(), encodeKey(event, binding), job.getPartitionCount()));
       } else {
         output.writeNull();
       }
@@ -142,6 +140,7 @@ final class EventTable {
 
   private byte[] encodeKey(RecordCursor event, StreamSchema.KeyBinding binding) {
     int index = binding.fieldIndex();
-    return String.valueOf(ScalarValues.getField(event, index, stream.fields().get(index).type())).getBytes(StandardCharsets.UTF_8);
+    return String.valueOf(ScalarValues.getField(event, index, stream.fields().get(index).type()))
+        .getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -58,11 +58,12 @@ public final class ExportCommand implements Callable<Integer> {
         } else {
           fetchKeyEvents(events, selection, stream, entityKey);
         }
-rowCount = output.writeRows(
-            job,
-            events.listColumns(stream.eventIdField(), stream.eventTimeField()),
-            EventTable.NAME,
-            "events.time, events.log_offset");
+        rowCount =
+            output.writeRows(
+                job,
+                events.listColumns(stream.eventIdField(), stream.eventTimeField()),
+                EventTable.NAME,
+                "events.time, events.log_offset");
         job.markComplete();
       }
     }

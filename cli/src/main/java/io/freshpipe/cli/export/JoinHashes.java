@@ -21,10 +21,13 @@ final class JoinHashes {
 
   static long hashRecord(RecordCursor event, byte[] keyArray, int keyStart, int keyLength) {
     return RECORD_HASHER.hashLongLongLongToLong(
-        hashEventId(RECORD_HASHER, event), event.getTimeMillis(), RECORD_HASHER.hashBytesToLong(keyArray, keyStart, keyLength));
+        hashEventId(RECORD_HASHER, event),
+        event.getTimeMillis(),
+        RECORD_HASHER.hashBytesToLong(keyArray, keyStart, keyLength));
   }
 
   private static long hashEventId(Hasher64 hasher, RecordCursor event) {
-    return hasher.hashBytesToLong(event.getArray(), event.getEventIdStart(), event.getEventIdLength());
+    return hasher.hashBytesToLong(
+        event.getArray(), event.getEventIdStart(), event.getEventIdLength());
   }
 }

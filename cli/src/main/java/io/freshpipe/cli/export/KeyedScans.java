@@ -1,9 +1,8 @@
 package io.freshpipe.cli.export;
-import java.util.function.Predicate;
-import io.freshpipe.protocol.scan.ScanRow;
 
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 
 /** Divides a selection of keys, or of their events, into scans of bounded size. */
 final class KeyedScans {
@@ -78,10 +78,10 @@ final class KeyedScans {
             base.events().withEventHashes(hashes),
             selected.keySet().stream().map(ScanQuery.Key::new).toList());
     // A query has every combination of its keys and hashes, so two can share an event.
-    Predicate<ScanRow> isRowKept = row -> hashes.length == 0 || isSelected(selected, RecordCursor.openRecord(row.record()));
+    Predicate<ScanRow> isRowKept =
+        row -> hashes.length == 0 || isSelected(selected, RecordCursor.openRecord(row.record()));
     job.submitScan(
-        stage,
-        new ScanJob.Scan(template.table(), scanCount++, partition, query, isRowKept));
+        stage, new ScanJob.Scan(template.table(), scanCount++, partition, query, isRowKept));
   }
 
   private static boolean isSelected(Map<String, Set<Long>> selected, RecordCursor event) {

@@ -1,5 +1,4 @@
 package io.freshpipe.cli.export;
-import java.util.StringJoiner;
 
 import io.freshpipe.cli.CommandException;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -44,7 +44,8 @@ final class OutputFile {
   /**
    * A column of the file, from a SQL expression.
    *
-   * @param conversion gives the expression, for which it has a {@code %s}, the type {@code sqlType}. It runs after the sort, which is slow for lists.
+   * @param conversion gives the expression, for which it has a {@code %s}, the type {@code
+   *     sqlType}. It runs after the sort, which is slow for lists.
    */
   record Column(String name, String expression, String sqlType, String conversion) {
     Column(String name, String expression, String sqlType) {
@@ -84,7 +85,9 @@ final class OutputFile {
     return path.resolveSibling(path.getFileName() + suffix);
   }
 
-  /** Writes the rows of {@code source}, a FROM clause, in {@code order}, and returns their number. */
+  /**
+   * Writes the rows of {@code source}, a FROM clause, in {@code order}, and returns their number.
+   */
   long writeRows(ScanJob job, List<Column> columns, String source, String order)
       throws IOException, SQLException {
     WorkDatabase database = job.getDatabase();
@@ -98,12 +101,20 @@ final class OutputFile {
       Column column = columns.get(index);
       expressions.add(column.expression() + " AS column_" + index);
       String value = column.conversion().formatted("sorted.column_" + index);
-      conversions.add(convertColumn(column, value) + " AS " + WorkDatabase.quoteName(column.name()));
+      conversions.add(
+          convertColumn(column, value) + " AS " + WorkDatabase.quoteName(column.name()));
     }
     Path partialFile = job.getDirectory().resolve("output");
-    long rowCount = database.executeUpdate(
-        "COPY (SELECT %s FROM (SELECT %s FROM %s ORDER BY %s) AS sorted) TO %s (FORMAT %s)"
-            .formatted(conversions, expressions, source, order, WorkDatabase.quoteText(partialFile.toString()), format));
+    long rowCount =
+        database.executeUpdate(
+            "COPY (SELECT %s FROM (SELECT %s FROM %s ORDER BY %s) AS sorted) TO %s (FORMAT %s)"
+                .formatted(
+                    conversions,
+                    expressions,
+                    source,
+                    order,
+                    WorkDatabase.quoteText(partialFile.toString()),
+                    format));
     Files.move(partialFile, path, StandardCopyOption.ATOMIC_MOVE);
     return rowCount;
   }

@@ -117,7 +117,8 @@ final class PageFile implements Closeable {
     ByteReader input = new ByteReader(body, 0, length);
     input.skipBytes(input.readVarInt());
     rowCount += input.readVarInt();
-    lastPages.put(input.readString(), new HistoryScan.Page(NO_BYTES, input.readBytes(), input.readBoolean()));
+    lastPages.put(
+        input.readString(), new HistoryScan.Page(NO_BYTES, input.readBytes(), input.readBoolean()));
     sizeBytes += HEADER_BYTES + length;
   }
 

@@ -38,7 +38,8 @@ final class PageTableFunction
   private final SequencedMap<String, String> sqlTypesByColumn;
   private final RowDecoder decoder;
 
-  PageTableFunction(PageFile file, SequencedMap<String, String> sqlTypesByColumn, RowDecoder decoder) {
+  PageTableFunction(
+      PageFile file, SequencedMap<String, String> sqlTypesByColumn, RowDecoder decoder) {
     this.file = file;
     this.sqlTypesByColumn = sqlTypesByColumn;
     this.decoder = decoder;
@@ -46,7 +47,8 @@ final class PageTableFunction
 
   @Override
   public PageFile bind(DuckDBTableFunctionBindInfo info) {
-    sqlTypesByColumn.forEach((name, type) -> info.addResultColumn(name, DuckDBColumnType.valueOf(type)));
+    sqlTypesByColumn.forEach(
+        (name, type) -> info.addResultColumn(name, DuckDBColumnType.valueOf(type)));
     info.setCardinality(file.getRowCount(), true);
     return file;
   }
@@ -59,13 +61,15 @@ final class PageTableFunction
 
   @Override
   public ThreadState localInit(DuckDBTableFunctionInitInfo info) {
-    long[] projection = LongStream.range(0, info.getColumnCount()).map(info::getColumnIndex).toArray();
+    long[] projection =
+        LongStream.range(0, info.getColumnCount()).map(info::getColumnIndex).toArray();
     return new ThreadState(new ColumnWriter(sqlTypesByColumn.size(), projection));
   }
 
   /** Returns rows of only one page, which limits their size. */
   @Override
-  public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter chunk) throws IOException {
+  public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter chunk)
+      throws IOException {
     PageFile.Cursor cursor = info.getInitData();
     ThreadState state = info.getLocalInitData();
     while (!state.rows.hasNext()) {

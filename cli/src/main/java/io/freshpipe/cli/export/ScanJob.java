@@ -1,7 +1,4 @@
 package io.freshpipe.cli.export;
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.SequencedMap;
 
 import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.client.FreshpipeClient;
@@ -16,17 +13,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.apache.commons.io.file.PathUtils;
-import org.duckdb.DuckDBAppender;
 
 /**
  * Stores the pages of scans in a directory beside the output, so that the same command continues an
@@ -34,7 +31,8 @@ import org.duckdb.DuckDBAppender;
  */
 final class ScanJob implements AutoCloseable {
   /** A scan that {@code table} and {@code number} identify in every run of the job. */
-  record Scan(String table, int number, int partition, ScanQuery query, Predicate<ScanRow> isRowKept) {}
+  record Scan(
+      String table, int number, int partition, ScanQuery query, Predicate<ScanRow> isRowKept) {}
 
   private final FreshpipeClient client;
   private final Path directory;
@@ -83,9 +81,14 @@ final class ScanJob implements AutoCloseable {
   }
 
   /** Creates the view {@code table} of the rows that scans store, in this run or an earlier one. */
-  void openTable(String table, SequencedMap<String, String> sqlTypesByColumn, PageTableFunction.RowDecoder decoder) throws IOException, SQLException {
+  void openTable(
+      String table,
+      SequencedMap<String, String> sqlTypesByColumn,
+      PageTableFunction.RowDecoder decoder)
+      throws IOException, SQLException {
     // After a power loss, the deleted files of an earlier job may exist again.
-    PageFile file = new PageFile(Files.createDirectories(getPageDirectory()).resolve(table + "-" + startTime));
+    PageFile file =
+        new PageFile(Files.createDirectories(getPageDirectory()).resolve(table + "-" + startTime));
     filesByTable.put(table, file);
     database.createView(table, new PageTableFunction(file, sqlTypesByColumn, decoder));
   }
@@ -165,10 +168,10 @@ final class ScanJob implements AutoCloseable {
                 client.getClusterTimeMillis()));
   }
 
-  private void runScan(String stage, Scan scan, PageFile file) throws InterruptedException, IOException {
+  private void runScan(String stage, Scan scan, PageFile file)
+      throws InterruptedException, IOException {
     String name = scan.table() + "/" + scan.query().entityId() + "/" + scan.number();
-    HistoryScan.Page page =
-file.getLastPage(name);
+    HistoryScan.Page page = file.getLastPage(name);
     HistoryScan pages = client.openScan(scan.partition(), scan.query(), page.position());
     while (!page.isLast()) {
       page = pages.fetchPage();

@@ -219,11 +219,12 @@ public final class TrainingSetCommand implements Callable<Integer> {
 
     String source = labels == null ? EventTable.NAME : Labels.MATCHED_ROWS;
     String joins = contexts.stream().map(ContextTable::getJoinClause).collect(Collectors.joining());
-    rowCount = output.writeRows(
-        job,
-        columns,
-        source + joins,
-        labels == null ? "events.time, events.id, events.key" : "matches.row_number");
+    rowCount =
+        output.writeRows(
+            job,
+            columns,
+            source + joins,
+            labels == null ? "events.time, events.id, events.key" : "matches.row_number");
     if (labels != null) {
       missingCount =
           labels.reportUnmatchedLabels(

@@ -1,5 +1,4 @@
 package io.freshpipe.cli.export;
-import org.duckdb.DuckDBFunctions;
 
 import io.freshpipe.protocol.catalog.FieldType;
 import java.nio.file.Path;
@@ -13,9 +12,11 @@ import java.util.Optional;
 import java.util.Properties;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
-import org.jspecify.annotations.Nullable;
+import org.duckdb.DuckDBFunctions;
 
-/** A connection to the DuckDB file in which a job keeps its labels, and joins and sorts its rows. */
+/**
+ * A connection to the DuckDB file in which a job keeps its labels, and joins and sorts its rows.
+ */
 final class WorkDatabase implements AutoCloseable {
   /** Each thread takes a share of the memory limit, so wide rows get half as many. */
   private static final int MAX_THREAD_COUNT = 8;
@@ -32,7 +33,9 @@ final class WorkDatabase implements AutoCloseable {
   static WorkDatabase openFile(Path file) throws SQLException {
     Properties settings = new Properties();
     settings.put("memory_limit", "2GB");
-    settings.put("threads", String.valueOf(Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors())));
+    settings.put(
+        "threads",
+        String.valueOf(Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors())));
     settings.put("checkpoint_threshold", "256MB");
     settings.put("force_compression", "uncompressed");
     settings.put("autoinstall_known_extensions", "false");
@@ -61,13 +64,19 @@ final class WorkDatabase implements AutoCloseable {
 
   void limitThreads(int columnCount) throws SQLException {
     if (columnCount > MAX_NARROW_COLUMN_COUNT) {
-      executeSql("SET threads = " + Math.min(MAX_THREAD_COUNT / 2, Runtime.getRuntime().availableProcessors()));
+      executeSql(
+          "SET threads = "
+              + Math.min(MAX_THREAD_COUNT / 2, Runtime.getRuntime().availableProcessors()));
     }
   }
 
   /** Creates a view for this connection. */
   void createView(String name, PageTableFunction rows) throws SQLException {
-    DuckDBFunctions.tableFunction().withName("read_" + name).withProjectionPushdown().withFunction(rows).register(connection);
+    DuckDBFunctions.tableFunction()
+        .withName("read_" + name)
+        .withProjectionPushdown()
+        .withFunction(rows)
+        .register(connection);
     executeSql("CREATE TEMPORARY VIEW %1$s AS FROM read_%1$s()".formatted(name));
   }
 

@@ -312,7 +312,11 @@ class TrainingSetIntegrationTest {
     fixture.runSuccessfully(
         "apply", fixture.writeFile("copy.yaml", streams.replace("payments", extension)));
     // A backfill rejects future-dated rows, by the cluster's clock.
-    long maxTime = eventsById.values().stream().mapToLong(event -> event.path("event_time").asLong()).max().orElseThrow();
+    long maxTime =
+        eventsById.values().stream()
+            .mapToLong(event -> event.path("event_time").asLong())
+            .max()
+            .orElseThrow();
     Thread.sleep(Math.max(0, maxTime + 1000 - System.currentTimeMillis()));
     fixture.runSuccessfully("backfill", extension, file);
     Path copy = directory.resolve("copy.jsonl");

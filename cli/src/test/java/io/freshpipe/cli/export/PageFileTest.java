@@ -44,7 +44,10 @@ class PageFileTest {
   }
 
   private static void appendPage(PageFile file, int number) throws IOException {
-    file.appendPage("scan", new HistoryScan.Page(new byte[0], new byte[] {(byte) number}, false), List.of(new ScanRow(new byte[0], number, 0, List.of())));
+    file.appendPage(
+        "scan",
+        new HistoryScan.Page(new byte[0], new byte[] {(byte) number}, false),
+        List.of(new ScanRow(new byte[0], number, 0, List.of())));
   }
 
   private static List<Long> readOffsets(PageFile file) throws IOException {

@@ -68,9 +68,9 @@ final class ExpiredFeatures {
     if (!expiredIndexes.isEmpty()) {
       output.writeByte(ValueTag.INCOMPLETE_FEATURES);
       output.writeVarLong(expiredIndexes.cardinality());
-for (int index = -1; (index = expiredIndexes.nextSetBit(index + 1)) >= 0; ) {
- output.writeVarLong(index);
-}
+      for (int index = -1; (index = expiredIndexes.nextSetBit(index + 1)) >= 0; ) {
+        output.writeVarLong(index);
+      }
     }
   }
 }

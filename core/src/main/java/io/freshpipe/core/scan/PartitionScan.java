@@ -105,7 +105,8 @@ public final class PartitionScan implements Closeable {
           .computeIfAbsent(selected.toBytes(), _ -> new ArrayList<>(1))
           .add(selected.arguments());
     }
-    if (query.kind() == ScanQuery.Kind.ARRIVAL_CONTEXTS && startPosition.length == 0
+    if (query.kind() == ScanQuery.Kind.ARRIVAL_CONTEXTS
+        && startPosition.length == 0
         && !snapshot.mayHaveLiveEvents(query.events(), query.entityId())) {
       // The pass in order of arrival would yield no row.
       position.deferImportedEvent(query.events().endTime() - 1);
@@ -284,7 +285,9 @@ public final class PartitionScan implements Closeable {
 
   /** Returns whether a selected entry's row belongs to the second pass. */
   private boolean isDeferred(Chunk.Entry entry) {
-    return query.kind() == ScanQuery.Kind.ARRIVAL_CONTEXTS && !pass.isByEventTime() && pass.isImported(entry.isBackfill(), entry.sourceTime());
+    return query.kind() == ScanQuery.Kind.ARRIVAL_CONTEXTS
+        && !pass.isByEventTime()
+        && pass.isImported(entry.isBackfill(), entry.sourceTime());
   }
 
   private void selectKey(byte[] newKey) {

@@ -1,11 +1,11 @@
 package io.freshpipe.core.scan;
-import io.freshpipe.protocol.scan.EventSelection;
-import io.freshpipe.protocol.record.RecordCursor;
 
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.scan.EventSelection;
 import java.util.List;
 import java.util.Map;
 
@@ -23,17 +23,25 @@ public record ReplicaSnapshot(
     Runnable release,
     Catalog catalog,
     Map<Integer, ViewProgram> programs) {
-  /** Returns false only if every record of an entity in the time range of {@code events} is backfilled. */
+  /**
+   * Returns false only if every record of an entity in the time range of {@code events} is
+   * backfilled.
+   */
   boolean mayHaveLiveEvents(EventSelection events, int entityId) {
-    if (ranges.stream().anyMatch(range -> range.getMaxLiveEventTime(events.streamId(), entityId) >= events.startTime()
-        && range.getMinEventTime(events.streamId(), entityId) < events.endTime())) {
+    if (ranges.stream()
+        .anyMatch(
+            range ->
+                range.getMaxLiveEventTime(events.streamId(), entityId) >= events.startTime()
+                    && range.getMinEventTime(events.streamId(), entityId) < events.endTime())) {
       return true;
     }
     RecordCursor record = new RecordCursor();
     for (RecordBatch batch : tail) {
       for (batch.resetCursor(record); !batch.backfill() && record.next(); ) {
-        if (record.getStreamId() == events.streamId() && record.getEntityId() == entityId
-            && record.getTimeMillis() >= events.startTime() && record.getTimeMillis() < events.endTime()) {
+        if (record.getStreamId() == events.streamId()
+            && record.getEntityId() == entityId
+            && record.getTimeMillis() >= events.startTime()
+            && record.getTimeMillis() < events.endTime()) {
           return true;
         }
       }
