@@ -84,12 +84,13 @@ class PartitionScanTest {
   @ParameterizedTest
   @EnumSource(names = {"ARRIVAL_CONTEXTS", "EVENT_TIME_CONTEXTS"})
   void yieldsEachSelectedEventOnceWithTheContextBeforeIt(ScanQuery.Kind kind) throws IOException {
-    for (int seed = 0; seed < 40; seed++) {
-      createEvents(seed);
+    for (int seed = 0; seed < 60; seed++) {
+      // The last seeds have no live event, or only a few at the end.
+      createEvents(seed, seed < 40 ? 0 : 490 + seed % 2 * 110);
       EventSelection selection =
           new EventSelection(
               1,
-              START_TIME + random.nextInt(-3000, 1000),
+              START_TIME + random.nextInt(-3000, seed < 40 ? 1000 : 0),
               START_TIME + 2500,
               seed % 2 == 0 ? 1 : 0.5,
               new long[0]);
@@ -210,11 +211,15 @@ class PartitionScanTest {
   }
 
   private void createEvents(int seed) {
+    createEvents(seed, 0);
+  }
+
+  private void createEvents(int seed, int importedPrefixCount) {
     random = new SplittableRandom(seed);
     events.clear();
     for (long offset = 1; offset <= 600; offset++) {
       long sourceTime = START_TIME + 5 * offset;
-      boolean isImported = random.nextInt(4) == 0;
+      boolean isImported = random.nextInt(4) == 0 || offset <= importedPrefixCount;
       long time =
           isImported
               ? START_TIME + 500L * random.nextInt(-4, 2)

@@ -12,6 +12,9 @@ public final class ParallelScans implements AutoCloseable {
   private static final int THREADS_PER_NODE = 4;
   private static final int MAX_THREAD_COUNT = 128;
 
+  /** These keep the threads busy while the caller prepares further scans. */
+  private static final int MAX_QUEUED_COUNT = 16;
+
   /** Reads one scan to its end. */
   public interface Task {
     void runScan() throws Exception;
@@ -29,9 +32,9 @@ public final class ParallelScans implements AutoCloseable {
     results = new ExecutorCompletionService<>(threads);
   }
 
-  /** Blocks until a thread is free. */
+  /** Blocks while the queue is full. */
   public void submitScan(Task task) throws InterruptedException, ExecutionException {
-    if (runningCount == threadCount) {
+    if (runningCount == threadCount + MAX_QUEUED_COUNT) {
       awaitOneScan();
     }
     runningCount++;
