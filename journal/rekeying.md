@@ -36,3 +36,4 @@ Copying aliases would still miss a resend that arrives before they do.
 `RandomRekeyTest` passed 120 seeds, and `scripts/mutate rekey` detects all 12 removed rules.
 The `rekey` drill ran with three nodes and its producer on two shared CPUs, over 1.5 million events beside 500 a second. A key took 79 s, and 89 s with a
 killed node and then a full stop. All 24,997 keys equalled the recomputation.
+With no producer and with TLS, a key took 36 s, and the import of the same events 35 s. Each figure is one run, and the effect on live latency is not measured.

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayDeque;
@@ -86,7 +87,10 @@ final class ReplayProgress {
   void measureViews(ClusterMetadata metadata, Collection<IndexedReport> reports, long nowNanos) {
     for (ViewEntry view : ReplayQueue.listAdmittedVersions(metadata.catalog())) {
       if (isUnfinished(view)) {
-        measureView(view.definition().id(), metadata.getPartitionCount(), reports, nowNanos);
+        StreamSchema.KeyBinding key = RekeyCoordinator.findIncompleteKey(metadata.catalog(), view);
+        long copiedCount = key == null || key.progress() == null ? 0 : key.progress().countEvents();
+        measureView(
+            view.definition().id(), metadata.getPartitionCount(), copiedCount, reports, nowNanos);
       }
     }
   }
@@ -113,7 +117,11 @@ final class ReplayProgress {
   }
 
   private void measureView(
-      int viewId, int partitionCount, Collection<IndexedReport> reports, long nowNanos) {
+      int viewId,
+      int partitionCount,
+      long copiedCount,
+      Collection<IndexedReport> reports,
+      long nowNanos) {
     long[] slowestCounts = new long[partitionCount];
     long[] totalCounts = new long[partitionCount];
     long[] summedCounts = new long[partitionCount];
@@ -158,7 +166,9 @@ final class ReplayProgress {
     raiseCount(viewId, eventCount);
     // Replicas that fold in different orders make the slowest counts lag and then jump.
     measurement.samples.addLast(
-        new Sample(nowNanos, Arrays.stream(measurement.partitionMeanCounts).sum()));
+        new Sample(
+            nowNanos,
+            Math.max((double) copiedCount, Arrays.stream(measurement.partitionMeanCounts).sum())));
     while (nowNanos - measurement.samples.getFirst().nanos() > RATE_WINDOW_NANOS) {
       measurement.samples.removeFirst();
     }

@@ -188,7 +188,7 @@ final class StatusBuilder {
             ? progress.computeEventsPerSecond(viewId)
             : 0;
     long remainingMillis = view.state() == ViewState.READY ? 0 : ClusterStatus.UNKNOWN;
-    if (rate > 0 && incompleteKey == null) {
+    if (rate > 0 && (incompleteKey == null || totalCount > eventCount)) {
       remainingMillis = (totalCount - eventCount) * 1000 / rate;
     }
     return new ClusterStatus.View(

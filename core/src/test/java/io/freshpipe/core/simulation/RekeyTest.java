@@ -202,6 +202,7 @@ class RekeyTest {
     process.runOnLoop(
         () -> process.getNode().getClusterStatus(ClusterStatus.Detail.VIEWS, statuses::add));
     test.waitUntil(() -> !statuses.isEmpty());
+    assertThat(statuses.getFirst().views().getFirst().remainingMillis()).isPositive();
     assertThat(statuses.getFirst().views().getFirst().throttleReason())
         .isEqualTo("rekeying by ip: %d%%, %d events", copiedCount, copiedCount);
     assertThat(test.readKey(client, new KeyRead("ips", IP)).status()).isEqualTo(ReadStatus.REFUSED);
