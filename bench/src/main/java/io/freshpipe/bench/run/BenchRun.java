@@ -183,11 +183,12 @@ public final class BenchRun {
   }
 
   private FreshpipeClient connectClient() {
-    clients.add(
-        FreshpipeClient.builder()
-            .bootstrap(options.url())
-            .credentials(options.credentials())
-            .connect());
+    var builder =
+        FreshpipeClient.builder().bootstrap(options.url()).credentials(options.credentials());
+    if (options.zone() != null) {
+      builder.zone(options.zone());
+    }
+    clients.add(builder.connect());
     return clients.getLast();
   }
 

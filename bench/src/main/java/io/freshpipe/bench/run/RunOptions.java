@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a run, beyond its {@link Workload}.
  *
+ * @param zone the zone of the Java clients, if any
  * @param decides whether each decision writes an event of the first stream
  * @param topics where Kafka producers send, or null for the nodes' Kafka ports
  * @param runId the name that the generators of one run share
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record RunOptions(
     String url,
     Credentials credentials,
+    @Nullable String zone,
     LoadInterface loadInterface,
     boolean decides,
     @Nullable TopicOptions topics,

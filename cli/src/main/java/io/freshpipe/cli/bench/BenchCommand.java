@@ -87,6 +87,12 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin CredentialOptions credentialOptions;
 
   @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The zone whose replicas the Java clients prefer for reads. Default: none.")
+  @Nullable String zone;
+
+  @Option(
       names = "--duration",
       paramLabel = "TIME",
       defaultValue = "30s",
@@ -384,6 +390,7 @@ public final class BenchCommand implements Callable<Integer> {
           new RunOptions(
               clusterUrl,
               credentials,
+              zone,
               topics == null ? loadInterface : LoadInterface.KAFKA,
               decides,
               topics == null ? null : TopicOptions.parse(topics),

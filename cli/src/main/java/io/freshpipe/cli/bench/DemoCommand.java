@@ -66,6 +66,7 @@ public final class DemoCommand implements Callable<Integer> {
           new RunOptions(
               url,
               Credentials.NONE,
+              null,
               LoadInterface.JAVA,
               /* decides= */ true,
               null,
