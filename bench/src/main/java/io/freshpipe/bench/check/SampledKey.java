@@ -135,12 +135,16 @@ final class SampledKey {
     return Optional.of(findClosestMatch(answer, included, ambiguous));
   }
 
-  /** Folds events in offset order, while they were acknowledged before {@code beforeNanos}. */
-  private void settleEvents(long maxOffset, long beforeNanos) {
+  /**
+   * Folds events in offset order, while they were acknowledged by {@code maxAcknowledgedNanos}.
+   * {@code Long.MAX_VALUE} includes those whose offset only a {@code before_write} answer has
+   * shown.
+   */
+  private void settleEvents(long maxOffset, long maxAcknowledgedNanos) {
     List<LoggedEvent> events = new ArrayList<>();
     while (!unsettled.isEmpty()
         && unsettled.element().logged.offset() <= maxOffset
-        && unsettled.element().write.firstAcknowledgedNanos < beforeNanos) {
+        && unsettled.element().write.firstAcknowledgedNanos <= maxAcknowledgedNanos) {
       Completed next = unsettled.remove();
       events.add(next.logged);
       settledOffset = Math.max(settledOffset, next.logged.offset());

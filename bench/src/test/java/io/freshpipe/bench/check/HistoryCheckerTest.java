@@ -275,6 +275,24 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void foldsEventsAfterAWriteThatHasAPositionButNoAcknowledgment() {
+    TrackedWrite write = sendEvent(KEY, 1, NOW, false, 0);
+    completeWrite(write, Status.UNKNOWN, 0, 5);
+    Answer empty = createAnswer(0, KEY, 0, true, true, 1, 0, 0, null);
+    checker.checkBeforeWrite(
+        new Answer(
+            0, empty.view(), 1, KEY, 0, 5 * MILLI, true, true, 5, 0, NOW, empty.features(), write));
+    for (int offset = 2; offset <= 100; offset++) {
+      writeEvent(KEY, offset, offset, 10L * offset);
+    }
+
+    readKey(KEY, 2000, 20, 100, 100, 100L);
+    assertThat(finishChecks()).isEmpty();
+    readKey(KEY, 3000, 20, 100, 99, 100L);
+    assertThat(finishChecks()).containsExactly(Kind.WRONG_VALUE);
+  }
+
+  @Test
   void catchesAReorderedBatch() {
     WriteOutcome first = createOutcome(sendEvent(KEY, 1, NOW, false, 0), Status.ACCEPTED, 2);
     WriteOutcome second = createOutcome(sendEvent(KEY, 2, NOW, false, 0), Status.ACCEPTED, 1);
