@@ -179,11 +179,6 @@ public final class BackgroundScheduler implements TaskExecutor {
     getQueue(WorkClass.REPLAY).addUsage(costNanos, byteCount);
   }
 
-  /** Sets or, with null, removes the throttle of a {@link WorkClass#REPLAY} job. */
-  public void setReplayThrottle(int jobId, @Nullable JobThrottle throttle) {
-    getQueue(WorkClass.REPLAY).setThrottle(new ScheduledTask.JobKey(eventLoop, jobId), throttle);
-  }
-
   /** Returns whether a task of {@code workClass} waits for heap that others have reserved. */
   public boolean isWaitingForHeap(WorkClass workClass) {
     return getQueue(workClass).isWaitingForHeap();

@@ -40,7 +40,7 @@ public final class PermitBucket {
     return balance >= 0 ? 0 : (long) Math.ceil(-balance / ratePerNano);
   }
 
-  double computeBalance(long nowNanos) {
+  public double computeBalance(long nowNanos) {
     refill(nowNanos);
     return balance;
   }

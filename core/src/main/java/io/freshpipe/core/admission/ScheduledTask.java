@@ -25,7 +25,7 @@ final class ScheduledTask<T> {
   private final Consumer<T> onSuccess;
   private final Consumer<Exception> onFailure;
 
-  /** Each shard has its own jobs and throttles. */
+  /** Each shard has its own jobs. */
   record JobKey(Executor eventLoop, int jobId) {}
 
   ScheduledTask(
@@ -45,6 +45,10 @@ final class ScheduledTask<T> {
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
   }
+
+  boolean isThrottled(long nowNanos) {
+ return work.isThrottled(nowNanos);
+ }
 
   long estimateHeapBytes() {
     return work.estimateHeapBytes();

@@ -37,7 +37,7 @@ final class WorkQueue {
   private static final long MAX_THROTTLED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** A rate cap saves up its permits meanwhile, and a wake-up costs as much as a short slice. */
-  private static final long JOB_THROTTLE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long TASK_THROTTLE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -45,7 +45,6 @@ final class WorkQueue {
 
   private final Allowance minimum;
   private final Queue<Runnable> pendingChanges = new ConcurrentLinkedQueue<>();
-  private final Map<JobKey, JobThrottle> throttles = new ConcurrentHashMap<>();
   private final AtomicLong usedNanos = new AtomicLong();
   private final AtomicLong sliceCount = new AtomicLong();
   private final AtomicLong taskCount = new AtomicLong();
@@ -66,15 +65,6 @@ final class WorkQueue {
   private static final class Job {
     final List<ScheduledTask<?>> tasks = new ArrayList<>();
     long virtualNanos;
-
-    @Nullable ScheduledTask<?> findIdleTask() {
-      for (ScheduledTask<?> task : tasks) {
-        if (!task.isRunning && !task.isWaitingForHeap) {
-          return task;
-        }
-      }
-      return null;
-    }
   }
 
   WorkQueue(NodeClock clock, Allowance minimum, HeapBudget.Account heapAccount) {
@@ -114,10 +104,6 @@ final class WorkQueue {
 
   void setMinimumByteFraction(double fraction) {
     minimumByteFraction = fraction;
-  }
-
-  void setThrottle(JobKey jobKey, @Nullable JobThrottle throttle) {
-    throttles.compute(jobKey, (_, _) -> throttle);
   }
 
   long getUsedNanos() {
@@ -171,13 +157,13 @@ final class WorkQueue {
     return allowance.workers() > Math.max(GUARANTEED_WORKERS, workerCount);
   }
 
-  /** Returns whether a job that is not throttled has a task at or before {@code sequence}. */
+  /** Returns whether a task at or before {@code sequence} is not throttled. */
   synchronized boolean hasTaskThrough(long sequence) {
     applyChanges();
     long nowNanos = clock.getMonotonicNanos();
     return jobs.values().stream()
-        .map(job -> job.tasks.getFirst())
-        .anyMatch(task -> task.sequence <= sequence && !isThrottled(task.jobKey, nowNanos));
+        .flatMap(job -> job.tasks.stream())
+        .anyMatch(task -> task.sequence <= sequence && (task.isRunning || !task.isThrottled(nowNanos)));
   }
 
   private @Nullable ScheduledTask<?> selectTask(boolean isGuaranteeOnly, long nowNanos) {
@@ -193,8 +179,8 @@ final class WorkQueue {
       oldestNanos = Math.min(oldestNanos, job.tasks.getFirst().submittedNanos);
       // A job that was absent or throttled gets little credit for that time.
       job.virtualNanos = Math.max(job.virtualNanos, virtualNanos - MAX_CREDIT_NANOS);
-      ScheduledTask<?> task = job.virtualNanos < selectedVirtualNanos ? job.findIdleTask() : null;
-      if (task != null && !isThrottled(task.jobKey, nowNanos)) {
+      ScheduledTask<?> task = job.virtualNanos < selectedVirtualNanos ? findRunnableTask(job, nowNanos) : null;
+      if (task != null) {
         selected = task;
         selectedVirtualNanos = job.virtualNanos;
       }
@@ -222,13 +208,16 @@ final class WorkQueue {
     }
   }
 
-  private boolean isThrottled(JobKey jobKey, long nowNanos) {
-    JobThrottle throttle = throttles.get(jobKey);
-    boolean isThrottled = throttle != null && throttle.computeWaitNanos(nowNanos) > 0;
-    if (isThrottled) {
-      waitNanos = Math.min(waitNanos, JOB_THROTTLE_WAIT_NANOS);
+  private @Nullable ScheduledTask<?> findRunnableTask(Job job, long nowNanos) {
+    for (ScheduledTask<?> task : job.tasks) {
+      if (!task.isRunning && !task.isWaitingForHeap) {
+        if (!task.isThrottled(nowNanos)) {
+          return task;
+        }
+        waitNanos = Math.min(waitNanos, TASK_THROTTLE_WAIT_NANOS);
+      }
     }
-    return isThrottled;
+    return null;
   }
 
   private boolean isDue(long remainingNanos) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.view.RateCaps;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.partition.NodeLimits;
 import io.freshpipe.core.raft.WalMultiplexer;
@@ -20,6 +21,7 @@ final class NodeServices {
   private final RowMemory rowMemory;
   private final HeapBudget heapBudget;
   private final NodeLimits limits;
+  private final RateCaps rateCaps = new RateCaps();
   private final WalMultiplexer wal;
   private final BackgroundScheduler scheduler;
   private final AtomicInteger partitionCount = new AtomicInteger();
@@ -63,6 +65,10 @@ final class NodeServices {
   NetworkFaults getFaults() {
     return faults;
   }
+
+  RateCaps getRateCaps() {
+ return rateCaps;
+ }
 
   RowMemory getRowMemory() {
     return rowMemory;

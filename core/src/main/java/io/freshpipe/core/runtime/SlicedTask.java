@@ -21,6 +21,14 @@ public interface SlicedTask<T> extends AutoCloseable {
   }
 
   /**
+   * Returns whether a limit of the task's own delays its next slice. The workers' lock is held
+   * during the call, and no slice runs.
+   */
+  default boolean isThrottled(long nowNanos) {
+    return false;
+  }
+
+  /**
    * Releases files and memory. Called once, on a worker, after success, failure or cancellation.
    */
   @Override

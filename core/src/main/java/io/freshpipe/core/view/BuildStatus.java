@@ -9,6 +9,7 @@ import io.freshpipe.protocol.CodedEnum;
  * only advice on who folds what: a lost or outdated status costs time, and changes no value.
  *
  * @param isNodeFolding whether the sender folds any partition of the version for its peers
+ * @param isNodeAtRateCap whether the sender uses all of its share of the rate cap
  * @param foldedCount how many of the view's input records the sender's rows hold
  * @param baseOffset that of the sender's newest base, or 0
  * @param baseBytes the size of that base
@@ -20,7 +21,9 @@ public record BuildStatus(
     boolean isNodeFolding,
     long foldedCount,
     long baseOffset,
-    long baseBytes) {
+    long baseBytes,
+ boolean isNodeAtRateCap) {
+ private static final int RATE_CAP_TAG = 1;
   private static final Phase[] PHASES = Phase.values();
 
   /** The progress of the sender's build. */
@@ -56,7 +59,7 @@ public record BuildStatus(
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(), reader.seekField(RATE_CAP_TAG));
   }
 
   public void writeTo(ByteWriter writer) {
@@ -67,5 +70,6 @@ public record BuildStatus(
     writer.writeVarLong(foldedCount);
     writer.writeVarLong(baseOffset);
     writer.writeVarLong(baseBytes);
+ if (isNodeAtRateCap) { writer.writeField(RATE_CAP_TAG, () -> {}); }
   }
 }

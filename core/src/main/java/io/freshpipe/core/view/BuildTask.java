@@ -56,6 +56,8 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   private boolean isHandedOver;
   // The build's offset does not advance within a fold, which may end far beyond the capped offset.
   private long remainingCappedCount;
+  // Null once no remaining record counts against the rate cap.
+  private RateCap.@Nullable Ticket ticket;
 
   /**
    * What a task does.
@@ -97,6 +99,19 @@ final class BuildTask implements SlicedTask<ViewBuild> {
                     > plan.maxChainBytes() / TYPICAL_UPDATE_BYTES);
   }
 
+  /** Subjects the task to the rate cap. Call it before the task is submitted. */
+  void takeRateCapTicket() {
+    if (remainingCappedCount > 0) {
+      ticket = job.getRateCap().takeTicket(build.getOffset() == 0);
+    }
+  }
+
+  @Override
+  public boolean isThrottled(long nowNanos) {
+    return job.isPaused()
+        || (ticket != null && job.isCapped() && !job.getRateCap().hasPermit(ticket, nowNanos));
+  }
+
   @Override
   public @Nullable ViewBuild runSlice() throws IOException {
     if (stepSize == null) {
@@ -104,6 +119,9 @@ final class BuildTask implements SlicedTask<ViewBuild> {
       return null;
     }
     isHandedOver = !tryRunStep();
+    if (remainingCappedCount == 0 || build.getOffset() >= plan.cappedThroughOffset()) {
+      releaseTicket();
+    }
     build.publishProgress();
     return isHandedOver ? build : null;
   }
@@ -125,6 +143,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
 
   @Override
   public void close() throws IOException {
+    releaseTicket();
     try (Closeable _ = plan.pin();
         Closeable _ = scan;
         Closeable _ = fold;
@@ -139,6 +158,13 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   @Override
   public void discardResult(ViewBuild result) {
     result.close();
+  }
+
+  private void releaseTicket() {
+    if (ticket != null) {
+      job.getRateCap().releaseTicket(ticket);
+      ticket = null;
+    }
   }
 
   private MergedFold.Size selectStepSize() {
@@ -340,7 +366,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     if (build.getOffset() <= plan.cappedThroughOffset()) {
       long cappedCount = Math.min(recordCount, remainingCappedCount);
       remainingCappedCount -= cappedCount;
-      job.chargeRecords(cappedCount * build.getCapWeight());
+if (job.isCapped()) { job.getRateCap().chargeRecords(cappedCount * build.getCapWeight()); }
     }
   }
 }

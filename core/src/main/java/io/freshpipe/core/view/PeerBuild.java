@@ -25,8 +25,6 @@ final class PeerBuild {
   private long sampleNanos;
   private long sampleCount;
   private boolean isSlow;
-  // A fold of the peer at its rate cap since this instant explains the last sample.
-  private long capEvidenceNanos;
   private long failedOffset;
   private long copyRetryNanos;
 
@@ -54,17 +52,16 @@ final class PeerBuild {
   }
 
   /** Returns whether the peer's fold, or the copy of its base, is too slow to wait for. */
-  boolean isSlow(ReplayJob job) {
-    // The fold that shows the cap may be measured after this one, which waits for it.
-    return isSlow
-        && !(isInPhase(Phase.FOLDING) && job.wasPeerCappedSince(peerId, capEvidenceNanos));
+  boolean isSlow() {
+    return isSlow;
   }
 
   void setStatus(BuildStatus newStatus, long nowNanos) {
     boolean isNewPhase = newStatus.phase() != status.phase();
     status = newStatus;
     receivedNanos = nowNanos;
-    if (isNewPhase) {
+    // A takeover from a peer that only the rate cap slows would spend the cap twice.
+    if (isNewPhase || (isInPhase(Phase.FOLDING) && status.isNodeAtRateCap())) {
       resetSample(nowNanos);
     }
   }
@@ -82,7 +79,7 @@ final class PeerBuild {
    * @param totalCount the estimated number of the view's input records in the partition
    * @param localFoldNanos how long a local fold would take
    */
-  void measureSpeed(long totalCount, long localFoldNanos, ReplayJob job, long nowNanos) {
+  void measureSpeed(long totalCount, long localFoldNanos, long nowNanos) {
     long elapsedNanos = nowNanos - sampleNanos;
     if (!isInPhase(Phase.FOLDING)) {
       isSlow = elapsedNanos > Math.max(MIN_SAMPLE_NANOS, localFoldNanos);
@@ -92,11 +89,6 @@ final class PeerBuild {
           Math.max((double) (totalCount - status.foldedCount()), totalCount * MIN_REMAINING_SHARE);
       resetSample(nowNanos);
       isSlow = remainingCount * elapsedNanos >= gainedCount * SLOW_FACTOR * localFoldNanos;
-      // A takeover from a peer that only the rate cap slows would spend the cap twice.
-      if (gainedCount * SLOW_FACTOR * 1e9 > job.computeCappedFoldRate() * elapsedNanos) {
-        job.recordCappedPeer(peerId, nowNanos);
-      }
-      capEvidenceNanos = nowNanos - 2 * elapsedNanos;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.freshpipe.core.view;
 
-import io.freshpipe.core.admission.JobThrottle;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.feature.ViewProgram;
@@ -14,10 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** One view version on one node: its program, and the limits that its partitions share. */
-final class ReplayJob implements JobThrottle {
-  private static final long RATE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+/** One view version in one shard: its program, and the limits that its partitions share. */
+final class ReplayJob {
   private static final int MAX_SLICE_RECORDS = 1024;
   private static final int SLICES_PER_SECOND_WHEN_CAPPED = 20;
   private static final int MAX_COPIES_PER_PEER = 2;
@@ -26,14 +23,13 @@ final class ReplayJob implements JobThrottle {
   private final int viewId;
   private volatile @Nullable ViewProgram program;
 
-  private final PermitBucket rateLimit = new PermitBucket(RATE_BURST_NANOS);
+  private final RateCap rateCap;
   private final LongAdder foldedCount = new LongAdder();
   private volatile ViewState state = ViewState.REPLAYING;
   private volatile double maxRecordsPerSecond;
-  private volatile long rateCapWaitEndNanos = Long.MIN_VALUE;
+  private volatile double capShare;
   // The rest belongs to the event loop.
   private final Map<Integer, Integer> copyCountsByPeer = new HashMap<>();
-  private final Map<Integer, Long> cappedNanosByPeer = new HashMap<>();
   private double inputShare;
   private boolean isActive;
   private boolean hasLagged;
@@ -43,15 +39,33 @@ final class ReplayJob implements JobThrottle {
   private int attachedCount;
   private Runnable detachmentListener = () -> {};
   private int activeBuildCount;
-  private int peakBuildCount = 1;
-  private int sharedFoldCount;
   private long measuredRecordCount;
   private long measuredNanos;
   private boolean isShipping = true;
   private boolean hasSlack = true;
 
   ReplayJob(int viewId) {
+    this(viewId, new RateCap());
+  }
+
+  ReplayJob(int viewId, RateCap rateCap) {
     this.viewId = viewId;
+    this.rateCap = rateCap;
+    rateCap.addJob(this);
+  }
+
+  RateCap getRateCap() {
+    return rateCap;
+  }
+
+  /** Returns the fraction of the rate cap that this shard adds to the node's. */
+  double getCapShare() {
+    return capShare;
+  }
+
+  /** Returns the cluster's rate cap, or 0. */
+  double getMaxRecordsPerSecond() {
+    return maxRecordsPerSecond;
   }
 
   boolean isCompiled() {
@@ -137,7 +151,7 @@ final class ReplayJob implements JobThrottle {
   }
 
   boolean isCapped() {
-    return maxRecordsPerSecond > 0 && state != ViewState.READY;
+    return maxRecordsPerSecond * capShare > 0 && state != ViewState.READY;
   }
 
   /** Rebuilding a required group is recovery, which live reads wait for. */
@@ -146,12 +160,13 @@ final class ReplayJob implements JobThrottle {
   }
 
   /** Takes no lock, since the event loop must not wait for a descheduled worker. */
-  void update(ViewState newState, double newMaxRecordsPerSecond) {
+  void update(ViewState newState, double newMaxRecordsPerSecond, double newCapShare) {
+ capShare = newCapShare;
     state = newState;
     maxRecordsPerSecond = newMaxRecordsPerSecond;
   }
 
-  /** Returns the fraction of the cluster's input that this node holds, or 0 if it is unknown. */
+  /** Returns the fraction of the cluster's input that this shard holds, or 0 if it is unknown. */
   double getInputShare() {
     return inputShare;
   }
@@ -163,13 +178,13 @@ final class ReplayJob implements JobThrottle {
   int getSliceRecordCount() {
     return isCapped()
         ? Math.clamp(
-            (long) (maxRecordsPerSecond / SLICES_PER_SECOND_WHEN_CAPPED), 1, MAX_SLICE_RECORDS)
+            (long) (rateCap.computeRecordsPerSecond() / SLICES_PER_SECOND_WHEN_CAPPED), 1, MAX_SLICE_RECORDS)
         : MAX_SLICE_RECORDS;
   }
 
   /** Returns the most records that the rate cap allows in {@code nanos}. */
   long computeMaxRecordCount(long nanos) {
-    return isCapped() ? (long) (maxRecordsPerSecond * nanos / 1e9) : Long.MAX_VALUE;
+    return isCapped() ? (long) (rateCap.computeRecordsPerSecond() * nanos / 1e9) : Long.MAX_VALUE;
   }
 
   /** Returns how many input records tasks have folded here, and not loaded from a base. */
@@ -181,29 +196,8 @@ final class ReplayJob implements JobThrottle {
     foldedCount.add(recordCount);
   }
 
-  synchronized void chargeRecords(long recordCount) {
-    if (isCapped()) {
-      rateLimit.charge((double) recordCount);
-    }
-  }
-
-  @Override
-  public synchronized long computeWaitNanos(long nowNanos) {
-    if (state == ViewState.PAUSED) {
-      return HOLD_NANOS;
-    }
-    double rate = maxRecordsPerSecond;
-    rateLimit.setRate(rate, nowNanos);
-    long waitNanos = rate > 0 && isCapped() ? rateLimit.computeWaitNanos(nowNanos) : 0;
-    if (waitNanos > 0) {
-      rateCapWaitEndNanos = nowNanos + waitNanos;
-    }
-    return waitNanos;
-  }
-
-  /** Returns whether a fold waited for the cap so recently that none of the cap went unused. */
   boolean isAtRateCap(long nowNanos) {
-    return isCapped() && rateCapWaitEndNanos > nowNanos - RATE_BURST_NANOS;
+    return isCapped() && rateCap.isReached(nowNanos);
   }
 
   /** Returns the number of partitions that have the rows on their live path. */
@@ -228,16 +222,6 @@ final class ReplayJob implements JobThrottle {
 
   void addActiveBuilds(int delta) {
     activeBuildCount += delta;
-    peakBuildCount = Math.max(peakBuildCount, activeBuildCount);
-  }
-
-  /** Returns whether this node folds a partition for its peers. */
-  boolean hasSharedFolds() {
-    return sharedFoldCount > 0;
-  }
-
-  void addSharedFolds(int delta) {
-    sharedFoldCount += delta;
   }
 
   /**
@@ -264,26 +248,7 @@ final class ReplayJob implements JobThrottle {
             ? UNMEASURED_NANOS_PER_RECORD
             : (double) measuredNanos / measuredRecordCount;
     return (long)
-        (recordCount * Math.max(nanosPerRecord, isCapped() ? 1e9 / maxRecordsPerSecond : 0));
-  }
-
-  /**
-   * Returns the fewest records a second that the rate cap leaves one fold, or infinity without a
-   * cap.
-   */
-  double computeCappedFoldRate() {
-    return isCapped()
-        ? maxRecordsPerSecond / (Placement.REPLICA_COUNT * peakBuildCount)
-        : Double.POSITIVE_INFINITY;
-  }
-
-  /** Records that one of a peer's folds runs at the rate cap. Its others wait for that one. */
-  void recordCappedPeer(int peerId, long nowNanos) {
-    cappedNanosByPeer.put(peerId, nowNanos);
-  }
-
-  boolean wasPeerCappedSince(int peerId, long sinceNanos) {
-    return cappedNanosByPeer.getOrDefault(peerId, Long.MIN_VALUE) >= sinceNanos;
+        (recordCount * Math.max(nanosPerRecord, isCapped() ? 1e9 / rateCap.computeRecordsPerSecond() : 0));
   }
 
   /** Returns whether the node had slack at the last housekeeping. No copy starts without it. */

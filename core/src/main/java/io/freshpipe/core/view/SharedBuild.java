@@ -94,7 +94,7 @@ final class SharedBuild {
       if (job.isPaused()) {
         peer.resetSample(nowNanos);
       } else {
-        peer.measureSpeed(totalCount, job.estimateFoldNanos(remainingCount), job, nowNanos);
+        peer.measureSpeed(totalCount, job.estimateFoldNanos(remainingCount), nowNanos);
       }
     }
   }
@@ -119,7 +119,7 @@ final class SharedBuild {
               && host.getNowNanos() - createdNanos < LEADER_START_TIMEOUT_NANOS;
       return isLeaderStarting ? null : BuildPriority.UNCLAIMED;
     }
-    return hasPeer(isSupplier.and(peer -> !peer.isSlow(job))) ? null : BuildPriority.TAKEOVER;
+    return hasPeer(isSupplier.and(peer -> !peer.isSlow())) ? null : BuildPriority.TAKEOVER;
   }
 
   /**
@@ -131,7 +131,7 @@ final class SharedBuild {
     return hasPeer(
         peer ->
             peer.isInPhase(Phase.FOLDING)
-                && !peer.isSlow(job)
+                && !peer.isSlow()
                 && peer.getStatus().foldedCount()
                     >= foldedCount + (peer.getPeerId() < nodeId ? 0 : 1));
   }

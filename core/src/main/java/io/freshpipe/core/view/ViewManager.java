@@ -46,6 +46,7 @@ public final class ViewManager {
   private final ViewHost host;
   private final BuildStatus.Sender sender;
   private final ViewPrograms programs;
+  private final RateCaps rateCaps;
   private final int maxBuildCount;
   private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
@@ -95,7 +96,8 @@ public final class ViewManager {
     }
   }
 
-  public ViewManager(ViewHost host, BuildStatus.Sender sender, int maxBuildCount) {
+  public ViewManager(ViewHost host, BuildStatus.Sender sender, RateCaps rateCaps, int maxBuildCount) {
+ this.rateCaps = rateCaps;
     this.host = host;
     this.sender = sender;
     this.maxBuildCount = maxBuildCount;
@@ -134,7 +136,7 @@ public final class ViewManager {
       view.job().setDetachmentListener(() -> {});
       view.replicas().forEach(this::dropReplica);
       unattachedViews.remove(viewId);
-      host.getScheduler().setReplayThrottle(viewId, null);
+      rateCaps.removeJob(view.job());
     }
 
     firstNewGroupId = Math.min(firstNewGroupId, catalog.nextViewId());
@@ -459,7 +461,7 @@ public final class ViewManager {
       job.setFinishesOnSlack(job.isCompiled() && !view.isAttached());
     }
     job.setActive(entry.active());
-    job.update(entry.state(), entry.maxReplayRate() * share);
+    job.update(entry.state(), (double) entry.maxReplayRate(), share);
   }
 
   private void dropReplica(int partition, ViewReplica replica) {
@@ -484,8 +486,7 @@ public final class ViewManager {
   }
 
   private LocalView createView(int viewId) {
-    ReplayJob job = new ReplayJob(viewId);
-    host.getScheduler().setReplayThrottle(job.getViewId(), job);
+    ReplayJob job = rateCaps.createJob(viewId);
     LocalView view = new LocalView(job, new LinkedHashMap<>());
     job.setDetachmentListener(() -> trackIfUnattached(view));
     partitions.values().forEach(stages -> addReplica(view, stages));

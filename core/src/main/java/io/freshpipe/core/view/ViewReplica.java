@@ -233,10 +233,10 @@ final class ViewReplica implements LiveRows.Owner {
               job.getViewId(),
               stages.partition(),
               getPhase(),
-              job.hasSharedFolds(),
+              job.getRateCap().hasSharedFolds(),
               progress.foldedCount(),
               progress.baseOffset(),
-              progress.baseBytes()));
+              progress.baseBytes(), job.isAtRateCap(host.getNowNanos())));
     }
   }
 
@@ -407,9 +407,11 @@ final class ViewReplica implements LiveRows.Owner {
     long remainingCount = input.estimateCountAfter(startOffset);
     // Work under a rate cap is always saved, since repeating it would take as long again.
     boolean endsWithBase = isForPeers || (job.isCapped() && startOffset == 0);
+    BuildTask work = input.createBuildTask(build, stages.index().getMark(), endsWithBase);
+    work.takeRateCapTicket();
     TaskExecutor.Handle task =
         submitTask(
-            input.createBuildTask(build, stages.index().getMark(), endsWithBase),
+            work,
             _ -> {
               if (isForPeers) {
                 job.recordSharedFold(
@@ -553,7 +555,7 @@ final class ViewReplica implements LiveRows.Owner {
   private void countBuild(int delta) {
     if (state instanceof Building building) {
       job.addActiveBuilds(delta);
-      job.addSharedFolds(isForPeers(building.priority()) ? delta : 0);
+      job.getRateCap().addSharedFolds(isForPeers(building.priority()) ? delta : 0);
     } else if (isAttached()) {
       job.addAttachedReplicas(delta);
     }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.admission;
 
+import io.freshpipe.core.runtime.SlicedTask;
 import static io.freshpipe.core.admission.VirtualWorkers.MILLISECOND;
 import static io.freshpipe.core.admission.VirtualWorkers.SLICE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,8 +57,8 @@ class BackgroundSchedulerTest {
   @Test
   void throttledJobLeavesItsShareToOthers() {
     scheduler.setAllowance(Allowance.UNLIMITED);
-    scheduler.setReplayThrottle(1, _ -> MILLISECOND);
     EndlessTask paused = workers.startTask(WorkClass.REPLAY, 1, SLICE_NANOS, 0);
+    paused.isPaused = true;
     EndlessTask running = workers.startTask(WorkClass.REPLAY, 2, SLICE_NANOS, 0);
 
     assertThat(workers.measureRate(() -> running.usedNanos, 500)).isEqualTo(1e9);
@@ -204,14 +205,15 @@ class BackgroundSchedulerTest {
         new BackgroundScheduler(new ManualClock(), Runnable::run, _ -> {}, new HeapBudget(1 << 30));
     var isLockHeld = new Semaphore(0);
     var mayContinue = new Semaphore(0);
-    threaded.setReplayThrottle(
-        1,
-        _ -> {
+    SlicedTask<Boolean> blockingTask = new SlicedTask<>() {
+      @Override public Boolean runSlice() { return true; }
+
+      @Override public boolean isThrottled(long nowNanos) {
           isLockHeld.release();
           mayContinue.acquireUninterruptibly();
-          return MILLISECOND;
-        });
-    var _ = threaded.submitTask(WorkClass.REPLAY, 1, () -> true, _ -> {}, _ -> {});
+          return true;
+      }};
+    var _ = threaded.submitTask(WorkClass.REPLAY, 1, blockingTask, _ -> {}, _ -> {});
     Thread worker =
         Thread.ofPlatform().daemon().start(() -> threaded.runNextSlice(WorkClass.REPLAY));
     isLockHeld.acquire();
@@ -221,7 +223,6 @@ class BackgroundSchedulerTest {
         () -> {
           threaded.setAllowance(Allowance.UNLIMITED);
           threaded.submitTask(WorkClass.REPLAY, 2, () -> true, _ -> {}, _ -> {}).cancel();
-          threaded.setReplayThrottle(2, null);
           assertThat(threaded.tryTakePermit(1, 1)).isTrue();
           assertThat(threaded.getMeteredNanos()).isEqualTo(1);
         });

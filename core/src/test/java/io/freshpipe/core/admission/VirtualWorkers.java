@@ -59,6 +59,7 @@ final class VirtualWorkers {
     long usedNanos;
     long usedBytes;
     int closeCount;
+    boolean isPaused;
 
     EndlessTask(long costNanos, long costBytes) {
       this.costNanos = costNanos;
@@ -74,6 +75,9 @@ final class VirtualWorkers {
       usedBytes += costBytes;
       return null;
     }
+
+    @Override
+ public boolean isThrottled(long nowNanos) { return isPaused; }
 
     @Override
     public void close() {

@@ -1,5 +1,7 @@
 package io.freshpipe.core.simulation;
 
+import java.util.function.IntUnaryOperator;
+import io.freshpipe.core.control.NodeReport;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +52,7 @@ class SharedReplayTest {
   private SimulatedCluster cluster;
   private Timeline timeline;
   private SimulatedClient client;
+  private int shardCount = Integer.getInteger("shards", 0);
 
   enum BuilderFault {
     KILLED,
@@ -153,6 +156,22 @@ class SharedReplayTest {
 
     waitUntilReady(20);
 
+    assertThat(sumFoldedCounts()).isEqualTo(EVENT_COUNT);
+  }
+
+  @Test
+  void shardsUseTheRateCapInTurnSoThatPartitionsFinishEarly() {
+    shardCount = 6;
+    startCluster(24, 600);
+    startReplay(500);
+
+    timeline.runFor(9 * SECOND);
+    assertThat(getNode(1).collectMetrics().report().views().getLast().partitions())
+        .filteredOn(NodeReport.ViewPartition::serving)
+        .hasSizeBetween(14, 19);
+    timeline.runFor(2500 * MILLISECOND);
+    assertThat(getViewState(2)).isEqualTo(ViewState.REPLAYING);
+    waitUntilReady(2);
     assertThat(sumFoldedCounts()).isEqualTo(EVENT_COUNT);
   }
 
@@ -329,7 +348,7 @@ class SharedReplayTest {
                 1L << 30,
                 1L << 30,
                 3_600_000,
-                new LogTuning(10_000, SECOND, minCopiedRecords)));
+                new LogTuning(10_000, SECOND, minCopiedRecords)), IntUnaryOperator.identity(), _ -> shardCount, null, null);
     timeline = cluster.getTimeline();
     client = new SimulatedClient(cluster, 101);
     applyVersion(1, 0);
