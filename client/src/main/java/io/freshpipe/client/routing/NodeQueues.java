@@ -42,6 +42,9 @@ final class NodeQueues {
 
   /** The partitions that have a batch for one node. */
   final class NodeQueue {
+    // When the node last acknowledged a batch that it leads.
+    long acknowledgedAt = Scheduler.DISTANT_PAST;
+
     private final int nodeId;
     // An entry is void once its writer's nodeQueue has changed.
     private final Deque<PartitionWriter> readyWriters = new ArrayDeque<>();

@@ -53,6 +53,9 @@ final class PartitionWriter {
   private static final long FORWARDING_DELAY_NANOS = 500 * MILLISECOND;
   // Lets a new connection over a repaired link open before a follower gets a copy.
   private static final long RECONNECT_WAIT_NANOS = 5 * MILLISECOND;
+  // Shorter than an election timeout, so that a new leader is found no later.
+  private static final long MAX_ACKNOWLEDGMENT_GAP_NANOS = 200 * MILLISECOND;
+  private static final long MAX_UNPROBED_NANOS = 2000 * MILLISECOND;
   private static final String NO_RESPONSE = "no response from the leader";
 
   // The queue in which the next attempt waits.
@@ -178,7 +181,7 @@ final class PartitionWriter {
     this.partition = partition;
     sizer = new BatchSizer(profile.minBatchBytes(), profile.maxBatchBytes());
     leaderId = route.leaderId;
-    probeTimer = context.scheduler().createTimer(this::probeReplicas);
+    probeTimer = context.scheduler().createTimer(this::probeUnlessLeaderIsBusy);
     backoffTimer = context.scheduler().createTimer(this::endBackoff);
     forwardingTimer = context.scheduler().createTimer(this::reuseForwarder);
     releaseTimer = context.scheduler().createTimer(this::releaseHeldRecords);
@@ -319,6 +322,9 @@ final class PartitionWriter {
           queue.releaseBytes(sentBatch.bytes.length);
           if (response instanceof Response.Written) {
             route.forwarderId = NodeAddress.NO_NODE;
+            if (isDirect) {
+              queue.acknowledgedAt = context.scheduler().getNow();
+            }
           }
           onResponse(sentBatch, targetId, response);
         });
@@ -696,6 +702,24 @@ final class PartitionWriter {
     }
     prependRecords(refusedBatch.records);
     batch = null;
+  }
+
+  /**
+   * A leader that commits other writes would refuse this one if it had lost the partition. Probes
+   * for each of its slow partitions would only add to an overload.
+   */
+  private void probeUnlessLeaderIsBusy() {
+    long now = context.scheduler().getNow();
+    NodeQueue leaderQueue = router.getNodeQueues().getQueue(leaderId);
+    boolean awaitsLeader =
+        batch == null ? leaderQueue.equals(nodeQueue) : batch.pendingNodes.contains(leaderId);
+    if (awaitsLeader
+        && leaderQueue.acknowledgedAt > now - MAX_ACKNOWLEDGMENT_GAP_NANOS
+        && now - waitingSince < MAX_UNPROBED_NANOS) {
+      scheduleProbe(1);
+    } else {
+      probeReplicas();
+    }
   }
 
   private void probeReplicas() {

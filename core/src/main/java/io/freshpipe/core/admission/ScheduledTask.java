@@ -47,8 +47,8 @@ final class ScheduledTask<T> {
   }
 
   boolean isThrottled(long nowNanos) {
- return work.isThrottled(nowNanos);
- }
+    return work.isThrottled(nowNanos);
+  }
 
   long estimateHeapBytes() {
     return work.estimateHeapBytes();

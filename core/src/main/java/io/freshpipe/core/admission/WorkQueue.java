@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -163,7 +162,8 @@ final class WorkQueue {
     long nowNanos = clock.getMonotonicNanos();
     return jobs.values().stream()
         .flatMap(job -> job.tasks.stream())
-        .anyMatch(task -> task.sequence <= sequence && (task.isRunning || !task.isThrottled(nowNanos)));
+        .anyMatch(
+            task -> task.sequence <= sequence && (task.isRunning || !task.isThrottled(nowNanos)));
   }
 
   private @Nullable ScheduledTask<?> selectTask(boolean isGuaranteeOnly, long nowNanos) {
@@ -179,7 +179,8 @@ final class WorkQueue {
       oldestNanos = Math.min(oldestNanos, job.tasks.getFirst().submittedNanos);
       // A job that was absent or throttled gets little credit for that time.
       job.virtualNanos = Math.max(job.virtualNanos, virtualNanos - MAX_CREDIT_NANOS);
-      ScheduledTask<?> task = job.virtualNanos < selectedVirtualNanos ? findRunnableTask(job, nowNanos) : null;
+      ScheduledTask<?> task =
+          job.virtualNanos < selectedVirtualNanos ? findRunnableTask(job, nowNanos) : null;
       if (task != null) {
         selected = task;
         selectedVirtualNanos = job.virtualNanos;

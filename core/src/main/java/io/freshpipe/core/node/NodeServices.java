@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.view.RateCaps;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.partition.NodeLimits;
 import io.freshpipe.core.raft.WalMultiplexer;
@@ -10,6 +9,7 @@ import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.core.transport.PeerNetwork;
+import io.freshpipe.core.view.RateCaps;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What all shards of a node share. Any thread may use each part. */
@@ -67,8 +67,8 @@ final class NodeServices {
   }
 
   RateCaps getRateCaps() {
- return rateCaps;
- }
+    return rateCaps;
+  }
 
   RowMemory getRowMemory() {
     return rowMemory;

@@ -102,10 +102,6 @@ final class NodeTicker {
     scheduler.scheduleAction(Priority.HOUSEKEEPING, step);
   }
 
-  private void addViewStep(Runnable step) {
-    addHousekeepingStep(_ -> step.run());
-  }
-
   private void runReplicaHousekeeping(int partition, long nowNanos) {
     Replica replica = node.replicaSet().findReplica(partition);
     if (replica != null) {
@@ -156,7 +152,7 @@ final class NodeTicker {
     addHousekeepingStep(
         _ -> {
           node.views().divideRateCaps(node.control().getReplayTotals());
-          node.views().runHousekeeping(node.admission().getAllowedWorkers() > 0, this::addViewStep);
+          node.views().runHousekeeping(node.admission().getAllowedWorkers() > 0);
         });
     addHousekeepingStep(node.scans()::closeIdleScans);
     addHousekeepingStep(node.feeds()::runHousekeeping);
@@ -184,7 +180,7 @@ final class NodeTicker {
   private void tickControlPlane(long nowNanos) {
     node.control().onTick();
     node.routing().onTick(nowNanos);
-    node.views().onTick(this::addViewStep);
+    node.views().onTick();
     if (node.control().isSynchronized()) {
       node.replicaSet().confirmMetadata();
     }

@@ -84,7 +84,13 @@ public final class Shard {
         new LoopScheduler(
             runtime.clock(),
             settings.admissionPolicy() == AdmissionPolicy.NONE ? context.getScheduler() : null);
-    views = new ViewManager(context, this::sendBuildStatus, context.getServices().getRateCaps(), settings.computeMaxFoldCount());
+    views =
+        new ViewManager(
+            context,
+            this::sendBuildStatus,
+            context.getServices().getRateCaps(),
+            step -> scheduler.scheduleAction(LoopScheduler.Priority.HOUSEKEEPING, _ -> step.run()),
+            settings.computeMaxFoldCount());
     feeds = new FeedService(context, views);
     indexes =
         new IndexService(context, views.getPrograms(), source -> new ReadQueue(context, source));

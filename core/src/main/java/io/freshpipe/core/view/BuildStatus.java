@@ -22,8 +22,8 @@ public record BuildStatus(
     long foldedCount,
     long baseOffset,
     long baseBytes,
- boolean isNodeAtRateCap) {
- private static final int RATE_CAP_TAG = 1;
+    boolean isNodeAtRateCap) {
+  private static final int RATE_CAP_TAG = 1;
   private static final Phase[] PHASES = Phase.values();
 
   /** The progress of the sender's build. */
@@ -59,7 +59,8 @@ public record BuildStatus(
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarLong(), reader.seekField(RATE_CAP_TAG));
+        reader.readVarLong(),
+        reader.seekField(RATE_CAP_TAG));
   }
 
   public void writeTo(ByteWriter writer) {
@@ -70,6 +71,8 @@ public record BuildStatus(
     writer.writeVarLong(foldedCount);
     writer.writeVarLong(baseOffset);
     writer.writeVarLong(baseBytes);
- if (isNodeAtRateCap) { writer.writeField(RATE_CAP_TAG, () -> {}); }
+    if (isNodeAtRateCap) {
+      writer.writeField(RATE_CAP_TAG, () -> {});
+    }
   }
 }

@@ -366,7 +366,9 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     if (build.getOffset() <= plan.cappedThroughOffset()) {
       long cappedCount = Math.min(recordCount, remainingCappedCount);
       remainingCappedCount -= cappedCount;
-if (job.isCapped()) { job.getRateCap().chargeRecords(cappedCount * build.getCapWeight()); }
+      if (job.isCapped()) {
+        job.getRateCap().chargeRecords(cappedCount * build.getCapWeight());
+      }
     }
   }
 }

@@ -25,14 +25,16 @@ final class RateCap {
   private final List<ReplayJob> jobs = new CopyOnWriteArrayList<>();
   private final NavigableSet<Ticket> tickets =
       new ConcurrentSkipListSet<>(
-          Comparator.comparing(Ticket::startsEmpty)
-              .thenComparingLong(Ticket::sequence));
+          Comparator.comparing(Ticket::startsEmpty).thenComparingLong(Ticket::sequence));
   private final AtomicLong lastSequence = new AtomicLong();
   private final AtomicInteger sharedFoldCount = new AtomicInteger();
   private final PermitBucket permits = new PermitBucket(BURST_NANOS);
   private volatile long waitEndNanos = Long.MIN_VALUE;
 
-  /** A fold's position in the queue. One that continues from earlier rows has less left, and is first. */
+  /**
+   * A fold's position in the queue. One that continues from earlier rows has less left, and is
+   * first.
+   */
   record Ticket(boolean startsEmpty, long sequence) {}
 
   void addJob(ReplayJob job) {

@@ -1,7 +1,5 @@
 package io.freshpipe.core.view;
 
-import io.freshpipe.core.admission.PermitBucket;
-import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.runtime.WorkClass;
@@ -9,7 +7,6 @@ import io.freshpipe.protocol.catalog.ViewState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +36,8 @@ final class ReplayJob {
   private int attachedCount;
   private Runnable detachmentListener = () -> {};
   private int activeBuildCount;
+  private int locatingCount;
+  private boolean hasFreedCopySlot;
   private long measuredRecordCount;
   private long measuredNanos;
   private boolean isShipping = true;
@@ -161,7 +160,7 @@ final class ReplayJob {
 
   /** Takes no lock, since the event loop must not wait for a descheduled worker. */
   void update(ViewState newState, double newMaxRecordsPerSecond, double newCapShare) {
- capShare = newCapShare;
+    capShare = newCapShare;
     state = newState;
     maxRecordsPerSecond = newMaxRecordsPerSecond;
   }
@@ -178,7 +177,9 @@ final class ReplayJob {
   int getSliceRecordCount() {
     return isCapped()
         ? Math.clamp(
-            (long) (rateCap.computeRecordsPerSecond() / SLICES_PER_SECOND_WHEN_CAPPED), 1, MAX_SLICE_RECORDS)
+            (long) (rateCap.computeRecordsPerSecond() / SLICES_PER_SECOND_WHEN_CAPPED),
+            1,
+            MAX_SLICE_RECORDS)
         : MAX_SLICE_RECORDS;
   }
 
@@ -216,6 +217,14 @@ final class ReplayJob {
     detachmentListener = listener;
   }
 
+  boolean hasLocatingReplica() {
+    return locatingCount > 0;
+  }
+
+  void addLocatingReplicas(int delta) {
+    locatingCount += delta;
+  }
+
   int getActiveBuildCount() {
     return activeBuildCount;
   }
@@ -248,7 +257,8 @@ final class ReplayJob {
             ? UNMEASURED_NANOS_PER_RECORD
             : (double) measuredNanos / measuredRecordCount;
     return (long)
-        (recordCount * Math.max(nanosPerRecord, isCapped() ? 1e9 / rateCap.computeRecordsPerSecond() : 0));
+        (recordCount
+            * Math.max(nanosPerRecord, isCapped() ? 1e9 / rateCap.computeRecordsPerSecond() : 0));
   }
 
   /** Returns whether the node had slack at the last housekeeping. No copy starts without it. */
@@ -269,7 +279,15 @@ final class ReplayJob {
     return copyCountsByPeer.getOrDefault(peerId, 0) < MAX_COPIES_PER_PEER;
   }
 
+  /** Returns whether a copy has ended since the previous call. */
+  boolean takeFreedCopySlot() {
+    boolean wasFreed = hasFreedCopySlot;
+    hasFreedCopySlot = false;
+    return wasFreed;
+  }
+
   void addCopies(int peerId, int delta) {
+    hasFreedCopySlot |= delta < 0;
     copyCountsByPeer.merge(peerId, delta, (count, _) -> count + delta == 0 ? null : count + delta);
   }
 }

@@ -38,6 +38,7 @@ final class SharedBuild {
   private long statusDeadlineNanos;
 
   private @Nullable Copy copy;
+  private boolean wasCopyRefused;
 
   private record Copy(int peerId, TaskExecutor.Handle task) {}
 
@@ -181,11 +182,20 @@ final class SharedBuild {
       if (copy == null
           && offset <= appliedOffset
           && hasNewerBase(peer, baseOffset)
-          && job.canStartCopy(peer.getPeerId())
           && shouldCopy(peer, (long) (offset * recordsPerOffset) - localCount, isFolding)) {
-        startCopy(peer);
+        if (job.canStartCopy(peer.getPeerId())) {
+          startCopy(peer);
+        } else {
+          wasCopyRefused = true;
+        }
       }
     }
+  }
+
+  boolean takeCopyRefusal() {
+    boolean wasRefused = wasCopyRefused;
+    wasCopyRefused = false;
+    return wasRefused;
   }
 
   void cancelCopy() {

@@ -13,25 +13,19 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps every view version of the catalog built on every replica of a node. */
 public final class ViewManager {
-  private static final int MAX_REPLICAS_FOR_IMMEDIATE_PASS = 256;
-
   /** Replicas on the live path only have old files to delete, so they can take turns. */
   private static final int ATTACHED_REPLICAS_PER_HOUSEKEEPING = 1024;
 
@@ -40,20 +34,17 @@ public final class ViewManager {
   /** The bases of a dropped group are deleted over this many housekeepings. */
   private static final int HOUSEKEEPINGS_PER_DELETION = 20;
 
-  private static final Comparator<Candidate> START_ORDER =
-      Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
-
   private final ViewHost host;
   private final BuildStatus.Sender sender;
   private final ViewPrograms programs;
   private final RateCaps rateCaps;
+  private final Executor steps;
   private final int maxBuildCount;
   private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
   // Has every view that a partition lacks. Housekeeping removes the others.
   private final Map<Integer, LocalView> unattachedViews = new TreeMap<>();
   private List<LocalView> inactiveViews = List.of();
-  private final Set<Integer> deferredViewIds = new TreeSet<>();
   // By partition. Freeing all rows of a version in one step would take tens of milliseconds.
   private final Map<Integer, List<ViewReplica>> droppedReplicas = new TreeMap<>();
   private final SequencedSet<Integer> partitionsWithObsoleteBases = new LinkedHashSet<>();
@@ -68,7 +59,8 @@ public final class ViewManager {
   private int firstNewGroupId = Integer.MAX_VALUE;
 
   /** A view version with its replicas, by partition. */
-  private record LocalView(ReplayJob job, Map<Integer, ViewReplica> replicas) {
+  private record LocalView(
+      ReplayJob job, Map<Integer, ViewReplica> replicas, BuildDispatcher builds) {
     boolean isRecovering() {
       return job.isRequired() && !isAttached();
     }
@@ -76,29 +68,18 @@ public final class ViewManager {
     boolean isAttached() {
       return job.getAttachedCount() == replicas.size();
     }
-
-    /** Returns whether no replica has anything to build, or to tell its peers. */
-    boolean isFinished() {
-      return !job.isShared() && isAttached();
-    }
   }
 
-  /** A replica that waits to start a build. */
-  private record Candidate(ViewReplica replica, BuildPriority priority) {
-    /**
-     * A node starts with its largest partitions, so that none is left to run alone at the end. It
-     * takes a peer's smallest, which that peer would start last.
-     */
-    long getSizeRank() {
-      return priority == BuildPriority.UNCLAIMED
-          ? replica.getInputCount()
-          : -replica.getInputCount();
-    }
-  }
-
-  public ViewManager(ViewHost host, BuildStatus.Sender sender, RateCaps rateCaps, int maxBuildCount) {
- this.rateCaps = rateCaps;
+  /** {@code steps} runs each action as a step of the event loop, in order. */
+  public ViewManager(
+      ViewHost host,
+      BuildStatus.Sender sender,
+      RateCaps rateCaps,
+      Executor steps,
+      int maxBuildCount) {
+    this.rateCaps = rateCaps;
     this.host = host;
+    this.steps = steps;
     this.sender = sender;
     this.maxBuildCount = maxBuildCount;
     programs = new ViewPrograms(host, this::startBuilds);
@@ -134,6 +115,7 @@ public final class ViewManager {
     for (int viewId : removedIds) {
       LocalView view = Objects.requireNonNull(views.remove(viewId));
       view.job().setDetachmentListener(() -> {});
+      view.builds().close();
       view.replicas().forEach(this::dropReplica);
       unattachedViews.remove(viewId);
       rateCaps.removeJob(view.job());
@@ -145,7 +127,7 @@ public final class ViewManager {
         LocalView view = views.computeIfAbsent(entry.definition().id(), this::createView);
         updateJob(view, entry);
         trackIfUnattached(view);
-        continueBuilds(view);
+        view.builds().continueBuilds();
       }
     }
     inactiveViews = views.values().stream().filter(view -> !view.job().isActive()).toList();
@@ -178,12 +160,8 @@ public final class ViewManager {
         });
   }
 
-  /**
-   * Starts the builds that are due. Called every 100 to 500 ms.
-   *
-   * @param steps runs the pass over each view's replicas, in order
-   */
-  public void runHousekeeping(boolean hasSlack, Executor steps) {
+  /** Starts the builds that are due. Called every 100 to 500 ms. */
+  public void runHousekeeping(boolean hasSlack) {
     boolean hasActiveRecovery =
         views.values().stream().anyMatch(view -> view.job().isActive() && view.isRecovering());
     unattachedViews.values().removeIf(LocalView::isAttached);
@@ -199,8 +177,8 @@ public final class ViewManager {
         view.job().setFinishesOnSlack(false);
       }
       boolean hasTurn = (housekeepingCount + view.job().getViewId()) % turnCount == 0;
-      if (hasTurn || !view.isFinished()) {
-        steps.execute(() -> runViewHousekeeping(view));
+      if (hasTurn || !view.builds().isFinished()) {
+        steps.execute(() -> view.builds().runHousekeeping(host.getNowNanos()));
       }
     }
     steps.execute(() -> sampleRecovery(hasActiveRecovery));
@@ -229,13 +207,6 @@ public final class ViewManager {
         : (double) entry.maxReplayRate();
   }
 
-  private void runViewHousekeeping(LocalView view) {
-    if (views.containsKey(view.job().getViewId())) {
-      view.replicas().values().forEach(ViewReplica::runHousekeeping);
-      continueBuilds(view);
-    }
-  }
-
   private void sampleRecovery(boolean hasActiveRecovery) {
     isRecoveryRunning = views.values().stream().anyMatch(this::hasRecoveryTask);
     // A later recovery may last long, and the node's other replicas need warm rows meanwhile.
@@ -249,28 +220,16 @@ public final class ViewManager {
     if (view != null
         && replica != null
         && view.job().isShared()
-        && replica.receiveStatus(peerId, status)
-        && (status.phase() == BuildStatus.Phase.BUILT
-            || !replica.isWaiting()
-            || view.job().getActiveBuildCount() < maxBuildCount)) {
-      requestBuildPass(view);
+        && replica.receiveStatus(peerId, status)) {
+      view.builds().continueBuild(status.partition());
     }
   }
 
-  /** Runs the passes that {@link #requestBuildPass} has deferred, each as one of {@code steps}. */
-  public void onTick(Executor steps) {
+  /** Frees the rows of dropped groups, in one step for each partition. */
+  public void onTick() {
     droppedReplicas
         .keySet()
         .forEach(partition -> steps.execute(() -> releaseDroppedReplicas(partition)));
-    if (deferredViewIds.isEmpty()) {
-      return;
-    }
-    List<Integer> viewIds = List.copyOf(deferredViewIds);
-    deferredViewIds.clear();
-    viewIds.stream()
-        .map(views::get)
-        .filter(Objects::nonNull)
-        .forEach(view -> steps.execute(() -> continueBuilds(view)));
   }
 
   /** Takes a partition's views off the live path, because its processor must skip entries. */
@@ -487,7 +446,9 @@ public final class ViewManager {
 
   private LocalView createView(int viewId) {
     ReplayJob job = rateCaps.createJob(viewId);
-    LocalView view = new LocalView(job, new LinkedHashMap<>());
+    Map<Integer, ViewReplica> replicas = new LinkedHashMap<>();
+    LocalView view =
+        new LocalView(job, replicas, new BuildDispatcher(job, replicas, steps, maxBuildCount));
     job.setDetachmentListener(() -> trackIfUnattached(view));
     partitions.values().forEach(stages -> addReplica(view, stages));
     return view;
@@ -497,7 +458,7 @@ public final class ViewManager {
     LocalView view = views.get(program.getDefinition().id());
     if (view != null) {
       view.job().setProgram(program);
-      continueBuilds(view);
+      view.builds().continueBuilds();
     }
   }
 
@@ -511,50 +472,7 @@ public final class ViewManager {
                 view.job(),
                 view.job().getViewId() < firstNewGroupId,
                 sender,
-                () -> requestBuildPass(view)));
-  }
-
-  /**
-   * A pass visits every replica, and a replay causes several events for each. With thousands of
-   * replicas that would saturate the event loop, so the events of one tick share a pass.
-   */
-  private void requestBuildPass(LocalView view) {
-    if (view.job().isShared()
-        && partitions.size() * Math.max(1, unattachedViews.size())
-            > MAX_REPLICAS_FOR_IMMEDIATE_PASS) {
-      deferredViewIds.add(view.job().getViewId());
-    } else {
-      continueBuilds(view);
-    }
-  }
-
-  private void continueBuilds(LocalView view) {
-    ReplayJob job = view.job();
-    if (!job.isCompiled() || view.isFinished() || !views.containsKey(job.getViewId())) {
-      return;
-    }
-    // The replicas divide a replay evenly only if each node chooses among all of its partitions.
-    boolean isLocating = isLocating(view);
-    boolean canStartBuild = !isLocating && job.getActiveBuildCount() < maxBuildCount;
-    List<Candidate> candidates = new ArrayList<>();
-    for (ViewReplica replica : view.replicas().values()) {
-      BuildPriority priority = replica.continueBuild(canStartBuild);
-      if (priority != null) {
-        candidates.add(new Candidate(replica, priority));
-      }
-    }
-    isLocating = isLocating || isLocating(view);
-    while (!isLocating && !candidates.isEmpty() && job.getActiveBuildCount() < maxBuildCount) {
-      Candidate first = Collections.min(candidates, START_ORDER);
-      candidates.remove(first);
-      first.replica().startBuild(first.priority());
-    }
-    for (ViewReplica replica : view.replicas().values()) {
-      // A leader that reports a partition as waiting leaves it to its peers.
-      if (!(isLocating && replica.isWaiting())) {
-        replica.sendStatusIfDue();
-      }
-    }
+                () -> view.builds().continueBuild(stages.partition())));
   }
 
   private boolean hasRecoveryTask(LocalView view) {
@@ -563,14 +481,8 @@ public final class ViewManager {
       return false;
     }
     return job.isCompiled()
-        ? job.getActiveBuildCount() > 0
-            || view.replicas().values().stream().anyMatch(ViewReplica::isLocating)
+        ? job.getActiveBuildCount() > 0 || job.hasLocatingReplica()
         : programs.findFailure(job.getViewId()) == null;
-  }
-
-  private static boolean isLocating(LocalView view) {
-    return view.job().isShared()
-        && view.replicas().values().stream().anyMatch(ViewReplica::isLocating);
   }
 
   /** Each deletion syncs a directory, so a burst of them would delay the write-ahead log. */

@@ -171,8 +171,13 @@ final class ViewReplica implements LiveRows.Owner {
     return state instanceof Live live ? live.rows().getBase().getOffset() : 0;
   }
 
-  boolean isLocating() {
-    return state instanceof Locating;
+  int getPartition() {
+    return stages.partition();
+  }
+
+  /** Returns whether a copy has found no free slot since the previous call. */
+  boolean takeCopyRefusal() {
+    return sharing.takeCopyRefusal();
   }
 
   long getInputCount() {
@@ -236,17 +241,16 @@ final class ViewReplica implements LiveRows.Owner {
               job.getRateCap().hasSharedFolds(),
               progress.foldedCount(),
               progress.baseOffset(),
-              progress.baseBytes(), job.isAtRateCap(host.getNowNanos())));
+              progress.baseBytes(),
+              job.isAtRateCap(host.getNowNanos())));
     }
   }
 
   /**
    * Takes the next step toward the live path, unless that is a new build. Then it returns the
    * priority with which to call {@link #startBuild}.
-   *
-   * @param canStartBuild false if no new build could start now, which makes the call cheap
    */
-  @Nullable BuildPriority continueBuild(boolean canStartBuild) {
+  @Nullable BuildPriority continueBuild() {
     if (hasTaskOfOtherClass(job.getWorkClass())) {
       resetState();
     }
@@ -274,7 +278,7 @@ final class ViewReplica implements LiveRows.Owner {
     switch (state) {
       case Unlocated _ -> locateBase(input.createLocalSearch(), /* asksPeers= */ false);
       case Waiting waiting -> {
-        return canStartBuild ? planFirstPass(waiting) : null;
+        return planFirstPass(waiting);
       }
       case Built built -> catchUpOrAttach(built.build());
       case Locating _, Building _, Live _ -> {}
@@ -556,6 +560,8 @@ final class ViewReplica implements LiveRows.Owner {
     if (state instanceof Building building) {
       job.addActiveBuilds(delta);
       job.getRateCap().addSharedFolds(isForPeers(building.priority()) ? delta : 0);
+    } else if (state instanceof Locating) {
+      job.addLocatingReplicas(delta);
     } else if (isAttached()) {
       job.addAttachedReplicas(delta);
     }

@@ -1,6 +1,5 @@
 package io.freshpipe.core.admission;
 
-import io.freshpipe.core.runtime.SlicedTask;
 import static io.freshpipe.core.admission.VirtualWorkers.MILLISECOND;
 import static io.freshpipe.core.admission.VirtualWorkers.SLICE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import io.freshpipe.core.admission.VirtualWorkers.EndlessTask;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.ManualClock;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.time.Duration;
@@ -205,14 +205,20 @@ class BackgroundSchedulerTest {
         new BackgroundScheduler(new ManualClock(), Runnable::run, _ -> {}, new HeapBudget(1 << 30));
     var isLockHeld = new Semaphore(0);
     var mayContinue = new Semaphore(0);
-    SlicedTask<Boolean> blockingTask = new SlicedTask<>() {
-      @Override public Boolean runSlice() { return true; }
+    SlicedTask<Boolean> blockingTask =
+        new SlicedTask<>() {
+          @Override
+          public Boolean runSlice() {
+            return true;
+          }
 
-      @Override public boolean isThrottled(long nowNanos) {
-          isLockHeld.release();
-          mayContinue.acquireUninterruptibly();
-          return true;
-      }};
+          @Override
+          public boolean isThrottled(long nowNanos) {
+            isLockHeld.release();
+            mayContinue.acquireUninterruptibly();
+            return true;
+          }
+        };
     var _ = threaded.submitTask(WorkClass.REPLAY, 1, blockingTask, _ -> {}, _ -> {});
     Thread worker =
         Thread.ofPlatform().daemon().start(() -> threaded.runNextSlice(WorkClass.REPLAY));

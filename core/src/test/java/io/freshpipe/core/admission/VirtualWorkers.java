@@ -77,7 +77,9 @@ final class VirtualWorkers {
     }
 
     @Override
- public boolean isThrottled(long nowNanos) { return isPaused; }
+    public boolean isThrottled(long nowNanos) {
+      return isPaused;
+    }
 
     @Override
     public void close() {

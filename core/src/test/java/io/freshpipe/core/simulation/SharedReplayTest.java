@@ -1,7 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import java.util.function.IntUnaryOperator;
-import io.freshpipe.core.control.NodeReport;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +14,7 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.FileStore;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -348,7 +348,11 @@ class SharedReplayTest {
                 1L << 30,
                 1L << 30,
                 3_600_000,
-                new LogTuning(10_000, SECOND, minCopiedRecords)), IntUnaryOperator.identity(), _ -> shardCount, null, null);
+                new LogTuning(10_000, SECOND, minCopiedRecords)),
+            IntUnaryOperator.identity(),
+            _ -> shardCount,
+            null,
+            null);
     timeline = cluster.getTimeline();
     client = new SimulatedClient(cluster, 101);
     applyVersion(1, 0);
