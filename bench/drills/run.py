@@ -18,6 +18,7 @@ import rekey
 import resources
 import scale
 import sources
+import split
 import topics
 import training
 import upgrade
@@ -28,6 +29,7 @@ DRILLS = {
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
     **upgrade.DRILLS, **backup.DRILLS, **topics.DRILLS, **bursts.DRILLS, **training.DRILLS, **objects.DRILLS,
     **rekey.DRILLS,
+    **split.DRILLS,
 }
 
 

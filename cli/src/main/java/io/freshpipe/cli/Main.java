@@ -11,6 +11,7 @@ import io.freshpipe.cli.admin.PipelineCommand;
 import io.freshpipe.cli.admin.RecoverCommand;
 import io.freshpipe.cli.admin.RejectedRecordsCommand;
 import io.freshpipe.cli.admin.ReplayCommand;
+import io.freshpipe.cli.admin.SplitPartitionsCommand;
 import io.freshpipe.cli.admin.StatusCommand;
 import io.freshpipe.cli.admin.ViewCommand;
 import io.freshpipe.cli.backfill.BackfillCommand;
@@ -77,6 +78,7 @@ public final class Main {
           AcceptLossCommand.class,
           DrainCommand.class,
           RecoverCommand.class,
+          SplitPartitionsCommand.class,
           FinalizeUpgradeCommand.class,
           BackupCommand.class,
           RestoreCommand.class,

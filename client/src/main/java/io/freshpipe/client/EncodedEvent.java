@@ -1,8 +1,10 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.StreamFingerprint;
+import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,18 @@ public final class EncodedEvent {
 
   /** The event's copy for one key, in the format of {@code RecordCursor}. */
   @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
-  public record KeyRecord(String entity, int partition, byte[] bytes) {}
+  public record KeyRecord(String entity, int partition, int partitionCount, byte[] bytes) {
+
+    /** Returns the partition under {@code currentCount}, which a split raises. */
+    public int computePartition(int currentCount) {
+      if (currentCount == partitionCount) {
+        return partition;
+      }
+      RecordCursor record = RecordCursor.openRecord(bytes);
+      return Partitioner.computePartition(
+          record.getEntityId(), bytes, record.getKeyStart(), record.getKeyLength(), currentCount);
+    }
+  }
 
   /** The input of an event that a newer catalog may encode differently. */
   record Input(

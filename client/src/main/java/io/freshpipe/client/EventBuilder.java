@@ -301,7 +301,9 @@ public final class EventBuilder {
                 + Limits.MAX_EVENT_BYTES);
       }
       int partition = Partitioner.computePartition(binding.entityId(), key, partitionCount);
-      records.add(new EncodedEvent.KeyRecord(binding.entity(), partition, output.toByteArray()));
+      records.add(
+          new EncodedEvent.KeyRecord(
+              binding.entity(), partition, partitionCount, output.toByteArray()));
     }
     if (records.isEmpty()) {
       throw new IllegalArgumentException(

@@ -164,9 +164,11 @@ public final class EventEncoder {
     ByteWriter output = new ByteWriter();
     writer.copyEvent(source);
     writer.writeRecord(stream.id(), binding.entityId(), key, output);
+    int partitionCount = getPartitionCount();
     return new EncodedEvent.KeyRecord(
         binding.entity(),
-        Partitioner.computePartition(binding.entityId(), key, getPartitionCount()),
+        Partitioner.computePartition(binding.entityId(), key, partitionCount),
+        partitionCount,
         output.toByteArray());
   }
 

@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -100,7 +101,9 @@ public record Explanation(
         Partitioner.computePartition(
             view.entityId(), selectedKey.toBytes(), table.replicas().size());
     Collector rows = new Collector();
-    client.openScan(partition, query, new byte[0]).forEachRow(rows::addRow);
+    client
+        .openScan(new PartitionKeys(partition, table.replicas().size()), query, new byte[0])
+        .forEachRow(rows::addRow);
     if (rows.answer.isOversized()) {
       throw new IllegalArgumentException(
           "the key's row had exceeded the size limit at offset " + offset);

@@ -5,6 +5,7 @@ import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.client.routing.SourceReporter;
 import io.freshpipe.client.routing.SourceTracker;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -382,11 +383,12 @@ public final class FreshpipeClient implements AutoCloseable {
   }
 
   /**
-   * Reads events or past answers from one partition's history, with the {@code export} role.
+   * Reads events or past answers from one partition's history, with the {@code export} role. The
+   * scan fails if it reaches a replica after a split of {@code partition}.
    *
    * @param position empty, or that of an earlier page of the same query
    */
-  public HistoryScan openScan(int partition, ScanQuery query, byte[] position) {
+  public HistoryScan openScan(PartitionKeys partition, ScanQuery query, byte[] position) {
     byte[] encodedQuery = query.encode();
     return new HistoryScan(driver, () -> core.openScan(partition, encodedQuery, position));
   }

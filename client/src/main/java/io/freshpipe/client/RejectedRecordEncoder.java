@@ -24,6 +24,7 @@ public final class RejectedRecordEncoder {
   private final StreamSchema schema;
   private final EventLayout layout;
   private final int partition;
+  private final int partitionCount;
   private final byte[] key;
   private final long nowMillis;
   private final RecordWriter writer = new RecordWriter();
@@ -32,7 +33,7 @@ public final class RejectedRecordEncoder {
   public RejectedRecordEncoder(EventEncoder encoder, StreamSchema schema, long partitionHash) {
     this.schema = schema;
     layout = new EventLayout(new InputMapping(schema), OptionalLong.empty());
-    int partitionCount = encoder.getPartitionCount();
+    partitionCount = encoder.getPartitionCount();
     partition = Math.floorMod(partitionHash, partitionCount);
     key = findKey(partition, partitionCount);
     nowMillis = encoder.getClusterTimeMillis();
@@ -76,7 +77,8 @@ public final class RejectedRecordEncoder {
   private EncodedEvent finishEvent(long eventTime) {
     ByteWriter output = new ByteWriter();
     writer.writeRecord(schema.id(), RejectedFormat.ENTITY_ID, key, output);
-    EncodedEvent.KeyRecord record = new EncodedEvent.KeyRecord("", partition, output.toByteArray());
+    EncodedEvent.KeyRecord record =
+        new EncodedEvent.KeyRecord("", partition, partitionCount, output.toByteArray());
     return EncodedEvent.createValid(List.of(record), eventTime, layout, false);
   }
 

@@ -25,8 +25,9 @@ public final class Session {
   /** A token is shorter than this many characters. */
   public static final int TOKEN_LENGTH_LIMIT = 2048;
 
-  // Versions 1 and 2 have no history id.
-  private static final int TOKEN_VERSION = 3;
+  // Version 3 has no partition count, and versions 1 and 2 have no history id.
+  private static final int TOKEN_VERSION = 4;
+  private static final int FIRST_HISTORY_VERSION = 3;
   // Leaves room for the header and one more entry in the 1,535 bytes that 2,047 characters encode.
   private static final int MAX_TOKEN_ENTRY_BYTES = 1496;
 
@@ -34,8 +35,10 @@ public final class Session {
   private long updateCount;
   // The writes to omitted partitions, which a read that was already in flight may lack.
   private final Map<Integer, Long> omittedWriteOffsets = new HashMap<>();
-  private final Map<PartitionKey, KeyFloor> floors = new HashMap<>();
+  private final Map<EntityKey, KeyFloor> floors = new HashMap<>();
   private boolean hasOmittedPartitions;
+  // The count under which the partitions are numbered, or 0.
+  private int partitionCount;
   private HistoryId historyId = HistoryId.INITIAL;
   private boolean hasUnreportedReset;
 
@@ -50,7 +53,7 @@ public final class Session {
     }
   }
 
-  private record PartitionKey(int partition, String key) {}
+  private record EntityKey(int entityId, String key) {}
 
   /**
    * The lowest offset that the in-flight reads of one key may deliver. It is per key, so that
@@ -58,11 +61,11 @@ public final class Session {
    * session's monitor.
    */
   public final class KeyFloor {
-    private final PartitionKey id;
+    private final EntityKey id;
     private long offset;
     private int readCount;
 
-    private KeyFloor(PartitionKey id) {
+    private KeyFloor(EntityKey id) {
       this.id = id;
     }
 
@@ -73,12 +76,19 @@ public final class Session {
     }
 
     /** Records that a read delivers {@code deliveredOffset}, which covers the session's offset. */
-    public void recordDelivery(long deliveredOffset) {
+    public void recordDelivery(int partition, long deliveredOffset) {
       synchronized (Session.this) {
         offset = Math.max(offset, deliveredOffset);
-        Long writeOffset = omittedWriteOffsets.remove(id.partition());
-        raiseOffset(
-            id.partition(), Math.max(deliveredOffset, writeOffset == null ? 0 : writeOffset));
+        Long writeOffset = omittedWriteOffsets.remove(partition);
+        raiseOffset(partition, Math.max(deliveredOffset, writeOffset == null ? 0 : writeOffset));
+      }
+    }
+
+    /** Records the delivery of a read that began before its partition was split. */
+    public void recordDeliveryAfterSplit(int partition, long deliveredOffset) {
+      synchronized (Session.this) {
+        offset = Math.max(offset, deliveredOffset);
+        recordWrite(partition, deliveredOffset);
       }
     }
 
@@ -143,6 +153,7 @@ public final class Session {
     token.writeBytes(body.getArray(), 0, body.getSize());
     historyId.writeTo(token);
     token.writeBoolean(hasUnreportedReset);
+    token.writeVarLong(partitionCount);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
   }
 
@@ -189,7 +200,23 @@ public final class Session {
     return true;
   }
 
+  /**
+   * Returns the count under which the caller must number the session's partitions. It exceeds
+   * {@code tableCount} if another client has seen a later split. A split's new partitions count as
+   * omitted. For the routing core.
+   */
+  public synchronized int enterPartitionCount(int tableCount) {
+    if (partitionCount == 0) {
+      partitionCount = tableCount;
+    } else if (partitionCount % tableCount != 0) {
+      hasOmittedPartitions |= !offsets.isEmpty();
+      partitionCount = tableCount;
+    }
+    return partitionCount;
+  }
+
   private void discardOffsets() {
+    partitionCount = 0;
     hasOmittedPartitions |= !offsets.isEmpty();
     hasUnreportedReset |= hasOmittedPartitions;
     offsets.clear();
@@ -205,8 +232,8 @@ public final class Session {
   }
 
   /** Registers an in-flight read. For the routing core. */
-  public synchronized KeyFloor beginRead(int partition, String key) {
-    KeyFloor floor = floors.computeIfAbsent(new PartitionKey(partition, key), KeyFloor::new);
+  public synchronized KeyFloor beginRead(int entityId, String key) {
+    KeyFloor floor = floors.computeIfAbsent(new EntityKey(entityId, key), KeyFloor::new);
     floor.readCount++;
     return floor;
   }
@@ -224,7 +251,7 @@ public final class Session {
     }
     Session session = new Session(reader.readBoolean());
     ByteReader body = new ByteReader(reader.readBytes());
-    if (version < TOKEN_VERSION) {
+    if (version < FIRST_HISTORY_VERSION) {
       // Nothing shows which history its offsets belong to.
       session.hasOmittedPartitions = true;
       session.discardOffsets();
@@ -232,6 +259,11 @@ public final class Session {
     }
     session.historyId = HistoryId.readFrom(reader);
     session.hasUnreportedReset = reader.readBoolean();
+    if (version == TOKEN_VERSION) {
+      session.partitionCount = reader.readVarInt();
+    } else {
+      session.hasOmittedPartitions = true;
+    }
     if (reader.hasRemaining()) {
       throw new MalformedDataException("it has trailing bytes");
     }

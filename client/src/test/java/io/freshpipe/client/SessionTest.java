@@ -41,7 +41,7 @@ class SessionTest {
     Session session = Session.fromToken(large.toToken());
     Session.KeyFloor read = session.beginRead(0, "c-1");
     session.recordWrite(0, 8);
-    read.recordDelivery(7);
+    read.recordDelivery(0, 7);
 
     assertThat(session.getOffset(0)).hasValue(8);
   }
@@ -105,5 +105,18 @@ class SessionTest {
           .isInstanceOf(IllegalArgumentException.class)
           .hasMessageStartingWith("malformed session token");
     }
+  }
+
+  @Test
+  void splitMakesTheNewPartitionsOmitted() {
+    Session session = new Session();
+    session.enterPartitionCount(2);
+    session.recordWrite(1, 5);
+    Session moved = Session.fromToken(session.toToken());
+
+    assertThat(moved.enterPartitionCount(4)).isEqualTo(4);
+    assertThat(moved.enterPartitionCount(2)).isEqualTo(4);
+    assertThat(moved.getOffset(1)).hasValue(5);
+    assertThat(moved.getOffset(3)).isEmpty();
   }
 }

@@ -28,7 +28,7 @@ class SourceTrackerTest {
   private static List<EncodedEvent> createEvent(int id, long eventTime) {
     return List.of(
         EncodedEvent.createValid(
-            List.of(new EncodedEvent.KeyRecord("card", 0, encodeRecord(id, 0))), eventTime));
+            List.of(new EncodedEvent.KeyRecord("card", 0, 0, encodeRecord(id, 0))), eventTime));
   }
 
   @BeforeEach
@@ -141,8 +141,8 @@ class SourceTrackerTest {
         List.of(
             EncodedEvent.createValid(
                 List.of(
-                    new EncodedEvent.KeyRecord("card", 0, encodeRecord(1, 0)),
-                    new EncodedEvent.KeyRecord("merchant", 7, encodeRecord(2, 0))),
+                    new EncodedEvent.KeyRecord("card", 0, 0, encodeRecord(1, 0)),
+                    new EncodedEvent.KeyRecord("merchant", 7, 0, encodeRecord(2, 0))),
                 1000));
     tracker.addEvents(events);
     tracker.advanceTo(5000);
@@ -158,7 +158,7 @@ class SourceTrackerTest {
       tracker.addEvents(
           List.of(
               EncodedEvent.createValid(
-                  List.of(new EncodedEvent.KeyRecord("card", partition, encodeRecord(1, 0))),
+                  List.of(new EncodedEvent.KeyRecord("card", partition, 0, encodeRecord(1, 0))),
                   1001 + partition)));
     }
     tracker.advanceTo(5000);
@@ -218,7 +218,7 @@ class SourceTrackerTest {
   @Test
   void resendWithMoreFieldsAndAnotherPartitionReleasesTheEvent() {
     recordWrite(createEvent(1, 1000), WriteStatus.UNKNOWN);
-    EncodedEvent.KeyRecord resent = new EncodedEvent.KeyRecord("card", 3, encodeRecord(1, 1));
+    EncodedEvent.KeyRecord resent = new EncodedEvent.KeyRecord("card", 3, 0, encodeRecord(1, 1));
     recordWrite(List.of(EncodedEvent.createValid(List.of(resent), 1000)), WriteStatus.DUPLICATE);
     tracker.advanceTo(5000);
 

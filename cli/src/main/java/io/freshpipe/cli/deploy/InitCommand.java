@@ -89,7 +89,7 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--partitions",
       paramLabel = "P",
-      description = "The number of partitions, which never changes. Default: 20 for each node.")
+      description = "The initial number of partitions. Default: 20 for each node.")
   @Nullable Integer partitionCount;
 
   @Option(

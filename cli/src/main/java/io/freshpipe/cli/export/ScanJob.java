@@ -5,6 +5,7 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
@@ -42,12 +43,14 @@ final class ScanJob implements AutoCloseable {
   private final AtomicLong rowCount = new AtomicLong();
   private final Map<String, PageFile> filesByTable = new HashMap<>();
   private final long startTime;
+  private final int partitionCount;
   private boolean isComplete;
 
   /** {@code description} has all that determines the rows, apart from the time. */
   ScanJob(FreshpipeClient client, OutputFile output, String description, ProgressLine progress)
       throws IOException, SQLException {
     this.client = client;
+    partitionCount = client.getRoutingTable().replicas().size();
     this.progress = progress;
     directory = output.resolveSibling(".freshpipe-job");
     Files.createDirectories(
@@ -77,7 +80,7 @@ final class ScanJob implements AutoCloseable {
   }
 
   int getPartitionCount() {
-    return client.getRoutingTable().replicas().size();
+    return partitionCount;
   }
 
   /** Creates the view {@code table} of the rows that scans store, in this run or an earlier one. */
@@ -172,7 +175,9 @@ final class ScanJob implements AutoCloseable {
       throws InterruptedException, IOException {
     String name = scan.table() + "/" + scan.query().entityId() + "/" + scan.number();
     HistoryScan.Page page = file.getLastPage(name);
-    HistoryScan pages = client.openScan(scan.partition(), scan.query(), page.position());
+    HistoryScan pages =
+        client.openScan(
+            new PartitionKeys(scan.partition(), partitionCount), scan.query(), page.position());
     while (!page.isLast()) {
       page = pages.fetchPage();
       List<ScanRow> rows = page.decodeRows().stream().filter(scan.isRowKept()).toList();

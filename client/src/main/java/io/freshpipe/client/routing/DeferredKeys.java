@@ -116,6 +116,13 @@ final class DeferredKeys {
     return released;
   }
 
+  /** Moves the waiting records to {@code records}, and forgets all keys. */
+  void drainHeldRecords(List<PendingRecord> records) {
+    statesByKey.values().forEach(state -> records.addAll(state.heldRecords));
+    statesByKey.clear();
+    deferredRecords.clear();
+  }
+
   private void deferHeldRecords(KeyState state) {
     state.heldRecords.forEach(record -> deferRecord(record, state));
     state.heldRecords.clear();

@@ -217,6 +217,20 @@ final class PartitionWriter {
     activateWriter();
   }
 
+  /** Moves all records to {@code records}. The answer to the batch in flight is then ignored. */
+  void drainRecords(List<PendingRecord> records) {
+    if (deferredWriter != null) {
+      deferredWriter.drainRecords(records);
+    }
+    deferredKeys.drainHeldRecords(records);
+    if (batch != null) {
+      requeueRecords(batch);
+    }
+    records.addAll(queuedRecords);
+    queuedRecords.clear();
+    startNextBatch();
+  }
+
   /** Returns the writer whose stall would hold back {@code record}. */
   PartitionWriter selectSender(PendingRecord record) {
     return record.isBacklog && deferredWriter != null && deferredWriter.isActive

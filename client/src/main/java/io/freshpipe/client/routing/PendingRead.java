@@ -64,8 +64,7 @@ final class PendingRead {
   private final Runnable changeListener;
   private final int entityId;
   private final byte[] key;
-  private final int partitionCount;
-  private final int partition;
+  private final int sessionPartitionCount;
   private final Session session;
   private final Session.KeyFloor floor;
   private final DeliveredAnswers.Entry equalReads;
@@ -79,6 +78,8 @@ final class PendingRead {
   private final NodeIdSet respondedNodes = new NodeIdSet();
   private final BoundArguments initialArguments;
   private BoundArguments arguments;
+  private int partitionCount;
+  private int partition;
   private @Nullable Answer bestAnswer;
   private boolean isLatest;
   private DecisionWrite.@Nullable EventRecord eventRecord;
@@ -121,9 +122,12 @@ final class PendingRead {
     partitionCount = context.routing().getTable().replicas().size();
     partition = Partitioner.computePartition(entityId, key, partitionCount);
     equalReads = context.deliveredAnswers().beginRead(read, arguments);
-    // The floor is registered first, so that no concurrent delivery falls between the two calls.
-    floor = session.beginRead(partition, storedKey);
-    OptionalLong knownOffset = session.getOffset(partition);
+    OptionalLong knownOffset;
+    synchronized (session) {
+      sessionPartitionCount = session.enterPartitionCount(partitionCount);
+      floor = session.beginRead(entityId, storedKey);
+      knownOffset = session.getOffset(computePartition(sessionPartitionCount));
+    }
     sessionOffset = knownOffset.orElse(0);
     isLatest = options.consistency() == Consistency.LATEST || knownOffset.isEmpty();
   }
@@ -144,7 +148,22 @@ final class PendingRead {
   }
 
   int getPartition() {
+    followSplit();
     return partition;
+  }
+
+  private int computePartition(int count) {
+    return count == partitionCount ? partition : Partitioner.computePartition(entityId, key, count);
+  }
+
+  /** A key's offsets continue across a split, so its earlier answers stay valid. */
+  private void followSplit() {
+    int tableCount = context.routing().getPartitionCount();
+    if (tableCount != partitionCount) {
+      partition = computePartition(tableCount);
+      partitionCount = tableCount;
+      restartRound(context.scheduler().getNow());
+    }
   }
 
   long getMaxStalenessNanos() {
@@ -177,6 +196,7 @@ final class PendingRead {
    * read can be delivered. A decision calls it for its reads in order.
    */
   boolean checkSettled(long now) {
+    followSplit();
     if (previousRead != null) {
       Answer previousAnswer = previousRead.selectAnswer(now);
       previousReadOffset =
@@ -328,6 +348,7 @@ final class PendingRead {
       long minOffset,
       long deadline,
       BiConsumer<BoundArguments, Response> handler) {
+    followSplit();
     long now = context.scheduler().getNow();
     BoundArguments sentArguments = arguments;
     ClockReadings readings = new ClockReadings(context, now, selector.getHedgeDelay(false));
@@ -393,7 +414,12 @@ final class PendingRead {
     }
     boolean hasFeatures = !hasNullGroup && result.status() != ReadStatus.REFUSED;
     if (hasFeatures) {
-      floor.recordDelivery(result.offset());
+      int count = session.enterPartitionCount(partitionCount);
+      if (count == sessionPartitionCount) {
+        floor.recordDelivery(computePartition(count), result.offset());
+      } else {
+        floor.recordDeliveryAfterSplit(computePartition(count), result.offset());
+      }
     }
     floor.release();
     boolean isShareable =

@@ -166,6 +166,9 @@ final class PositionRead {
       context.routing().observeVersion(nodeId, received.metadataVersion());
       newAnswer = read.verifyAnswer(nodeId, arguments, received, attempt, now);
     }
+    if (response instanceof Response.Failure failure) {
+      context.routing().observeVersion(nodeId, failure.metadataVersion());
+    }
     ErrorCode error = response instanceof Response.Failure failure ? failure.code() : null;
     if (error == ErrorCode.BEHIND) {
       selector.recordFailure(nodeId, read.getPartition(), now);

@@ -3,6 +3,7 @@ package io.freshpipe.client.routing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -87,7 +88,13 @@ final class RekeyCopy {
    */
   void scanRows(
       int partition, ScanQuery query, BiConsumer<List<ScanRow>, Runnable> handler, Runnable onEnd) {
-    fetchPage(core.openScan(partition, query.encode(), new byte[0]), handler, onEnd);
+    fetchPage(
+        core.openScan(
+            new PartitionKeys(partition, core.getRoutingTable().replicas().size()),
+            query.encode(),
+            new byte[0]),
+        handler,
+        onEnd);
   }
 
   /** Runs {@code onStored} once all events are acknowledged. A failure ends the copy. */

@@ -55,6 +55,7 @@ final class RoutingCache {
   private final Deque<Long> clockOffsetSamples = new ArrayDeque<>();
   private final Map<Integer, String> zonesByNode = new HashMap<>();
   private final Map<FingerprintKey, Long> fingerprints = new HashMap<>();
+  private final List<Runnable> splitListeners = new ArrayList<>();
   private volatile @Nullable RoutingTable table;
   private volatile long clockOffsetMillis;
   private boolean isRefreshing;
@@ -85,6 +86,15 @@ final class RoutingCache {
 
   RoutingTable getTable() {
     return Objects.requireNonNull(table);
+  }
+
+  int getPartitionCount() {
+    return getTable().replicas().size();
+  }
+
+  /** Runs {@code listener} whenever a table has more partitions than the previous one. */
+  void addSplitListener(Runnable listener) {
+    splitListeners.add(listener);
   }
 
   List<Integer> getReplicas(int partition) {
@@ -208,7 +218,11 @@ final class RoutingCache {
         zonesByNode.put(newTable.nodes().get(i).id(), newTable.zones().get(i));
       }
       fingerprints.clear();
+      boolean isSplit = table != null && newTable.replicas().size() > getPartitionCount();
       table = newTable;
+      if (isSplit) {
+        splitListeners.forEach(Runnable::run);
+      }
     }
     if (routing.confirmed()) {
       selector.recordConfirmation();
@@ -216,7 +230,7 @@ final class RoutingCache {
   }
 
   private boolean isNewer(RoutingTable newTable) {
-    return !newTable.replicas().isEmpty()
+    return newTable.replicas().size() >= (table == null ? 1 : getPartitionCount())
         && (table == null
             || newTable.metadataVersion() > table.metadataVersion()
             || !newTable.history().containsId(table.history().getCurrentId()));

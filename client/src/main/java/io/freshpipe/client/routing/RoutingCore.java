@@ -12,6 +12,7 @@ import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.ProducerSequence;
@@ -330,7 +331,7 @@ public final class RoutingCore {
   }
 
   /** Starts at {@code position}, which is empty or that of an earlier page of the same query. */
-  public ScanCursor openScan(int partition, byte[] query, byte[] position) {
+  public ScanCursor openScan(PartitionKeys partition, byte[] query, byte[] position) {
     checkOpen();
     return new ScanCursor(context, random, partition, query, position);
   }
@@ -366,7 +367,11 @@ public final class RoutingCore {
     checkOpen();
     List<Integer> nodeIds = getRoutingTable().replicas().get(partition);
     new HedgedRequest(
-            context, nodeIds, id -> new Request.ListRejected(id, partition, query), callback)
+            context,
+            nodeIds,
+            id ->
+                new Request.ListRejected(id, partition, getRoutingTable().replicas().size(), query),
+            callback)
         .start(preferredNodeId, random, timeout);
   }
 

@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -21,6 +22,7 @@ public final class ScanCursor {
   private final CoreContext context;
   private final RandomGenerator random;
   private final int partition;
+  private final int partitionCount;
   private final byte[] query;
   private final HistoryId historyId;
   private final Scheduler.Timer pollTimer;
@@ -33,10 +35,15 @@ public final class ScanCursor {
   private long successNanos;
 
   ScanCursor(
-      CoreContext context, RandomGenerator random, int partition, byte[] query, byte[] position) {
+      CoreContext context,
+      RandomGenerator random,
+      PartitionKeys keys,
+      byte[] query,
+      byte[] position) {
     this.context = context;
     this.random = random;
-    this.partition = partition;
+    partition = keys.partition();
+    partitionCount = keys.partitionCount();
     this.query = query;
     this.position = position;
     historyId = context.routing().getTable().history().getCurrentId();
@@ -75,6 +82,7 @@ public final class ScanCursor {
                 new Request.Scan(
                     id,
                     partition,
+                    partitionCount,
                     scanId,
                     version,
                     historyId,

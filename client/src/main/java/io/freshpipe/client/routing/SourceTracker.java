@@ -67,7 +67,7 @@ public final class SourceTracker {
    */
   public static boolean isLate(EncodedEvent event, PartitionedWatermark<Long> watermark) {
     for (KeyRecord record : event.getRecords()) {
-      if (event.getEventTime() > watermark.getValue(record.partition())) {
+      if (event.getEventTime() > getValue(watermark, record)) {
         return false;
       }
     }
@@ -152,7 +152,11 @@ public final class SourceTracker {
     Map<Integer, Barrier> olderBarriers = new HashMap<>();
     held.lowerValues().forEach((partition, older) -> olderBarriers.put(partition, older.barrier()));
     return new SourceProgress(
-        SourcePart.WHOLE, watermark, held.commonValue().barrier(), olderBarriers);
+        SourcePart.WHOLE,
+        watermark,
+        held.commonValue().barrier(),
+        olderBarriers,
+        held.partitionCount());
   }
 
   /** Holds the progress back for an event, and returns whether the event is late. */
@@ -160,7 +164,7 @@ public final class SourceTracker {
     long eventTime = event.getEventTime();
     for (KeyRecord record : event.getRecords()) {
       // If late records held the event time, a steady share of them would stop it.
-      boolean isLate = eventTime <= watermark.getValue(record.partition());
+      boolean isLate = eventTime <= getValue(watermark, record);
       unacknowledgedRecords.addAttempt(
           eventTime, record, isLate ? Long.MAX_VALUE : eventTime - 1, barriers.getFinished());
     }
@@ -183,5 +187,12 @@ public final class SourceTracker {
   private boolean isTracked(EncodedEvent event) {
     return event.getRecords().stream()
         .anyMatch(record -> unacknowledgedRecords.containsRecord(event.getEventTime(), record));
+  }
+
+  private static long getValue(PartitionedWatermark<Long> watermark, KeyRecord record) {
+    return watermark.getValue(
+        watermark.partitionCount() == 0
+            ? record.partition()
+            : record.computePartition(watermark.partitionCount()));
   }
 }

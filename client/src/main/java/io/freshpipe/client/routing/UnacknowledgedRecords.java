@@ -1,6 +1,7 @@
 package io.freshpipe.client.routing;
 
 import io.freshpipe.client.EncodedEvent.KeyRecord;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -34,7 +35,8 @@ final class UnacknowledgedRecords {
   }
 
   /** {@code count} writes of a record are pending or have ended as {@code UNKNOWN}. */
-  private record Attempts(int partition, long heldTime, ReceivedBarrier heldBarrier, int count) {
+  private record Attempts(
+      PartitionKeys partition, long heldTime, ReceivedBarrier heldBarrier, int count) {
     Attempts addCount(int delta) {
       return new Attempts(partition, heldTime, heldBarrier, count + delta);
     }
@@ -53,7 +55,11 @@ final class UnacknowledgedRecords {
     Attempts attempts =
         attemptsByIdentity.merge(
             Identity.fromRecord(eventTime, record),
-            new Attempts(record.partition(), heldTime, heldBarrier, 1),
+            new Attempts(
+                new PartitionKeys(record.partition(), record.partitionCount()),
+                heldTime,
+                heldBarrier,
+                1),
             (earlier, added) -> earlier.addCount(1));
     if (attempts.count() == 1) {
       addHolds(attempts, 1);

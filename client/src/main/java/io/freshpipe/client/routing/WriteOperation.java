@@ -140,7 +140,7 @@ final class WriteOperation {
       for (EncodedEvent.KeyRecord newRecord : newEvent.getRecords()) {
         if (addedRecords != null
             && newRecord.entity().equals(record.entity())
-            && newRecord.partition() == record.partition()) {
+            && newRecord.partition() == record.computePartition(newRecord.partitionCount())) {
           events.set(eventIndex, newEvent);
           event = newEvent;
           record = newRecord;
@@ -188,7 +188,7 @@ final class WriteOperation {
     }
 
     int getPartition() {
-      return record.partition();
+      return record.computePartition(routing.getPartitionCount());
     }
 
     byte[] getBytes() {
@@ -443,9 +443,10 @@ final class WriteOperation {
       ClusterHistory history = routing.getTable().history();
       // If the table lacks the session's id, that is newer, or the next read discards the offsets.
       session.tryEnterHistory(history, null);
+      int partitionCount = session.enterPartitionCount(routing.getPartitionCount());
       for (PendingRecord record : records) {
         if (record.isAcknowledged && history.isValid(record.historyId)) {
-          session.recordWrite(record.getPartition(), record.offset);
+          session.recordWrite(record.record.computePartition(partitionCount), record.offset);
         }
       }
     }

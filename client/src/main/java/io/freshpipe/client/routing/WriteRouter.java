@@ -106,6 +106,21 @@ final class WriteRouter {
     this.encoder = encoder;
     nodeQueues = new NodeQueues(context, profile.targetNodeBytes(), maxLinger);
     evictionTimer = context.scheduler().createTimer(this::runEviction);
+    context.routing().addSplitListener(this::rerouteRecords);
+  }
+
+  /** Sends the unacknowledged records to their keys' new partitions, in each key's order. */
+  private void rerouteRecords() {
+    List<PendingRecord> records = new ArrayList<>();
+    writersByPartition
+        .values()
+        .forEach(writers -> writers.forEach(writer -> writer.drainRecords(records)));
+    for (PendingRecord record : records) {
+      record.writer = null;
+      if (!record.isSettled()) {
+        getWriter(record).addRecord(record);
+      }
+    }
   }
 
   WriteOperation write(

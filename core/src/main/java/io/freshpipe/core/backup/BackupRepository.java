@@ -1,5 +1,6 @@
 package io.freshpipe.core.backup;
 
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.expression.Suggestions;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.ObjectKey;
@@ -132,12 +133,11 @@ public final class BackupRepository {
   private RestorePoint readLatestPoint(UploadHistory history) throws IOException {
     List<StoredLog> logs = new StoredLogReader(store, runner).readCurrentLogs(history.metadata());
     long completeTime = Collections.min(runner.runRequests(logs, this::readCompleteTime));
+    ClusterMetadata metadata =
+        UploadHistory.readNewestMetadata(store, history.metadata().history());
+    BackupWriter.requirePartitionCount(metadata, logs);
     return new RestorePoint(
-        store,
-        UploadHistory.readNewestMetadata(store, history.metadata().history()),
-        history.readTopics(store, completeTime),
-        logs,
-        completeTime);
+        store, metadata, history.readTopics(store, completeTime), logs, completeTime);
   }
 
   /** Source times never decrease, so a prefix has all that was acknowledged before its last one. */

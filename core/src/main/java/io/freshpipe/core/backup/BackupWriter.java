@@ -36,6 +36,15 @@ public final class BackupWriter {
       List<TopicState> topics,
       List<Long> offsets) {}
 
+  /** The partition count has changed since the metadata was read. */
+  public static final class SplitException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    SplitException() {
+      super("the partitions were split during the command; run it again");
+    }
+  }
+
   public BackupWriter(ObjectStore store, RequestRunner runner, Start start) {
     this.store = store;
     this.runner = runner;
@@ -62,6 +71,8 @@ public final class BackupWriter {
     runner.runRequests(logs, log -> pinManifest(log.manifestKey()));
     // The records may be of streams and fields that were added since the start.
     ClusterMetadata stored = UploadHistory.readNewestMetadata(store, start.metadata().history());
+    requirePartitionCount(
+        stored.version() > start.metadata().version() ? stored : start.metadata(), logs);
     BackupRecord.OBJECTS.writeValue(
         store,
         new ClusterKey(ClusterKey.Kind.BACKUPS, start.id(), start.timeMillis()),
@@ -69,6 +80,14 @@ public final class BackupWriter {
             stored.version() > start.metadata().version() ? stored : start.metadata(),
             start.topics(),
             logs.stream().map(StoredLog::getLastOffset).toList()));
+  }
+
+  /** After a split, the parents' logs may lack their children's keys. */
+  static void requirePartitionCount(ClusterMetadata metadata, List<StoredLog> logs)
+      throws IOException {
+    if (metadata.getPartitionCount() != logs.size()) {
+      throw new SplitException();
+    }
   }
 
   static void requireOffsets(List<StoredLog> logs, List<Long> offsets) throws IOException {

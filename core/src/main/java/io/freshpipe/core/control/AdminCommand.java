@@ -59,6 +59,16 @@ public sealed interface AdminCommand {
   /** Ends an upgrade by raising the feature level. Earlier releases can then no longer join. */
   record FinalizeUpgrade() implements AdminCommand {}
 
+  /**
+   * Starts to double the partition count, unless a split is running.
+   *
+   * @param partitionCount the expected result, which makes a repetition harmless; or 0
+   */
+  record SplitPartitions(int partitionCount) implements AdminCommand {}
+
+  /** Abandons a split that has not begun to switch. */
+  record CancelSplit() implements AdminCommand {}
+
   /** Starts to move all replicas off a node, which then becomes {@code REMOVED}. */
   record Drain(int nodeId) implements AdminCommand {}
 }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.restore.RecordedStart;
+import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ClusterHistory;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordedStarts by partition
  * @param secondLevelTimeMillis the cluster time at which the feature level reached 2, or 0 if it
  *     was never raised to that
+ * @param split null until the first {@code split-partitions}
  */
 public record ClusterMetadata(
     long version,
@@ -44,7 +46,8 @@ public record ClusterMetadata(
     int featureLevel,
     ClusterHistory history,
     Map<Integer, RecordedStart> recordedStarts,
-    long secondLevelTimeMillis) {
+    long secondLevelTimeMillis,
+    @Nullable PartitionSplit split) {
   /** The id of the Raft group that replicates the metadata. Partitions have ids from 0. */
   public static final int METADATA_GROUP = -1;
 
@@ -86,7 +89,8 @@ public record ClusterMetadata(
         featureLevel,
         ClusterHistory.INITIAL,
         Map.of(),
-        0);
+        0,
+        null);
   }
 
   /** Creates metadata with the highest feature level that all of {@code nodes} support. */
@@ -173,7 +177,8 @@ public record ClusterMetadata(
         featureLevel,
         new ClusterHistory(List.of(id), id.metadataVersion()),
         Map.of(),
-        secondLevelTimeMillis);
+        secondLevelTimeMillis,
+        split == null ? null : split.endSplit());
   }
 
   ClusterMetadata withRestoreEpoch(int restoreEpoch) {
@@ -193,7 +198,8 @@ public record ClusterMetadata(
         featureLevel,
         newHistory,
         recordedStarts,
-        secondLevelTimeMillis);
+        secondLevelTimeMillis,
+        split);
   }
 
   static List<NodeEntry> selectReplicaNodes(List<NodeEntry> nodes) {
@@ -209,9 +215,18 @@ public record ClusterMetadata(
     return partitions.size();
   }
 
-  /** Returns the placement of a partition or of {@link #METADATA_GROUP}. */
+  public PartitionSplit getSplit() {
+    return split == null ? PartitionSplit.createInitial(partitions.size()) : split;
+  }
+
+  /**
+   * Returns the placement of a partition or of {@link #METADATA_GROUP}. An unlisted child has its
+   * parent's.
+   */
   public Placement getPlacement(int groupId) {
-    return groupId == METADATA_GROUP ? metadataPlacement : partitions.get(groupId);
+    return groupId == METADATA_GROUP
+        ? metadataPlacement
+        : partitions.get(groupId % partitions.size());
   }
 
   public RecordedStart getRecordedStart(int partition) {

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.freshness.FreshnessBudget;
+import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param metadataLeaderId {@link NodeAddress#NO_NODE} in a local status
  * @param warning null if the metadata leader answered; otherwise it says why the status holds only
  *     what the answering node knows
+ * @param split null unless partitions are being split
  */
 public record ClusterStatus(
     String clusterId,
@@ -25,9 +27,43 @@ public record ClusterStatus(
     @Nullable String warning,
     List<Node> nodes,
     List<Partition> partitions,
-    List<View> views) {
+    List<View> views,
+    @Nullable Split split) {
   /** The value of a quantity that no current report gives. */
   public static final long UNKNOWN = -1;
+
+  public ClusterStatus(
+      String clusterId,
+      long metadataVersion,
+      int featureLevel,
+      int metadataLeaderId,
+      @Nullable String warning,
+      List<Node> nodes,
+      List<Partition> partitions,
+      List<View> views) {
+    this(
+        clusterId,
+        metadataVersion,
+        featureLevel,
+        metadataLeaderId,
+        warning,
+        nodes,
+        partitions,
+        views,
+        null);
+  }
+
+  /**
+   * A running split.
+   *
+   * @param partitionCount the count that it leads to
+   * @param finishedCount the new partitions that have finished {@code phase}
+   */
+  public record Split(
+      PartitionSplit.Phase phase,
+      int partitionCount,
+      int finishedCount,
+      @Nullable String waitReason) {}
 
   /** How much of the cluster a status lists. */
   public enum Detail {
@@ -73,7 +109,8 @@ public record ClusterStatus(
         warning,
         topology.nodes(),
         topology.partitions(),
-        views);
+        views,
+        split);
   }
 
   /**

@@ -20,6 +20,7 @@ import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.core.pipeline.VersionReservations;
 import io.freshpipe.core.runtime.CompilationTask;
+import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
@@ -45,13 +46,23 @@ import org.slf4j.LoggerFactory;
  * @param catalog the new catalog, or null if it is unchanged
  * @param nodes the changed nodes
  * @param featureLevel the new feature level, or 0 if it is unchanged
+ * @param split null if it is unchanged
  */
 record CommandEffect(
-    AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes, int featureLevel) {
+    AdminResult result,
+    @Nullable Catalog catalog,
+    List<NodeEntry> nodes,
+    int featureLevel,
+    @Nullable PartitionSplit split) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommandEffect.class);
 
   CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes) {
     this(result, catalog, nodes, 0);
+  }
+
+  CommandEffect(
+      AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes, int featureLevel) {
+    this(result, catalog, nodes, featureLevel, null);
   }
 
   static CommandEffect evaluateCommand(
@@ -92,6 +103,9 @@ record CommandEffect(
       case DropView drop -> dropView(drop.view(), metadata);
       case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
       case AdminCommand.FinalizeUpgrade _ -> FeatureLevels.raiseLevel(metadata);
+      case AdminCommand.SplitPartitions split ->
+          SplitPlanner.requestSplit(split.partitionCount(), metadata);
+      case AdminCommand.CancelSplit _ -> SplitPlanner.cancelSplit(metadata);
       case Drain drain -> drainNode(drain.nodeId(), metadata);
     };
   }
@@ -110,7 +124,8 @@ record CommandEffect(
         featureLevel == 0 ? 0 : timeMillis,
         null,
         Map.of(),
-        catalog == null ? null : CatalogDelta.between(base.catalog(), catalog));
+        catalog == null ? null : CatalogDelta.between(base.catalog(), catalog),
+        split);
   }
 
   /** Returns a catalog in which {@code view} has another state. */

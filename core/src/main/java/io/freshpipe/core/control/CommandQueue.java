@@ -284,7 +284,11 @@ final class CommandQueue {
     return switch (command) {
       case AdminCommand.Apply apply -> !apply.dryRun();
       case AdminCommand.ViewCommand _, AdminCommand.DropView _, AdminCommand.DropStream _ -> true;
-      case AdminCommand.Drain _, AdminCommand.FinalizeUpgrade _ -> false;
+      case AdminCommand.Drain _,
+          AdminCommand.SplitPartitions _,
+          AdminCommand.CancelSplit _,
+          AdminCommand.FinalizeUpgrade _ ->
+          false;
     };
   }
 

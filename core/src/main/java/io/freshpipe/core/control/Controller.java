@@ -211,6 +211,9 @@ final class Controller {
       if (delta == null) {
         delta = topology.createDelta(metadata, group, nowNanos);
       }
+      if (delta == null) {
+        delta = new SplitPlanner(metadata, tracker.getReports()).createDelta();
+      }
     }
     if (delta == null && CatalogMigration.isPending(metadata.catalog())) {
       Catalog catalog =

@@ -87,7 +87,7 @@ final class DiskSpace {
         - (report == null ? 0 : report.getHistoryBytes(groupId));
   }
 
-  private static long computeSpareBytes(NodeReport report) {
+  static long computeSpareBytes(NodeReport report) {
     double capacityBytes =
         (double) report.freeDiskBytes()
             + report.replicas().stream().mapToLong(NodeReport.Replica::historyBytes).sum();

@@ -40,6 +40,7 @@ final class HistoryRecorder {
 
   /** Returns the delta that records the reports, or null. Any loss invalidates all sessions. */
   @Nullable MetadataDelta createReportDelta(ClusterMetadata metadata) {
+    reportedStarts.keySet().removeIf(partition -> partition >= metadata.getSplit().getLogCount());
     Map<Integer, RecordedStart> changes = new TreeMap<>();
     reportedStarts.forEach(
         (partition, start) -> {
@@ -47,7 +48,10 @@ final class HistoryRecorder {
           // A log commits one start for each history id, so that of another id is outdated.
           if (start.historyId().equals(metadata.history().getCurrentId())
               && start.id() != recorded.id()) {
-            int lossCount = recorded.lossCount() + (start.includesStart(recorded) ? 0 : 1);
+            // A split's unlisted child has only copies, and may replace a discarded one.
+            boolean isIntact =
+                start.includesStart(recorded) || partition >= metadata.getPartitionCount();
+            int lossCount = recorded.lossCount() + (isIntact ? 0 : 1);
             changes.put(partition, new RecordedStart(start.id(), lossCount));
           }
         });

@@ -23,7 +23,11 @@ public final class MetadataCodec {
 
   public static StoredMetadata toStoredMetadata(ClusterMetadata metadata) {
     return new StoredMetadata(
-        metadata.version(), metadata.history(), metadata.catalog(), () -> encodeMetadata(metadata));
+        metadata.version(),
+        metadata.history(),
+        metadata.catalog(),
+        metadata.getPartitionCount(),
+        () -> encodeMetadata(metadata));
   }
 
   /** Decodes metadata, or throws {@link MalformedDataException}. */

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.restore.RecordedStart;
+import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.CatalogDelta;
 import io.freshpipe.protocol.message.ClusterHistory;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param history the new history, or null if it is unchanged
  * @param recordedStarts changed starts, by partition
  * @param catalogDelta null if the catalog is unchanged
+ * @param split null if it is unchanged
  */
 record MetadataDelta(
     long version,
@@ -41,7 +43,8 @@ record MetadataDelta(
     long featureLevelTimeMillis,
     @Nullable ClusterHistory history,
     Map<Integer, RecordedStart> recordedStarts,
-    @Nullable CatalogDelta catalogDelta) {
+    @Nullable CatalogDelta catalogDelta,
+    @Nullable PartitionSplit split) {
   static final int MAX_RECENT_COMMAND_COUNT = 64;
 
   MetadataDelta(
@@ -64,7 +67,8 @@ record MetadataDelta(
         0,
         null,
         Map.of(),
-        catalogDelta);
+        catalogDelta,
+        null);
   }
 
   MetadataDelta(
@@ -91,7 +95,24 @@ record MetadataDelta(
   static MetadataDelta createHistoryDelta(
       long version, @Nullable ClusterHistory history, Map<Integer, RecordedStart> starts) {
     return new MetadataDelta(
-        version, List.of(), Map.of(), null, Map.of(), null, 0, 0, 0, history, starts, null);
+        version, List.of(), Map.of(), null, Map.of(), null, 0, 0, 0, history, starts, null, null);
+  }
+
+  static MetadataDelta createSplitDelta(ClusterMetadata base, PartitionSplit split) {
+    return new MetadataDelta(
+        base.version() + 1,
+        List.of(),
+        Map.of(),
+        null,
+        Map.of(),
+        null,
+        0,
+        0,
+        0,
+        null,
+        Map.of(),
+        null,
+        split);
   }
 
   /** Ignores the restore epoch, since a restored log holds deltas from before the restore. */
@@ -123,16 +144,17 @@ record MetadataDelta(
         base.clusterId(),
         nodes.isEmpty() ? base.nodes() : mergeNodes(base),
         placements.getOrDefault(ClusterMetadata.METADATA_GROUP, base.metadataPlacement()),
-        placements.isEmpty() ? base.partitions() : mergePartitions(base),
+        placements.isEmpty() && split == null ? base.partitions() : mergePartitions(base),
         newCatalog,
         newCounts,
         newCommands,
         Math.max(featureLevel, base.featureLevel()),
         mergeHistory(base),
-        recordedStarts.isEmpty() ? base.recordedStarts() : mergeStarts(base),
+        recordedStarts.isEmpty() && split == null ? base.recordedStarts() : mergeStarts(base),
         featureLevel == FeatureLevels.SECOND || (featureLevel == 0 && featureLevelTimeMillis != 0)
             ? featureLevelTimeMillis
-            : base.secondLevelTimeMillis());
+            : base.secondLevelTimeMillis(),
+        split == null ? base.split() : split);
   }
 
   private ClusterHistory mergeHistory(ClusterMetadata base) {
@@ -146,6 +168,8 @@ record MetadataDelta(
   private Map<Integer, RecordedStart> mergeStarts(ClusterMetadata base) {
     Map<Integer, RecordedStart> starts = new TreeMap<>(base.recordedStarts());
     starts.putAll(recordedStarts);
+    int logCount = (split == null ? base.getSplit() : split).getLogCount();
+    starts.keySet().removeIf(partition -> partition >= logCount);
     return starts;
   }
 
@@ -164,6 +188,9 @@ record MetadataDelta(
             partitions.set(groupId, placement);
           }
         });
+    if (split != null && split.getPartitionCount() > partitions.size()) {
+      partitions.addAll(List.copyOf(partitions));
+    }
     return partitions;
   }
 }

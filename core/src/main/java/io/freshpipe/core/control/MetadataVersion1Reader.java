@@ -46,6 +46,7 @@ final class MetadataVersion1Reader {
         0,
         null,
         Map.of(),
+        null,
         null);
   }
 

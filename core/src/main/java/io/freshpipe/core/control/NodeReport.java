@@ -27,6 +27,7 @@ public record NodeReport(
    * @param fullHistoryViewIds inactive versions whose windowless features are known to start before
    *     every event of this replica
    * @param isWaitingForSpace whether history has not fitted on its disk for the replacement delay
+   * @param childState null unless the replica is a child of a split
    */
   public record Replica(
       int partition,
@@ -44,7 +45,8 @@ public record NodeReport(
       Map<Integer, Long> failedEventCounts,
       List<Integer> laggingGroupIds,
       List<Integer> fullHistoryViewIds,
-      boolean isWaitingForSpace) {
+      boolean isWaitingForSpace,
+      @Nullable ChildState childState) {
     /** Describes an index copy, which has no history. */
     public Replica(
         int partition,
@@ -72,7 +74,8 @@ public record NodeReport(
           Map.of(),
           List.of(),
           List.of(),
-          false);
+          false,
+          null);
     }
   }
 
@@ -95,4 +98,14 @@ public record NodeReport(
    */
   public record ViewPartition(
       int partition, boolean serving, long replayedRecordCount, long totalRecordCount) {}
+
+  /** How far a replica of a split's child has come. */
+  public enum ChildState {
+    /** It lacks history, rows or recent records. */
+    BEHIND,
+    /** It is level with its parent, and could serve. */
+    READY,
+    /** It has taken over its keys, and needs nothing of its parent. */
+    SWITCHED
+  }
 }

@@ -46,7 +46,7 @@ public final class PeerGate {
         : new PeerIdentity(
             incarnation,
             ownEpoch,
-            metadata.getPartitionCount(),
+            metadata.getSplit().initialCount(),
             metadata.version(),
             metadata.history().getCurrentId());
   }
@@ -128,7 +128,7 @@ public final class PeerGate {
 
   private @Nullable String findPartitionMismatch(int peerId, int peerCount) {
     ClusterMetadata metadata = ownMetadata;
-    int count = metadata == null ? 0 : metadata.getPartitionCount();
+    int count = metadata == null ? 0 : metadata.getSplit().initialCount();
     if (count == 0 || peerCount == 0 || peerCount == count) {
       return null;
     }

@@ -59,6 +59,7 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
     /** Returns whether a plan for {@code other} is valid here; only finished moves may differ. */
     boolean hasSameTargetsAndNodes(Input other) {
       return nodes.equals(other.nodes)
+          && partitions.size() == other.partitions.size()
           && unresponsiveNodeIds.equals(other.unresponsiveNodeIds)
           && metadataPlacement.epoch() == other.metadataPlacement.epoch()
           && IntStream.range(0, partitions.size())

@@ -124,7 +124,7 @@ public final class RekeyCoordinator {
       long version =
           keyVersions.computeIfAbsent(
               List.of(stream.id(), key.entityId()), _ -> metadata.version());
-      return isFenced(metadata, version)
+      return isFenced(metadata, version) && !metadata.getSplit().hasChildren()
           ? key.withRekeyState(
               0,
               new RekeyProgress(

@@ -144,7 +144,12 @@ final class ReplayProgress {
       }
     }
     Measurement measurement =
-        measurements.computeIfAbsent(viewId, _ -> new Measurement(partitionCount));
+        measurements.compute(
+            viewId,
+            (_, previous) ->
+                previous != null && previous.partitionCounts.length == partitionCount
+                    ? previous
+                    : new Measurement(partitionCount));
     long[] counts = measurement.partitionCounts;
     long eventCount = 0;
     measurement.coversAllPartitions =

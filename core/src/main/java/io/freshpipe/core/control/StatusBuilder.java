@@ -51,7 +51,8 @@ final class StatusBuilder {
         List.of(),
         metadata.catalog().views().stream()
             .map(view -> builder.buildView(view, admittedIds, progress, metadataLeaderId))
-            .toList());
+            .toList(),
+        new SplitPlanner(metadata, reports).describeSplit());
   }
 
   /** Lists the nodes and partitions. Any thread may call it. */
@@ -99,7 +100,8 @@ final class StatusBuilder {
         status.warning(),
         status.nodes(),
         status.partitions(),
-        List.copyOf(views));
+        List.copyOf(views),
+        status.split());
   }
 
   private ClusterStatus.Node buildNode(NodeEntry node) {

@@ -4,6 +4,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -131,6 +132,17 @@ final class TopologyManager {
   private void applyOrStartPlan(
       ClusterMetadata metadata, Map<Integer, Placement> placements, long nowNanos) {
     PlacementPlanner.Input input = createInput(metadata, replacementDelayNanos, nowNanos);
+    if (metadata.getSplit().hasChildren()) {
+      // A child needs its parent on the same nodes, so only repairs go on.
+      plannedTargets = new TreeMap<>(plannedTargets);
+      plannedTargets
+          .keySet()
+          .removeIf(
+              groupId ->
+                  groupId != ClusterMetadata.METADATA_GROUP
+                      && Collections.disjoint(
+                          metadata.getPlacement(groupId).target(), input.expiredIds()));
+    }
     if (!plannedTargets.isEmpty()
         && plannedInput != null
         && input.hasSameTargetsAndNodes(plannedInput)) {

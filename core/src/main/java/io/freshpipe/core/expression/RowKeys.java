@@ -36,6 +36,17 @@ public final class RowKeys {
     return output.toByteArray();
   }
 
+  /** Returns the entity's key in the key of a row of a view with {@code group_by}. */
+  public static byte[] decodeEntityKey(byte[] array, int start) {
+    ByteWriter key = new ByteWriter();
+    for (int i = start;
+        array[i] != TERMINATOR || array[i + 1] == ESCAPE;
+        i += array[i] == TERMINATOR ? 2 : 1) {
+      key.writeByte(array[i]);
+    }
+    return key.toByteArray();
+  }
+
   /** Returns the parts in the key of a row of a view with {@code group_by}. */
   public static List<Object> decodeGroup(byte[] rowKey) {
     int start = 1;

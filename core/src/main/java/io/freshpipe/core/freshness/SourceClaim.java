@@ -27,6 +27,22 @@ public record SourceClaim(
     return new SourceClaim(id, part, eventTimes, instants.mapValues(mapper));
   }
 
+  /** Returns a claim that a node with {@code partitionCount} can look up by its own partitions. */
+  public SourceClaim adaptTo(int partitionCount) {
+    return new SourceClaim(
+        id,
+        part,
+        adaptWatermark(eventTimes, partitionCount),
+        adaptWatermark(instants, partitionCount));
+  }
+
+  private static <T extends Comparable<T>> PartitionedWatermark<T> adaptWatermark(
+      PartitionedWatermark<T> watermark, int partitionCount) {
+    return watermark.partitionCount() == 0 || partitionCount % watermark.partitionCount() == 0
+        ? watermark
+        : watermark.withPartitionCount(partitionCount);
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(id.streamId());
     writer.writeString(id.source());

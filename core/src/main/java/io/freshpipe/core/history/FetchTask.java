@@ -105,6 +105,9 @@ final class FetchTask implements SlicedTask<FetchTask.Result> {
       return null;
     }
     SegmentSummary summary = source.verifyFile();
+    if (summary.partitionCount() > directory.getKeys().partitionCount()) {
+      throw new IOException("the segment is from after a split that this node has yet to learn of");
+    }
     directory.publishFile(destination);
     return new Result(
         new Segment(directory, localName, source.getSizeBytes(), summary),

@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayDeque;
@@ -10,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,9 @@ final class GapFetcher {
   // The files that listedPeerId had when it supplied the first, and whose copy has not started.
   private final Deque<SegmentName> listedNames = new ArrayDeque<>();
   private int listedPeerId;
+  private HistoryContext.@Nullable Inheritance inheritance;
+  // The peers get the next search.
+  private boolean hasParentFailed;
   // For each running task, the offsets that it may fetch.
   private final List<OffsetRange> claimedOffsets = new ArrayList<>();
   private CopySpace.Limit spaceLimit = new CopySpace.Limit(0, 0);
@@ -65,6 +70,10 @@ final class GapFetcher {
     startFetches();
   }
 
+  void setInheritance(HistoryContext.@Nullable Inheritance newInheritance) {
+    inheritance = newInheritance;
+  }
+
   boolean isWaitingForSpace() {
     return isWaitingForSpace;
   }
@@ -91,6 +100,14 @@ final class GapFetcher {
         listedNames.clear();
         return;
       }
+      if (inheritance != null
+          && !hasParentFailed
+          && gaps.getFirst().afterOffset() < inheritance.lastOffset()) {
+        if (claimedOffsets.isEmpty()) {
+          startInheritance(inheritance, gaps);
+        }
+        return;
+      }
       long newestOffset = gaps.getLast().throughOffset();
       while (!listedNames.isEmpty() && listedNames.getFirst().firstOffset() > newestOffset) {
         listedNames.remove();
@@ -113,6 +130,24 @@ final class GapFetcher {
       gaps = gaps.stream().flatMap(gap -> gap.subtract(claimed)).toList();
     }
     return gaps;
+  }
+
+  /** Takes old history oldest first, so that it can be uploaded and evicted meanwhile. */
+  private void startInheritance(HistoryContext.Inheritance source, List<OffsetRange> gaps) {
+    listedNames.clear();
+    submitTask(
+        OffsetRange.ALL,
+        new InheritTask(
+            segments.getDirectory(),
+            source,
+            gaps,
+            workClass == WorkClass.RECOVERY,
+            segments.allocateSequence(),
+            spaceLimit),
+        cause -> {
+          LOGGER.debug("Cannot copy from partition {}: {}", source.parent(), cause.toString());
+          hasParentFailed = true;
+        });
   }
 
   /** Lists peers until one supplies a file. A random first peer spreads a node's partitions. */
@@ -139,12 +174,9 @@ final class GapFetcher {
       List<Integer> searchedPeerIds,
       FetchTask.Listing listing,
       Consumer<Exception> onFailure) {
-    claimedOffsets.add(claimed);
-    tasks.submitTask(
-        executor,
-        workClass,
-        // Beside a dead node, writes wait for the copy, so view builds must not slow it down.
-        workClass == WorkClass.RECOVERY ? TaskExecutor.URGENT_JOB_ID : tasks.getJobId(),
+    hasParentFailed = false;
+    submitTask(
+        claimed,
         new FetchTask(
             segments.getDirectory(),
             runtime.remoteFiles(),
@@ -153,6 +185,18 @@ final class GapFetcher {
             listing,
             segments.allocateSequence(),
             spaceLimit),
+        onFailure);
+  }
+
+  private void submitTask(
+      OffsetRange claimed, SlicedTask<FetchTask.Result> task, Consumer<Exception> onFailure) {
+    claimedOffsets.add(claimed);
+    tasks.submitTask(
+        executor,
+        workClass,
+        // Beside a dead node, writes wait for the copy, so view builds must not slow it down.
+        workClass == WorkClass.RECOVERY ? TaskExecutor.URGENT_JOB_ID : tasks.getJobId(),
+        task,
         result -> {
           claimedOffsets.remove(claimed);
           onFetched(result);

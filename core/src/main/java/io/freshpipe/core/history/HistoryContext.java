@@ -2,6 +2,7 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a replica that drives its history's background work.
@@ -10,10 +11,26 @@ import java.util.List;
  * @param urgentAfterOffset missing offsets above this one keep the replica from serving
  * @param peerIds the other nodes that hold the partition
  * @param logTimeMillis the time against which live segments count as recent
+ * @param inheritance null unless the replica is a child of a running split
  */
 public record HistoryContext(
     long sealedOffset,
     long urgentAfterOffset,
     List<Integer> peerIds,
     Catalog catalog,
-    long logTimeMillis) {}
+    long logTimeMillis,
+    @Nullable Inheritance inheritance) {
+  /**
+   * The offsets up to {@code lastOffset} can be taken from this node's history of {@code parent}.
+   */
+  public record Inheritance(int parent, long lastOffset) {}
+
+  public HistoryContext(
+      long sealedOffset,
+      long urgentAfterOffset,
+      List<Integer> peerIds,
+      Catalog catalog,
+      long logTimeMillis) {
+    this(sealedOffset, urgentAfterOffset, peerIds, catalog, logTimeMillis, null);
+  }
+}

@@ -4,6 +4,7 @@ import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +66,16 @@ public final class PartitionHistory {
    */
   public PartitionHistory(
       int partition, NodeRuntime runtime, HistoryResources resources, RecoveredLog recoveredLog) {
+    this(partition, runtime, resources, recoveredLog, () -> PartitionKeys.ALL);
+  }
+
+  /** Any thread calls {@code keysSource}, for the keys that a new segment must keep. */
+  public PartitionHistory(
+      int partition,
+      NodeRuntime runtime,
+      HistoryResources resources,
+      RecoveredLog recoveredLog,
+      Supplier<PartitionKeys> keysSource) {
     this.recoveredLog = recoveredLog;
     this.partition = partition;
     this.runtime = runtime;
@@ -71,7 +83,11 @@ public final class PartitionHistory {
     segments =
         new SegmentSet(
             new SegmentDirectory(
-                runtime.files(), partition, resources.getCache(), runtime.objectStorage()));
+                runtime.files(),
+                partition,
+                resources.getCache(),
+                runtime.objectStorage(),
+                keysSource));
     tasks = new TaskGroup(partition);
     urgentFetcher =
         new GapFetcher(
@@ -152,6 +168,8 @@ public final class PartitionHistory {
       return;
     }
     accountDiskBytes(segments.getDiskBytes());
+    urgentFetcher.setInheritance(context.inheritance());
+    backgroundFetcher.setInheritance(context.inheritance());
     CopySpace space = resources.getCopySpace();
     long urgentAfterOffset = Math.clamp(context.urgentAfterOffset(), 0, sealedOffset);
     urgentFetcher.requireOffsets(

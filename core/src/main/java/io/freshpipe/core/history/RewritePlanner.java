@@ -48,12 +48,13 @@ final class RewritePlanner {
   }
 
   /**
-   * Returns the oldest range that has expired records or needs an upgrade, and whose output fits,
-   * or an empty list.
+   * Returns the oldest range that has expired records or foreign keys, or needs an upgrade, and
+   * whose output fits, or an empty list.
    */
   List<SegmentRange> planRetention(long freeBytes) {
     for (SegmentRange range : ranges) {
-      boolean isDue = range.getSegment().isUpgradeRequested();
+      boolean isDue =
+          range.getSegment().isUpgradeRequested() || range.getSegment().hasForeignKeys();
       boolean isOutputEmpty = true;
       for (SectionSummary section : range.getSegment().getSummary().sections()) {
         RetentionRule rule = rules.selectRule(section.sectionId());

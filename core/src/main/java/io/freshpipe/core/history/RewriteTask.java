@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.PartitionKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +53,7 @@ final class RewriteTask implements SlicedTask<Segment> {
   @Override
   public @Nullable Segment runSlice() throws IOException {
     if (writer == null) {
-      writer = new SegmentWriter(directory, name, /* isReplacement= */ true);
+      writer = new SegmentWriter(directory, name, /* isReplacement= */ true, selectKeys());
     } else if (search != null) {
       if (search.retained().runSearchStep()) {
         startCopy(writer, search.sectionId(), search.retained(), Long.MIN_VALUE);
@@ -61,6 +62,9 @@ final class RewriteTask implements SlicedTask<Segment> {
     } else if (!writer.runStep()) {
       Long sectionId = remainingSectionIds.pollFirst();
       if (sectionId == null) {
+        if (inputs.size() == 1) {
+          writer.keepRetentionState(inputs.getFirst().getSegment().getSummary());
+        }
         long maxPrefixTime = inputs.getLast().getSegment().getSummary().maxPrefixTime();
         return writer.publishSegment(maxSourceTime, maxLiveSourceTime, maxPrefixTime);
       }
@@ -82,6 +86,17 @@ final class RewriteTask implements SlicedTask<Segment> {
         files.removeLast().close();
       }
     }
+  }
+
+  /** After a restart, the node's metadata can be older than an input. */
+  private PartitionKeys selectKeys() {
+    int partitionCount =
+        inputs.stream()
+            .mapToInt(range -> range.getSegment().getSummary().partitionCount())
+            .reduce(directory.getKeys().partitionCount(), Math::max);
+    return partitionCount == 0
+        ? PartitionKeys.ALL
+        : new PartitionKeys(directory.getPartition(), partitionCount);
   }
 
   private void startSection(SegmentWriter output, long sectionId) throws IOException {

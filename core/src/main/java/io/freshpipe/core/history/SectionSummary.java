@@ -90,6 +90,24 @@ record SectionSummary(
     writer.writeList(filters, filter -> filter.writeTo(writer));
   }
 
+  SectionSummary withRetentionOf(SectionSummary other) {
+    return new SectionSummary(
+        sectionId,
+        recordCount,
+        fieldCount,
+        minTime,
+        maxTime,
+        maxLiveTime,
+        other.purgedBeforeTime,
+        other.retainedFieldsHash,
+        dataPosition,
+        indexPosition,
+        indexLength,
+        version,
+        hasCappedOrAliasRecords,
+        filters);
+  }
+
   SectionSummary withVersion(int fileVersion) {
     return new SectionSummary(
         sectionId,

@@ -114,6 +114,11 @@ final class Segment {
     return isUpgradeRequested;
   }
 
+  /** Returns whether the file may have keys that a split has moved to another partition. */
+  boolean hasForeignKeys() {
+    return summary.partitionCount() < directory.getKeys().partitionCount();
+  }
+
   List<SparseFilter> getCachedFilters() {
     return cachedFilters;
   }

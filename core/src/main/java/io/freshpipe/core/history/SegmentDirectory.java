@@ -3,10 +3,12 @@ package io.freshpipe.core.history;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.PartitionKeys;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one partition's history. Thread-safe. */
@@ -14,6 +16,7 @@ final class SegmentDirectory {
   private final FileStore files;
   private final String partitionPath;
   private final int partition;
+  private final Supplier<PartitionKeys> keysSource;
   private final @Nullable ObjectStorage storage;
   private final DamagedObjects damagedObjects;
   private final @Nullable LookupCache cache;
@@ -31,6 +34,16 @@ final class SegmentDirectory {
       int partition,
       @Nullable LookupCache cache,
       @Nullable ObjectStorage storage) {
+    this(files, partition, cache, storage, () -> PartitionKeys.ALL);
+  }
+
+  SegmentDirectory(
+      FileStore files,
+      int partition,
+      @Nullable LookupCache cache,
+      @Nullable ObjectStorage storage,
+      Supplier<PartitionKeys> keysSource) {
+    this.keysSource = keysSource;
     this.partition = partition;
     this.storage = storage;
     damagedObjects = new DamagedObjects(partition);
@@ -45,6 +58,16 @@ final class SegmentDirectory {
 
   int getPartition() {
     return partition;
+  }
+
+  /** Returns the keys that a new segment must keep. */
+  PartitionKeys getKeys() {
+    return keysSource.get();
+  }
+
+  /** Returns another partition's directory, for reading. */
+  SegmentDirectory openSibling(int otherPartition) {
+    return new SegmentDirectory(files, otherPartition, null, storage);
   }
 
   ObjectStore getStore() throws IOException {

@@ -40,6 +40,9 @@ record SegmentFooter(SegmentSummary summary, long fileChecksum, int version) {
       Stub stub = version == Stub.FILE_VERSION ? Stub.readFrom(page) : null;
       SegmentSummary summary =
           SegmentSummary.read(page, stub == null ? version : stub.version()).withStub(stub);
+      if (version >= SegmentFormat.VERSION) {
+        summary = summary.readOptionalFields(page);
+      }
       // No checksum covers the version, but the page has one, and fits only its version's layout.
       if (page.hasRemaining() || computeSectionsEnd(summary) != bodyBytes - summaryLength) {
         throw new MalformedDataException("the summary does not have format version " + version);

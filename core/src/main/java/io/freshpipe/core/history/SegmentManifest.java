@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The file is a version byte and length-prefixed pages, each with a list of entries.
  */
 final class SegmentManifest {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int VERSION_WITHOUT_STUBS = 1;
   private static final int ENTRIES_PER_PAGE = 256;
 
@@ -49,7 +49,7 @@ final class SegmentManifest {
         if (contents == null) {
           contents = readFile();
           version = contents.readByte();
-          return version == VERSION || version == VERSION_WITHOUT_STUBS ? null : entries;
+          return version >= VERSION_WITHOUT_STUBS && version <= VERSION ? null : entries;
         }
         readPage(contents.readBytes());
         return contents.hasRemaining() ? null : entries;
@@ -136,6 +136,9 @@ final class SegmentManifest {
     if (stub != null) {
       stub.writeTo(writer);
     }
+    ByteWriter fields = new ByteWriter();
+    segment.getSummary().writeOptionalFields(fields);
+    writer.writeBytes(fields.toByteArray());
   }
 
   private static Entry readEntry(ByteReader reader, int version) {
@@ -145,6 +148,11 @@ final class SegmentManifest {
         reader.readSignedVarLong(),
         SegmentSummary.read(reader, SegmentFormat.VERSION)
             .mapSections(section -> section.withVersion(reader.readByte()))
-            .withStub(version == VERSION && reader.readBoolean() ? Stub.readFrom(reader) : null));
+            .withStub(
+                version > VERSION_WITHOUT_STUBS && reader.readBoolean()
+                    ? Stub.readFrom(reader)
+                    : null)
+            .readOptionalFields(
+                new ByteReader(version == VERSION ? reader.readBytes() : new byte[0])));
   }
 }

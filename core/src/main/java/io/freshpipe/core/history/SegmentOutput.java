@@ -49,6 +49,7 @@ final class SegmentOutput implements Closeable {
       stub.writeTo(footer);
     }
     summary.writeTo(footer);
+    summary.writeOptionalFields(footer);
     int summaryLength = pageEncoder.writePage(footer, buffer);
     writeBuffered(buffer.getSize() - flushedBufferBytes);
     buffer.writeLong(summaryLength);

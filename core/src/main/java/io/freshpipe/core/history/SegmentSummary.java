@@ -2,6 +2,7 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxPrefixTime an upper bound of the event times and source times of all offsets from 1 to
  *     {@code lastOffset}
  * @param stub null unless the file is a stub. Positions are those in the whole segment.
+ * @param partitionCount the segment has exactly its partition's keys under this count; 0 for the
+ *     count before the first split
  */
 record SegmentSummary(
     long firstOffset,
@@ -23,7 +26,10 @@ record SegmentSummary(
     long maxLiveSourceTime,
     long maxPrefixTime,
     List<SectionSummary> sections,
-    @Nullable Stub stub) {
+    @Nullable Stub stub,
+    int partitionCount) {
+  private static final int PARTITION_COUNT_TAG = 1;
+
   SegmentSummary(
       long firstOffset,
       long lastOffset,
@@ -31,7 +37,15 @@ record SegmentSummary(
       long maxLiveSourceTime,
       long maxPrefixTime,
       List<SectionSummary> sections) {
-    this(firstOffset, lastOffset, maxSourceTime, maxLiveSourceTime, maxPrefixTime, sections, null);
+    this(
+        firstOffset,
+        lastOffset,
+        maxSourceTime,
+        maxLiveSourceTime,
+        maxPrefixTime,
+        sections,
+        null,
+        0);
   }
 
   static SegmentSummary read(ByteReader reader, int version) {
@@ -61,7 +75,8 @@ record SegmentSummary(
         maxLiveSourceTime,
         maxPrefixTime,
         sections.stream().map(mapper).toList(),
-        stub);
+        stub,
+        partitionCount);
   }
 
   SegmentSummary withStub(@Nullable Stub newStub) {
@@ -72,7 +87,42 @@ record SegmentSummary(
         maxLiveSourceTime,
         maxPrefixTime,
         sections,
-        newStub);
+        newStub,
+        partitionCount);
+  }
+
+  SegmentSummary withPartitionCount(int newCount) {
+    return new SegmentSummary(
+        firstOffset,
+        lastOffset,
+        maxSourceTime,
+        maxLiveSourceTime,
+        maxPrefixTime,
+        sections,
+        stub,
+        newCount);
+  }
+
+  void writeOptionalFields(ByteWriter writer) {
+    if (partitionCount > 0) {
+      writer.writeField(PARTITION_COUNT_TAG, () -> writer.writeVarLong(partitionCount));
+    }
+  }
+
+  /**
+   * Reads the rest of {@code reader}. No field may be unknown, since it could change the records.
+   */
+  SegmentSummary readOptionalFields(ByteReader reader) {
+    SegmentSummary summary = this;
+    while (reader.hasRemaining()) {
+      int tag = reader.readVarInt();
+      ByteReader field = new ByteReader(reader.readBytes());
+      if (tag != PARTITION_COUNT_TAG) {
+        throw new MalformedDataException("the summary has the unknown field " + tag);
+      }
+      summary = summary.withPartitionCount(field.readVarInt());
+    }
+    return summary;
   }
 
   @Nullable SectionSummary findSection(long sectionId) {

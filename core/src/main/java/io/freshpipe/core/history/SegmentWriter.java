@@ -1,9 +1,11 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.PartitionKeys;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ final class SegmentWriter implements Closeable {
   private final SegmentDirectory directory;
   private final SegmentName name;
   private final SegmentOutput output;
+  private final PartitionKeys keys;
   private final PageEncoder pageEncoder = new PageEncoder();
   private final List<SectionSummary> sections = new ArrayList<>();
   private final List<ColumnBuilder> columnPool = new ArrayList<>();
@@ -21,6 +24,13 @@ final class SegmentWriter implements Closeable {
 
   SegmentWriter(SegmentDirectory directory, SegmentName name, boolean isReplacement)
       throws IOException {
+    this(directory, name, isReplacement, directory.getKeys());
+  }
+
+  SegmentWriter(
+      SegmentDirectory directory, SegmentName name, boolean isReplacement, PartitionKeys keys)
+      throws IOException {
+    this.keys = keys;
     this.directory = directory;
     this.name = name;
     output = new SegmentOutput(directory.createFile(directory.getPath(name), isReplacement));
@@ -34,7 +44,20 @@ final class SegmentWriter implements Closeable {
       Predicate<SortedRecords> isIncluded) {
     SectionEncoder encoder =
         new SectionEncoder(sectionId, retention, pageEncoder, output, columnPool);
-    pending = new PendingSection(encoder, new MergingCursor(inputs), isIncluded);
+    int entityId = SegmentFormat.getEntityId(sectionId);
+    pending =
+        new PendingSection(
+            encoder,
+            new MergingCursor(inputs),
+            keys.equals(PartitionKeys.ALL)
+                ? isIncluded
+                : isIncluded.and(
+                    record ->
+                        keys.containsKey(
+                            entityId,
+                            record.getKeyArray(),
+                            record.getKeyStart(),
+                            record.getKeyLength())));
   }
 
   /** Does one step. Returns false if none remains, so that a section may start or the file end. */
@@ -51,6 +74,16 @@ final class SegmentWriter implements Closeable {
     return true;
   }
 
+  /** Gives the sections that were copied without retention the state of {@code original}'s. */
+  void keepRetentionState(SegmentSummary original) {
+    sections.replaceAll(
+        section ->
+            section.purgedBeforeTime() > 0
+                ? section
+                : section.withRetentionOf(
+                    Objects.requireNonNull(original.findSection(section.sectionId()))));
+  }
+
   /** {@code maxPrecedingTime} bounds the event times of all offsets before the segment. */
   Segment publishSegment(long maxSourceTime, long maxLiveSourceTime, long maxPrecedingTime)
       throws IOException {
@@ -60,12 +93,13 @@ final class SegmentWriter implements Closeable {
     }
     SegmentSummary summary =
         new SegmentSummary(
-            name.firstOffset(),
-            name.lastOffset(),
-            maxSourceTime,
-            maxLiveSourceTime,
-            maxPrefixTime,
-            List.copyOf(sections));
+                name.firstOffset(),
+                name.lastOffset(),
+                maxSourceTime,
+                maxLiveSourceTime,
+                maxPrefixTime,
+                List.copyOf(sections))
+            .withPartitionCount(keys.partitionCount());
     directory.publishFile(output.finishFile(summary, pageEncoder));
     return new Segment(directory, name, output.getPosition(), summary);
   }

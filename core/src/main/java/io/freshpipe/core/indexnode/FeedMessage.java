@@ -75,12 +75,14 @@ public sealed interface FeedMessage {
    * The updates of all attached views up to {@code position}.
    *
    * @param logWatermark the feeder's log stage, on the index node's clock
+   * @param minPartitionCount that of the log's last split, or 0
    * @param laggingViews the attached views whose updates end at an earlier offset
    */
   record Batch(
       Position position,
       Watermark logWatermark,
       int leaderId,
+      int minPartitionCount,
       int recordCount,
       List<IndexBatch.ViewUpdates> views,
       List<JoiningView> laggingViews)

@@ -119,7 +119,7 @@ public final class FeedMessageCodec {
         output.writeSignedVarLong(batch.logWatermark().offset() - base.offset());
         output.writeSignedVarLong(batch.logWatermark().sourceTime() - base.sourceTime());
         output.writeSignedVarLong(batch.logWatermark().proofNanos() - base.proofNanos());
-        writeFields(output, batch.leaderId(), batch.recordCount());
+        writeFields(output, batch.leaderId(), batch.minPartitionCount(), batch.recordCount());
         output.writeList(
             batch.views(),
             view -> {
@@ -167,6 +167,7 @@ public final class FeedMessageCodec {
             base.offset() + input.readSignedVarLong(),
             base.sourceTime() + input.readSignedVarLong(),
             base.proofNanos() + input.readSignedVarLong()),
+        input.readVarInt(),
         input.readVarInt(),
         input.readVarInt(),
         input.readList(

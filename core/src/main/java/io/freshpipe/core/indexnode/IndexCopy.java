@@ -50,6 +50,7 @@ public final class IndexCopy implements ReadSource {
   private long subscriptionId;
   private long receivedSequence;
   private long batchCount;
+  private int minPartitionCount;
   private boolean isSubscribed;
   private boolean hasUnlistedJoiner;
 
@@ -120,6 +121,11 @@ public final class IndexCopy implements ReadSource {
     return null;
   }
 
+  @Override
+  public int getMinPartitionCount() {
+    return minPartitionCount;
+  }
+
   public ReadHandler getReads() {
     return reads;
   }
@@ -147,7 +153,8 @@ public final class IndexCopy implements ReadSource {
             .filter(groupId -> !isServing(groupId))
             .toList(),
         List.of(),
-        false);
+        false,
+        null);
   }
 
   NodeReport.ViewPartition createViewReport(ViewLoad view) {
@@ -311,6 +318,7 @@ public final class IndexCopy implements ReadSource {
   }
 
   private void receiveBatch(FeedMessage.Batch batch) {
+    minPartitionCount = Math.max(minPartitionCount, batch.minPartitionCount());
     IndexedWatermark mark = batch.position().mark();
     long knownProofNanos = position.mark().watermark().proofNanos();
     if (mark.watermark().proofNanos() > knownProofNanos) {

@@ -8,6 +8,7 @@ import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.serving.ReadHandler;
 import io.freshpipe.core.serving.ReadSource;
+import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.view.ViewPrograms;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -101,7 +103,7 @@ public final class IndexService {
               > FreshnessBudget.MAX_PROOF_AGE_NANOS) {
         reason = "the watermark is older than the budget";
       }
-      if (reason != null) {
+      if (reason != null && copy.partition() < host.getPartitionCount()) {
         return "partition " + copy.partition() + ": " + reason;
       }
     }
@@ -112,7 +114,8 @@ public final class IndexService {
   public void applyMetadata(ClusterMetadata metadata) {
     programs.applyCatalog();
     int nodeId = host.getNodeId();
-    for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
+    deleteDiscardedChildren(metadata.getSplit());
+    for (int partition = 0; partition < metadata.getSplit().getLogCount(); partition++) {
       Placement placement = metadata.getPlacement(partition);
       int lossCount = metadata.getRecordedStart(partition).lossCount();
       // The copy may have events that the log has lost.
@@ -142,6 +145,18 @@ public final class IndexService {
     }
     appliedMetadata = metadata;
     copies.values().forEach(copy -> copy.setViewIds(programs.getViewIds()));
+  }
+
+  private void deleteDiscardedChildren(PartitionSplit split) {
+    int keptCount =
+        appliedMetadata == null || appliedMetadata.getSplit().id() == split.id()
+            ? split.getLogCount()
+            : appliedMetadata.getPartitionCount();
+    for (int partition : List.copyOf(copies.keySet())) {
+      if (partition >= keptCount) {
+        Objects.requireNonNull(copies.remove(partition)).delete();
+      }
+    }
   }
 
   public void onPeerRestarted(int peerId) {

@@ -193,6 +193,7 @@ final class Subscription {
               position,
               subscriber.translateWatermark(log.getMark().watermark()),
               log.getGroup().getLeaderId(),
+              log.getSplits().getMinPartitionCount(),
               recordCount,
               views,
               deferredGroups.stream()

@@ -69,7 +69,11 @@ final class ViewLoad implements LiveRows.Owner {
     this.onLoaded = onLoaded;
     this.onLost = onLost;
     directory =
-        new BaseDirectory(host.getRuntime().files(), ROOT_DIRECTORY + "/" + partition, partition);
+        new BaseDirectory(
+            host.getRuntime().files(),
+            ROOT_DIRECTORY + "/" + partition,
+            partition,
+            host.supplyStoredKeys(partition));
   }
 
   @Override

@@ -144,6 +144,10 @@ final class CommitPoller {
       // The catalog may be outdated, so the reads wait for a proof.
       return;
     }
+    if (replica.getLog().getSplitChild().isCopying()) {
+      // The parent may have later records.
+      return;
+    }
     long ownIndex = replica.getLog().getMark().index();
     OptionalLong index = CommitReport.findCoveringIndex(poll.reportsByNode());
     boolean hasAllCommits =

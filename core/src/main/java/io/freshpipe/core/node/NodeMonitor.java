@@ -127,7 +127,9 @@ final class NodeMonitor {
       }
       boolean isServingVoter =
           replica.isServing() && replica.getGroup().getMembership().isVoter(context.getNodeId());
-      if (reason != null && (isServingVoter || !isMoving(replica.getGroup(), metadata))) {
+      if (reason != null
+          && replica.isListed()
+          && (isServingVoter || !isMoving(replica.getGroup(), metadata))) {
         return "partition " + replica.getGroup().getGroupId() + ": " + reason;
       }
     }
@@ -170,7 +172,9 @@ final class NodeMonitor {
     PeerNetwork network = context.getNetwork();
     return new NodeMetrics(
         Stream.concat(
-                replicaSet.getReplicas().stream().map(Replica::collectMetrics),
+                replicaSet.getReplicas().stream()
+                    .filter(Replica::isListed)
+                    .map(Replica::collectMetrics),
                 indexes.getCopies().stream()
                     .map(
                         copy ->

@@ -8,6 +8,7 @@ import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ShardWeight;
+import io.freshpipe.core.split.SplitLinks;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.core.view.RateCaps;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +26,7 @@ final class NodeServices {
   private final WalMultiplexer wal;
   private final BackgroundScheduler scheduler;
   private final AtomicInteger partitionCount = new AtomicInteger();
+  private final SplitLinks splitLinks = new SplitLinks();
   private volatile boolean isShuttingDown;
 
   /** {@code runtime} is that of the control plane's shard. */
@@ -80,6 +82,10 @@ final class NodeServices {
 
   NodeLimits getLimits() {
     return limits;
+  }
+
+  SplitLinks getSplitLinks() {
+    return splitLinks;
   }
 
   WalMultiplexer getWal() {

@@ -116,7 +116,7 @@ final class NodeTicker {
     }
     replica.onTick(nowNanos);
     // A new learner has no watermark yet, and serves nobody.
-    if (replica.getGroup().getMembership().isVoter(context.getNodeId())) {
+    if (replica.getGroup().getMembership().isVoter(context.getNodeId()) && replica.isListed()) {
       watermarks.addReplica(
           replica.getLog().getMark().watermark().computeBoundNanos(nowNanos),
           replica.getIndexWatermark().computeBoundNanos(nowNanos),
@@ -180,6 +180,7 @@ final class NodeTicker {
   private void tickControlPlane(long nowNanos) {
     node.control().onTick();
     node.routing().onTick(nowNanos);
+    node.replicaSet().openNextChild();
     node.views().onTick();
     if (node.control().isSynchronized()) {
       node.replicaSet().confirmMetadata();

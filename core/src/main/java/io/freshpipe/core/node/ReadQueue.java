@@ -352,6 +352,18 @@ final class ReadQueue implements ReadHandler {
       fail(read, ErrorCode.UNAVAILABLE, blockedReason);
       return true;
     }
+    byte[] key = read.request().key();
+    if (stages.getMinPartitionCount() > context.getPartitionCount()
+        || !context
+            .getSplit()
+            .getServedKeys(stages.partition())
+            .containsKey(plan.getView().definition().entityId(), key, 0, key.length)) {
+      fail(
+          read,
+          ErrorCode.NOT_REPLICA,
+          "the node or the client has yet to learn of a split of partition " + stages.partition());
+      return true;
+    }
     Watermark position = read.position();
     if (position != null) {
       return tryAnswerAtPosition(read, plan, groups, position, nowNanos);

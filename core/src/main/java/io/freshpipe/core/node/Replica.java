@@ -113,6 +113,27 @@ final class Replica implements PartitionLog.Downstream {
     feeds.addPartition(stages, this::scheduleStages);
   }
 
+  /** Returns false for a split's child that the routing table does not list. */
+  boolean isListed() {
+    return partition < context.getPartitionCount();
+  }
+
+  /** Returns null unless the replica is a child of the current split, or of a discarded one. */
+  private NodeReport.@Nullable ChildState findChildState() {
+    if (partition < context.getSplit().parentCount()) {
+      return null;
+    }
+    if (!log.isIndependentOfParent()
+        || findBlockedReason() != null
+        || getIndexWatermark().computeBoundNanos(context.getNowNanos()) > FreshnessBudget.NANOS / 2
+        || (!isListed() && !views.areActiveRowsWarm(partition))) {
+      return NodeReport.ChildState.BEHIND;
+    }
+    return log.getSplitChild().isCopying()
+        ? NodeReport.ChildState.READY
+        : NodeReport.ChildState.SWITCHED;
+  }
+
   PartitionLog getLog() {
     return log;
   }
@@ -401,7 +422,10 @@ final class Replica implements PartitionLog.Downstream {
     long leaderState = getGroup().isLeader() ? 1 + getGroup().getSettledEpoch() : 0;
     return 2
             * Hashing.komihash5_0()
-                .hashLongLongToLong(partition, 2 * leaderState + (isOverBudget ? 1 : 0))
+                .hashLongLongLongToLong(
+                    partition,
+                    2 * leaderState + (isOverBudget ? 1 : 0),
+                    String.valueOf(findChildState()).hashCode())
         + (findBlockedReason() == null ? 1 : 0);
   }
 
@@ -480,7 +504,8 @@ final class Replica implements PartitionLog.Downstream {
         log.getHistory()
             .hasWaitedForSpace(
                 TimeUnit.MILLISECONDS.toNanos(
-                    context.getServices().getSettings().replacementDelayMillis())));
+                    context.getServices().getSettings().replacementDelayMillis())),
+        findChildState());
   }
 
   private boolean canExcludeEvents(Map<Integer, Long> startTimesByStreamId) {

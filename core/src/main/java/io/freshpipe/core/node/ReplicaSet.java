@@ -5,13 +5,17 @@ import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.indexnode.FeedService;
+import io.freshpipe.core.partition.SnapshotStateCodec;
 import io.freshpipe.core.raft.GroupStorage;
 import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftListener;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.split.SplitPoint;
 import io.freshpipe.core.view.ViewManager;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,10 +23,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +51,7 @@ final class ReplicaSet {
 
   // Partitions that may have files but no group.
   private final Set<Integer> orphanPartitions = new TreeSet<>();
+  private final Queue<Integer> deferredChildren = new ArrayDeque<>();
   private long nextDeletionNanos;
 
   private boolean isMetadataCurrent;
@@ -78,8 +85,16 @@ final class ReplicaSet {
 
   /** Returns the nodes that share a group with this one. */
   List<Integer> findPeerIds() {
-    return groups.values().stream()
-        .flatMap(group -> group.getHostPeerIds().stream())
+    return Stream.concat(
+            groups.values().stream().flatMap(group -> group.getHostPeerIds().stream()),
+            deferredChildren.stream()
+                .flatMap(
+                    child ->
+                        Objects.requireNonNull(context.getMetadata())
+                            .getPlacement(child)
+                            .hosts()
+                            .stream())
+                .filter(nodeId -> nodeId != context.getNodeId()))
         .distinct()
         .sorted()
         .toList();
@@ -113,12 +128,35 @@ final class ReplicaSet {
     }
   }
 
+  /** Opening all unlisted children of a split in one step would stall the loop. */
+  void openNextChild() {
+    Integer child = deferredChildren.poll();
+    if (child == null || deletingPartitions.contains(child)) {
+      return;
+    }
+    Placement placement = Objects.requireNonNull(context.getMetadata()).getPlacement(child);
+    openGroup(
+        context
+            .getReplication()
+            .getWal()
+            .createGroup(child, createChildSnapshot(placement, context.getSplit())));
+    RaftGroup group = Objects.requireNonNull(groups.get(child));
+    group.setTarget(placement.target(), placement.epoch());
+    group.setHosts(placement.hosts());
+    context.getWeight().setPartitionCount(replicas.size());
+  }
+
   /** Allows replicas to be deleted, now that a metadata leader has confirmed the node's version. */
   void confirmMetadata() {
     if (!isMetadataCurrent) {
       isMetadataCurrent = true;
       applyPlacement();
-      IntStream.range(0, context.getPartitionCount())
+      // The children of a discarded split may have left files too.
+      IntStream.range(
+              0,
+              context.getSplit().id() == 0
+                  ? context.getPartitionCount()
+                  : context.getSplit().getTargetCount())
           .filter(context.getShardId()::ownsGroup)
           .forEach(orphanPartitions::add);
     }
@@ -130,15 +168,20 @@ final class ReplicaSet {
   void applyPlacement() {
     ClusterMetadata metadata = Objects.requireNonNull(context.getMetadata());
     int nodeId = context.getNodeId();
-    for (int groupId = ClusterMetadata.METADATA_GROUP;
-        groupId < metadata.getPartitionCount();
-        groupId++) {
+    PartitionSplit split = metadata.getSplit();
+    deleteDiscardedChildren(split);
+    deferredChildren.clear();
+    for (int groupId = ClusterMetadata.METADATA_GROUP; groupId < split.getLogCount(); groupId++) {
       if (!context.getShardId().ownsGroup(groupId)) {
         continue;
       }
       Placement placement = metadata.getPlacement(groupId);
       boolean isHost = placement.hosts().contains(nodeId);
       if (isHost && !groups.containsKey(groupId) && !deletingPartitions.contains(groupId)) {
+        if (groupId >= metadata.getPartitionCount()) {
+          deferredChildren.add(groupId);
+          continue;
+        }
         openGroup(context.getReplication().getWal().createGroup(groupId, LogSnapshot.EMPTY));
       }
       RaftGroup group = groups.get(groupId);
@@ -164,6 +207,31 @@ final class ReplicaSet {
         && (!metadata.hasIndexNodes()
             || (self != null && self.info().role() == NodeRole.REPLICA))) {
       views.applyCatalog();
+    }
+  }
+
+  /**
+   * An unlisted child has nothing but copies, so an empty disk may found it with its first voters.
+   */
+  private static LogSnapshot createChildSnapshot(Placement placement, PartitionSplit split) {
+    return placement.epoch() < split.id()
+        ? LogSnapshot.createFounding(
+                placement.target(), placement.epoch(), SnapshotStateCodec.encodeChildState(split))
+            .withTerm(split.getFirstTerm())
+        : LogSnapshot.EMPTY;
+  }
+
+  /** Never deletes a child that has switched, since it may have the only copy of a write. */
+  private void deleteDiscardedChildren(PartitionSplit split) {
+    for (Replica replica : List.copyOf(replicas)) {
+      SplitPoint point = replica.getLog().getSplits().getLastPoint();
+      boolean isUnused =
+          isMetadataCurrent && replica.getGroup().getGroupId() >= split.getLogCount();
+      if (point.isCopying()
+          ? isUnused || point.splitId() < split.id()
+          : isUnused && split.id() > 0 && point.equals(SplitPoint.NONE)) {
+        deleteGroup(replica.getGroup());
+      }
     }
   }
 
@@ -202,7 +270,7 @@ final class ReplicaSet {
 
   private void deleteGroup(RaftGroup group) {
     int groupId = group.getGroupId();
-    LOGGER.info("deleting the replica of group {}, which has moved to other nodes", groupId);
+    LOGGER.info("deleting the replica of group {}, which this node no longer hosts", groupId);
     groups.remove(groupId);
     Replica replica = replicasByPartition.remove(groupId);
     if (replica == null) {

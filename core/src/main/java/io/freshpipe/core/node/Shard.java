@@ -321,7 +321,9 @@ public final class Shard {
     Map<Integer, Long> offsets = new TreeMap<>();
     for (Replica replica : replicaSet.getReplicas()) {
       Watermark watermark = replica.getLog().getMark().watermark();
-      if (replica.getGroup().isLeader() && watermark.proofNanos() > sinceNanos) {
+      if (replica.isListed()
+          && replica.getGroup().isLeader()
+          && watermark.proofNanos() > sinceNanos) {
         offsets.put(replica.getGroup().getGroupId(), watermark.offset());
       }
     }

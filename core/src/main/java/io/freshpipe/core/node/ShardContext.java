@@ -28,6 +28,8 @@ import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.core.serving.AnswerComposers;
 import io.freshpipe.core.serving.UpdateBatchPool;
+import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.split.SplitLinks;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.core.transport.PeerChannel;
@@ -78,6 +80,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private final AnswerComposers composers = new AnswerComposers();
   private volatile @Nullable ClusterMetadata metadata;
   private final Map<Long, Long> nanosByRekeyedTime = new HashMap<>();
+  private volatile PartitionSplit split = PartitionSplit.createInitial(0);
   private long readyPropagationDeadlineNanos;
 
   ShardContext(NodeServices services, ShardId shardId, NodeRuntime runtime) {
@@ -250,6 +253,16 @@ final class ShardContext implements PartitionHost, ServingHost {
   }
 
   @Override
+  public PartitionSplit getSplit() {
+    return split;
+  }
+
+  @Override
+  public SplitLinks getSplitLinks() {
+    return services.getSplitLinks();
+  }
+
+  @Override
   public @Nullable TransferReason findImpairment() {
     if (services.isShuttingDown()) {
       return TransferReason.SHUTDOWN;
@@ -277,6 +290,7 @@ final class ShardContext implements PartitionHost, ServingHost {
         .forEach(key -> nanosByRekeyedTime.computeIfAbsent(key.rekeyedTime(), _ -> getNowNanos()));
 
     this.metadata = metadata;
+    split = metadata.getSplit();
     replication.getPacer().setNodeCount(metadata.nodes().size());
     network.getClusterClock().setVoters(ClockVoters.selectVoters(metadata, getNodeId()));
     if (shardId.hasPartitions()) {

@@ -108,7 +108,7 @@ final class SourceGossip {
 
   void addClaim(SourceClaim claim) {
     if (SourceWatermarks.isDeclared(claim.id(), context.getCatalog())
-        && watermarks.addClaim(claim, context.getNowNanos())) {
+        && watermarks.addClaim(claim.adaptTo(context.getPartitionCount()), context.getNowNanos())) {
       unsentParts.add(Map.entry(claim.id(), claim.part()));
     }
   }

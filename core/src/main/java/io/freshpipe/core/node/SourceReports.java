@@ -129,20 +129,34 @@ final class SourceReports {
   }
 
   private SourceClaim createClaim(SourceId id, SourceProgress progress) {
-    PartitionedWatermark<Long> eventTimes = progress.eventTimes();
+    // Unless a report names its count, a listed partition stands for all that were split from it.
+    int initialCount = context.getSplit().initialCount();
+    PartitionedWatermark<Long> eventTimes =
+        progress.eventTimes().partitionCount() == 0
+            ? progress.eventTimes().withPartitionCount(initialCount)
+            : progress.eventTimes();
+    int partitionCount =
+        progress.olderBarriers().isEmpty()
+            ? eventTimes.partitionCount()
+            : progress.partitionCount() == 0 ? initialCount : progress.partitionCount();
+    PartitionedWatermark<Long> listedTimes = eventTimes.withPartitionCount(partitionCount);
     SourceInstant now = SourceGossip.readClocks(context);
     Map<Integer, SourceInstant> olderInstants = new HashMap<>();
     Stream.concat(
-            eventTimes.lowerValues().keySet().stream(), progress.olderBarriers().keySet().stream())
+            listedTimes.lowerValues().keySet().stream(), progress.olderBarriers().keySet().stream())
         .forEach(
             partition ->
                 olderInstants.put(
                     partition,
                     computeInstant(
-                        progress.getBarrier(partition), eventTimes.getValue(partition), now)));
-    SourceInstant commonInstant = computeInstant(progress.barrier(), eventTimes.commonValue(), now);
+                        progress.getBarrier(partition), listedTimes.getValue(partition), now)));
+    SourceInstant commonInstant =
+        computeInstant(progress.barrier(), listedTimes.commonValue(), now);
     return new SourceClaim(
-        id, progress.part(), eventTimes, new PartitionedWatermark<>(commonInstant, olderInstants));
+        id,
+        progress.part(),
+        eventTimes,
+        new PartitionedWatermark<>(commonInstant, olderInstants, partitionCount));
   }
 
   private SourceInstant computeInstant(Barrier barrier, long eventTime, SourceInstant now) {

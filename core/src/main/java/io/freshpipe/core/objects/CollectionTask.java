@@ -2,6 +2,7 @@ package io.freshpipe.core.objects;
 
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,6 +32,7 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
   private final ObjectManifest ownManifest;
   private final ClusterHistory history;
   private final Set<ObjectKey> expiredKeys;
+  private final PartitionSplit split;
   private final Deque<Step> steps = new ArrayDeque<>();
   private final Set<ObjectKey> unusedKeys = new LinkedHashSet<>();
   private final Set<String> namedKeys = new HashSet<>();
@@ -64,7 +67,9 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
       ObjectKey ownKey,
       ObjectManifest ownManifest,
       ClusterHistory history,
-      Set<ObjectKey> expiredKeys) {
+      Set<ObjectKey> expiredKeys,
+      PartitionSplit split) {
+    this.split = split;
     this.store = store;
     this.ownKey = ownKey;
     this.ownManifest = ownManifest;
@@ -76,7 +81,8 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
         List.of(
             this::listSegments,
             this::listManifests,
-            this::listTails,
+            () -> listTails(ownKey.partition()),
+            this::collectDiscardedChild,
             this::listPins,
             this::readRepairs,
             this::readTailPins,
@@ -154,11 +160,26 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
     }
   }
 
-  private void listTails() throws IOException {
-    for (ObjectKey key : listKeys(ObjectKey.Kind.TAILS)) {
+  /** No backup has such a child. A later attempt may have begun, with higher terms. */
+  private void collectDiscardedChild() throws IOException {
+    if (!split.hasDiscardedChildren() || ownKey.partition() >= split.parentCount()) {
+      return;
+    }
+    int child = ownKey.partition() + split.parentCount();
+    for (ObjectKey.Kind kind :
+        EnumSet.complementOf(EnumSet.of(ObjectKey.Kind.PINS, ObjectKey.Kind.TAILS))) {
+      ObjectKey.listKeys(store, kind, child).stream()
+          .filter(key -> history.isValid(key.owner()) && !split.precedesTerm(key.term()))
+          .forEach(this::addDeletion);
+    }
+    listTails(child);
+  }
+
+  private void listTails(int partition) throws IOException {
+    for (ObjectKey key : ObjectKey.listKeys(store, ObjectKey.Kind.TAILS, partition)) {
       if (history.isValid(key.owner())) {
         steps.addFirst(() -> checkTail(key));
-      } else if (!newestByOwner.containsKey(key.owner())) {
+      } else if (partition == ownKey.partition() && !newestByOwner.containsKey(key.owner())) {
         unusedKeys.add(key);
       }
     }
@@ -183,7 +204,12 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
       ObjectKey newest =
           ObjectKey.findNewest(
               ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS, partition), history);
-      offset = newest == null ? 0 : newest.lastOffset();
+      // A child stores a manifest before its first tail.
+      boolean isDiscarded =
+          split.hasDiscardedChildren()
+              && partition >= split.parentCount()
+              && (newest == null || !split.precedesTerm(newest.term()));
+      offset = isDiscarded ? Long.MAX_VALUE : newest == null ? 0 : newest.lastOffset();
       storedOffsetsByPartition.put(partition, offset);
     }
     return offset;

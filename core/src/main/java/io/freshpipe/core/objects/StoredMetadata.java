@@ -12,7 +12,11 @@ import java.util.function.Supplier;
  * @param encoder any thread may call it
  */
 public record StoredMetadata(
-    long version, ClusterHistory history, Catalog catalog, Supplier<byte[]> encoder) {
+    long version,
+    ClusterHistory history,
+    Catalog catalog,
+    int partitionCount,
+    Supplier<byte[]> encoder) {
   public void writeObject(ObjectStore store) throws IOException {
     store.writeObject(
         new ClusterKey(ClusterKey.Kind.METADATA, history.getCurrentId(), version).format(),

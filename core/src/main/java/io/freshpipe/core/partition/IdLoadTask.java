@@ -1,6 +1,7 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.Iterator;
@@ -15,7 +16,10 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
   private final Iterator<RecordBatch> batches;
   private final RecentIds ids;
 
-  IdLoadTask(List<RecordBatch> batches, RecentIds ids) {
+  private final PartitionKeys keys;
+
+  IdLoadTask(List<RecordBatch> batches, RecentIds ids, PartitionKeys keys) {
+    this.keys = keys;
     this.batches = batches.iterator();
     this.ids = ids;
   }
@@ -29,7 +33,9 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
       RecordBatch batch = batches.next();
       batch.resetCursor(cursor);
       for (int i = 0; cursor.next(); i++) {
-        ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime(), batch.getBatchIdOrTag(i));
+        if (keys.containsKeyOf(cursor)) {
+          ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime(), batch.getBatchIdOrTag(i));
+        }
       }
       recordCount += batch.recordCount();
     }

@@ -98,13 +98,19 @@ final class LogArchiver {
             > host.getLimits().getTuning().sealBytes() * MAX_UNCOMPACTED_SEALS;
     if (!isNeeded || isLarge || isUrgent) {
       log.getRecentEntries().retainEntriesThrough(mark.index());
-      group.compact(
-          mark.index(),
-          SnapshotStateCodec.encodeState(
-              mark,
-              log.getStarts().getStart(mark.index()),
-              log.getManifests().getManifest(mark.index())));
+      compactThrough(mark);
     }
+  }
+
+  void compactThrough(IndexedWatermark mark) {
+    log.getGroup()
+        .compact(
+            mark.index(),
+            SnapshotStateCodec.encodeState(
+                mark,
+                log.getStarts().getStart(mark.index()),
+                log.getManifests().getManifest(mark.index()),
+                log.getSplits().getPoint(mark.index())));
   }
 
   /**

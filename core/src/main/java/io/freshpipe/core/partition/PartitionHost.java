@@ -4,6 +4,7 @@ import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.raft.RaftHost;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.restore.LocalHistory;
+import io.freshpipe.core.split.SplitLinks;
 import io.freshpipe.core.transport.ClusterClock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ public interface PartitionHost extends StageHost {
   LocalHistory getLocalHistory();
 
   HistoryResources getHistoryResources();
+
+  SplitLinks getSplitLinks();
 
   /** Returns null if the node has no object store. */
   @Nullable TailUploader findTailUploader();

@@ -15,6 +15,8 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftListener;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.split.SplitPoint;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -23,6 +25,7 @@ import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,9 @@ public final class PartitionLog implements RaftListener {
   private final LogArchiver archiver;
   private final LogStartTracker starts;
   private final ManifestTracker manifests;
+  private final SplitTracker splits;
+  private final SplitParent splitParent;
+  private final SplitChild splitChild;
   private final DroppedStreamPurger purger;
   private final @Nullable StoreMaintenance storeMaintenance;
   private final WriteQueue writes;
@@ -118,6 +124,9 @@ public final class PartitionLog implements RaftListener {
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
     starts = new LogStartTracker(group, host.getLocalHistory(), host.getRuntime().random());
     manifests = new ManifestTracker(group);
+    splits = new SplitTracker(group);
+    splitParent = new SplitParent(this, host);
+    splitChild = new SplitChild(this, host);
     purger = new DroppedStreamPurger(this, host);
     recentEntries = new RecentEntries(group);
     archiver = new LogArchiver(this, host, mark);
@@ -126,6 +135,7 @@ public final class PartitionLog implements RaftListener {
     lastOffset = mark.getOffset();
     lastSourceTime = mark.getSourceTime();
     collectBatches(lastOffset, group.getLastIndex()).forEach(this::trackLastBatch);
+    trackSplitPoint(splits.getLastPoint());
     recentIds.addUncountedRange(Long.MIN_VALUE, lastSourceTime);
     List<RecordBatch> committedBatches =
         collectBatches(mark.getOffset(), group.getDurableCommitIndex());
@@ -139,7 +149,8 @@ public final class PartitionLog implements RaftListener {
             new RecoveredLog(
                 committedOffset,
                 downstream.createBaseDeletion(committedOffset),
-                () -> group.getBlockedReason() == null));
+                () -> group.getBlockedReason() == null),
+            host.supplyStoredKeys(storage.getGroupId()));
     TailUploader tails = host.findTailUploader();
     storeMaintenance =
         tails == null
@@ -183,6 +194,40 @@ public final class PartitionLog implements RaftListener {
 
   public ManifestTracker getManifests() {
     return manifests;
+  }
+
+  public SplitTracker getSplits() {
+    return splits;
+  }
+
+  public SplitChild getSplitChild() {
+    return splitChild;
+  }
+
+  /** Returns whether a child has all that it has skipped, and as the leader has uploaded it. */
+  public boolean isIndependentOfParent() {
+    return splits.findSkipIndex(mark.index()) == Long.MAX_VALUE
+        && isHistoryComplete
+        && recentIds.isLoaded()
+        && (storeMaintenance == null
+            || !group.isLeader()
+            || storeMaintenance.hasStoredOffset(splits.getLastPoint().offset()));
+  }
+
+  boolean hasRowsAndIds() {
+    return isServing
+        && recentIds.isLoaded()
+        && splits.findSkipIndex(mark.index()) == Long.MAX_VALUE;
+  }
+
+  private boolean isAwaitingSwitch() {
+    SplitPoint point = splits.getPoint(mark.index());
+    return host.getSplit().phase() == PartitionSplit.Phase.SWITCHING
+        && (point.isCopying() || point.partitionCount() < host.getPartitionCount());
+  }
+
+  boolean canUploadTail() {
+    return !splitChild.isCopying() || Objects.requireNonNull(storeMaintenance).hasStoredOffset(0);
   }
 
   public StoreStatus describeObjects() {
@@ -236,6 +281,7 @@ public final class PartitionLog implements RaftListener {
   public boolean isQuiescent(long nowNanos) {
     return unpublishedSinceNanos == Long.MAX_VALUE
         && !isProofWithheld
+        && !isAwaitingSwitch()
         && !writes.hasWaitingWrites()
         && group.isQuiescent(nowNanos);
   }
@@ -247,6 +293,7 @@ public final class PartitionLog implements RaftListener {
             && findImpairment() == null
             && offeredSnapshot == null
             && archiver.isIdle()
+            && !host.getSplit().hasChildren()
             && getTailBytes() - accountedTailBytes < MAX_IDLE_UNACCOUNTED_BYTES
             && !host.getLimits().isIdSweepUrgent()
             && starts.findWriteBlockedReason() == null;
@@ -263,7 +310,10 @@ public final class PartitionLog implements RaftListener {
     group.onTick(nowNanos);
     starts.onTick();
     writes.onTick();
+    applySkipIfDue();
+    splitChild.onTick();
     onProgress();
+    splitParent.onTick();
   }
 
   /** Drives sealing, compaction and history. Called every 100 to 500 ms. */
@@ -283,7 +333,7 @@ public final class PartitionLog implements RaftListener {
     // The table is loaded from history and the unsealed entries, so no entry may move between them.
     if (!recentIds.isLoading() && history.isLoaded()) {
       archiver.sealIfDue(mark, nowNanos);
-      archiver.compactIfDue(sampledProcessedIndex);
+      archiver.compactIfDue(Math.min(sampledProcessedIndex, splitParent.getCopiedIndex()));
     }
     recentEntries.discardExpired(nowNanos, host.getLimits().canKeepCompactedEntries());
     accountMemory(getTailBytes() + recentEntries.getCompactedBytes(), recentIds.getMemoryBytes());
@@ -292,6 +342,7 @@ public final class PartitionLog implements RaftListener {
   /** Stops the replica, and deletes its log and files. */
   public void delete(Runnable onDeleted) {
     group.delete();
+    splitParent.removeLink();
     archiver.endSeal();
     accountMemory(0, 0);
     recentIds.cancelLoad();
@@ -305,6 +356,10 @@ public final class PartitionLog implements RaftListener {
   public void onEntryAppended(LogEntry entry) {
     starts.addEntry(entry);
     manifests.addEntry(entry);
+    SplitPoint point = splits.addEntry(entry);
+    if (point != null) {
+      trackSplitPoint(point);
+    }
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
       return;
@@ -329,11 +384,12 @@ public final class PartitionLog implements RaftListener {
       writes.getLookups().lowerEvictionLimits(batch.sourceTime());
       idTable.setEvictionLimit(writes.getLookups().computeEvictionLimit());
     }
-    if (!batch.backfill()) {
+    boolean isCopy = splits.getLastPoint().isCopying();
+    if (!batch.backfill() && !isCopy) {
       host.getLimits().getIdPacer().addIds(batch.recordCount(), host.getNowNanos());
     }
     // A leader has added the ids while it searched for duplicates.
-    if (!group.isLeader()) {
+    if (!group.isLeader() || isCopy) {
       recentIds.addBatch(batch);
     }
   }
@@ -342,6 +398,10 @@ public final class PartitionLog implements RaftListener {
   public void onEntryDiscarded(LogEntry entry) {
     starts.discardEntry(entry);
     manifests.discardEntry(entry);
+    SplitPoint point = splits.discardEntry(entry);
+    if (point != null) {
+      lastOffset = point.previousOffset();
+    }
     RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
       return;
@@ -371,24 +431,26 @@ public final class PartitionLog implements RaftListener {
       return;
     }
     long proofNanos =
-        starts.hasRecordedStart()
-            ? CatalogCheck.selectProof(host, commit.proofNanos(), mark.watermark().proofNanos())
+        starts.hasRecordedStart() && splits.getMinPartitionCount() <= host.getPartitionCount()
+            ? CatalogCheck.selectProof(
+                host, splitChild.limitProof(commit.proofNanos()), mark.watermark().proofNanos())
             : mark.watermark().proofNanos();
-    isProofWithheld = proofNanos < commit.proofNanos();
+    isProofWithheld = proofNanos < commit.proofNanos() && !splitChild.isCopying();
     if (isProofWithheld) {
       requestTicks();
     }
-    if (commit.readableIndex() > mark.index() || proofNanos > mark.watermark().proofNanos()) {
-      if (commit.readableIndex() > mark.index()) {
+    long readableIndex = Math.min(commit.readableIndex(), splits.findSkipIndex(mark.index()) - 1);
+    if (readableIndex > mark.index() || proofNanos > mark.watermark().proofNanos()) {
+      if (readableIndex > mark.index()) {
         recentEntries.addCheckpoint(mark, nowNanos);
       }
-      if (mark.index() < lastBatchIndex && lastBatchIndex <= commit.readableIndex()) {
+      if (mark.index() < lastBatchIndex && lastBatchIndex <= readableIndex) {
         // Decoding the entries would miss the CPU cache several times for each.
         mark =
             new IndexedWatermark(
                 lastBatchIndex, new Watermark(lastOffset, lastBatchSourceTime, Watermark.NO_PROOF));
       }
-      while (mark.index() < commit.readableIndex()) {
+      while (mark.index() < readableIndex) {
         mark = mark.advance(getBatch(mark.index() + 1));
       }
       mark = mark.withProof(proofNanos);
@@ -418,10 +480,38 @@ public final class PartitionLog implements RaftListener {
     mark = getSnapshotWatermark();
     starts.loadStarts();
     manifests.loadManifests();
+    splits.loadPoints();
     lastBatchIndex = 0;
     lastOffset = mark.getOffset();
     recentIds.addUncountedRange(lastSourceTime, mark.getSourceTime());
     lastSourceTime = Math.max(lastSourceTime, mark.getSourceTime());
+    restartFromSnapshot();
+  }
+
+  /** Compacts the log through a committed skip. A follower that lacked it would need a snapshot. */
+  private void applySkipIfDue() {
+    long index = splits.findSkipIndex(mark.index());
+    if (index <= group.getDurableCommitIndex()
+        && index <= group.getReadableIndex()
+        && index <= group.getReplicatedIndex()) {
+      SplitPoint skip = splits.getPoint(index);
+      mark =
+          new IndexedWatermark(
+              index, new Watermark(skip.offset(), skip.sourceTime(), Watermark.NO_PROOF));
+      archiver.compactThrough(mark);
+      restartFromSnapshot();
+    }
+  }
+
+  private void trackSplitPoint(SplitPoint point) {
+    if (point.offset() > lastOffset) {
+      lastOffset = point.offset();
+      lastSourceTime = Math.max(lastSourceTime, point.sourceTime());
+      lastBatchIndex = 0;
+    }
+  }
+
+  private void restartFromSnapshot() {
     archiver.restartFrom(mark);
     gate.dropPendingCommit();
     offeredSnapshot = null;
@@ -546,7 +636,12 @@ public final class PartitionLog implements RaftListener {
     history.onTick(
         offeredSnapshot == null
             ? new HistoryContext(
-                sealedOffset, urgentAfterOffset, peerIds, host.getCatalog(), logTime)
+                sealedOffset,
+                urgentAfterOffset,
+                peerIds,
+                host.getCatalog(),
+                logTime,
+                splitChild.findInheritance())
             : new HistoryContext(
                 offeredSnapshot.offset(),
                 offeredSnapshot.replicatedOffset(),

@@ -27,6 +27,7 @@ final class PendingWrite {
   long maxPlausibleTime;
   // The metadata version and the log's last index when the write arrived.
   long validatedVersion;
+  int validatedPartitionCount = Integer.MAX_VALUE;
   long arrivalIndex;
   // The write's rank in the fair queue of LiveAdmission.
   double virtualFinishCount;

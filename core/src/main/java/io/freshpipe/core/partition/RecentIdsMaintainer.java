@@ -4,6 +4,7 @@ import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayList;
@@ -123,7 +124,7 @@ final class RecentIdsMaintainer {
   }
 
   private IdLoadTask takePendingBatches(RecentIds ids) {
-    IdLoadTask task = new IdLoadTask(pendingBatches, ids);
+    IdLoadTask task = createLoadTask(pendingBatches, ids);
     pendingBatches = new ArrayList<>();
     pendingRecordCount = 0;
     pendingBytes = 0;
@@ -236,7 +237,7 @@ final class RecentIdsMaintainer {
     long byteCount = group.getBytesBetween(afterIndex, commitIndex);
     List<RecordBatch> batches = log.collectBatches(afterOffset, commitIndex);
     if (batches.isEmpty() || byteCount > previousBytes / 2) {
-      new IdLoadTask(log.collectBatches(afterOffset, group.getLastIndex()), ids).finishTask();
+      createLoadTask(log.collectBatches(afterOffset, group.getLastIndex()), ids).finishTask();
       table = ids;
       loadingTable = null;
       countLoadedIds(ids);
@@ -246,7 +247,7 @@ final class RecentIdsMaintainer {
     executor.submitTask(
         WorkClass.RECOVERY,
         selectJobId(),
-        new IdLoadTask(batches, ids),
+        createLoadTask(batches, ids),
         _ -> {
           if (Objects.equals(loadingTable, ids)) {
             loadUnsealedIds(ids, commitIndex, lastOffset, byteCount);
@@ -288,5 +289,15 @@ final class RecentIdsMaintainer {
   private long computeRecentMinTime() {
     return Math.max(log.getMark().getSourceTime(), host.getWriteTimeMillis())
         - RecentIds.RESEND_WINDOW_MILLIS;
+  }
+
+  /** A child's copy of its parent's log has the parent's keys too. */
+  private IdLoadTask createLoadTask(List<RecordBatch> batches, RecentIds ids) {
+    return new IdLoadTask(
+        batches,
+        ids,
+        log.getSplitChild().isCopying()
+            ? host.getSplit().getStoredKeys(log.getGroup().getGroupId())
+            : PartitionKeys.ALL);
   }
 }

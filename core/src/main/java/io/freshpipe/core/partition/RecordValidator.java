@@ -27,12 +27,21 @@ public final class RecordValidator {
     }
   }
 
+  /** A write has a record of another partition. */
+  static final class ForeignKeyException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    ForeignKeyException(int recordIndex, int partition) {
+      super("record " + recordIndex + ": the key does not belong to partition " + partition);
+    }
+  }
+
   private RecordValidator() {}
 
   /** Returns the number of records, or throws {@link MalformedDataException}. */
   static int validateRecords(
       RecordCursor record, Catalog catalog, int partition, int partitionCount, long nowMillis)
-      throws DroppedStreamException {
+      throws DroppedStreamException, ForeignKeyException {
     int recordCount = 0;
     while (record.next()) {
       StreamSchema stream = catalog.findStream(record.getStreamId());
@@ -51,7 +60,7 @@ public final class RecordValidator {
                   record.getKeyLength(),
                   partitionCount)
               != partition) {
-        problem = "the key does not belong to partition " + partition;
+        throw new ForeignKeyException(recordCount, partition);
       }
       if (problem != null) {
         throw new MalformedDataException("record " + recordCount + ": " + problem);

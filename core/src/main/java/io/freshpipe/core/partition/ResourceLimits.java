@@ -74,6 +74,10 @@ public final class ResourceLimits {
     return recentIdAccount.getUsedBytes();
   }
 
+  boolean hasSlack() {
+    return hasSlack;
+  }
+
   public void setHasSlack(boolean hasSlack) {
     this.hasSlack = hasSlack;
   }

@@ -5,13 +5,15 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.restore.LogStart;
+import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.split.SplitPoint;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 
 /**
  * The state in a partition's {@link LogSnapshot}: the offset and source time of its last record,
- * the last {@link LogStart}, and the {@link ObjectManifest}.
+ * the last {@link LogStart}, the {@link ObjectManifest}, and the last {@link SplitPoint}.
  */
 public final class SnapshotStateCodec {
   private static final int FORMAT_VERSION = 1;
@@ -19,6 +21,7 @@ public final class SnapshotStateCodec {
   // Tag 1 is reserved: snapshots from before release 0.3.0 may have it.
   private static final int START_TAG = 2;
   private static final int MANIFEST_TAG = 3;
+  private static final int SPLIT_TAG = 4;
 
   private SnapshotStateCodec() {}
 
@@ -28,6 +31,23 @@ public final class SnapshotStateCodec {
 
   public static byte[] encodeState(
       IndexedWatermark snapshotWatermark, LogStart start, ObjectManifest manifest) {
+    return encodeState(snapshotWatermark, start, manifest, SplitPoint.NONE);
+  }
+
+  /** Returns the state with which a split's child is founded. */
+  public static byte[] encodeChildState(PartitionSplit split) {
+    return encodeState(
+        new IndexedWatermark(0, Watermark.INITIAL),
+        LogStart.NONE,
+        ObjectManifest.EMPTY,
+        SplitPoint.createFirst(split));
+  }
+
+  static byte[] encodeState(
+      IndexedWatermark snapshotWatermark,
+      LogStart start,
+      ObjectManifest manifest,
+      SplitPoint splitPoint) {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
     writer.writeVarLong(snapshotWatermark.getOffset());
@@ -35,6 +55,9 @@ public final class SnapshotStateCodec {
     writer.writeField(START_TAG, () -> start.writeTo(writer));
     if (!manifest.objects().isEmpty()) {
       writer.writeField(MANIFEST_TAG, () -> manifest.writeTo(writer));
+    }
+    if (!splitPoint.equals(SplitPoint.NONE)) {
+      writer.writeField(SPLIT_TAG, () -> splitPoint.writeTo(writer));
     }
     return writer.toByteArray();
   }
@@ -53,6 +76,12 @@ public final class SnapshotStateCodec {
     ByteReader reader = new ByteReader(base.state());
     readWatermark(reader);
     return reader.seekField(MANIFEST_TAG) ? ObjectManifest.readFrom(reader) : ObjectManifest.EMPTY;
+  }
+
+  static SplitPoint decodeSplitPoint(LogSnapshot base) {
+    ByteReader reader = new ByteReader(base.state());
+    readWatermark(reader);
+    return reader.seekField(SPLIT_TAG) ? SplitPoint.readFrom(reader) : SplitPoint.NONE;
   }
 
   private static Watermark readWatermark(ByteReader reader) {

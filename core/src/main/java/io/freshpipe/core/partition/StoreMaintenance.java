@@ -79,6 +79,11 @@ final class StoreMaintenance {
         tails.getFailureNanos());
   }
 
+  /** Returns whether this leader has stored a manifest that reaches {@code offset}. */
+  boolean hasStoredOffset(long offset) {
+    return storedKey != null && storedManifest.getLastOffset() >= offset;
+  }
+
   void runHousekeeping(long nowNanos) {
     tails.uploadIfDue(nowNanos);
     if (!log.getHistory().isLoaded()) {
@@ -216,7 +221,8 @@ final class StoreMaintenance {
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     submitTask(
-        new CollectionTask(storage.store(), key, storedManifest, history, expiredKeys),
+        new CollectionTask(
+            storage.store(), key, storedManifest, history, expiredKeys, host.getSplit()),
         result -> {
           nextCollectionNanos = host.getNowNanos() + storage.getCollectionIntervalNanos();
           unusedSinceNanos.keySet().retainAll(result.unusedKeys());

@@ -87,6 +87,7 @@ public final class TailUploader {
     StoredMetadata stored = storedMetadata;
     if (stored == null
         || !stored.history().equals(metadata.history())
+        || stored.partitionCount() != metadata.partitionCount()
         || !stored.catalog().equals(metadata.catalog())) {
       metadata.writeObject(storage.store());
       storedMetadata = metadata;
@@ -133,7 +134,7 @@ public final class TailUploader {
       IndexedWatermark mark = log.getMark();
       if (totalBytes >= MAX_TAIL_BYTES) {
         nextUploadNanos = nowNanos;
-      } else if (group.isLeader() && mark.watermark().hasProof()) {
+      } else if (group.isLeader() && mark.watermark().hasProof() && log.canUploadTail()) {
         long afterOffset = Math.max(entry.getValue(), log.getSnapshotWatermark().getOffset());
         long afterIndex =
             Math.min(mark.index(), BatchSnapshot.findConsumedIndex(group, afterOffset));

@@ -20,6 +20,10 @@ final class WriteGuard {
     String exceededLimit = findExceededMemoryLimit();
     if (!log.getGroup().canPropose()) {
       failWrite(write, ErrorCode.REDIRECTED, "this replica does not lead");
+    } else if (isSwitching()) {
+      failWrite(write, ErrorCode.THROTTLED, "the partition is being split");
+    } else if (write.validatedPartitionCount < log.getSplits().getMinPartitionCount()) {
+      failWrite(write, ErrorCode.STALE_CATALOG, "the partition was split while the write waited");
     } else if (log.getRecentIds() == null || !host.getClusterClock().allowsWrites()) {
       failWrite(
           write,
@@ -66,6 +70,13 @@ final class WriteGuard {
   long getUncommittedBytes() {
     return log.getGroup()
         .getBytesBetween(log.getGroup().getCommitIndex(), log.getGroup().getLastIndex());
+  }
+
+  private boolean isSwitching() {
+    SplitTracker splits = log.getSplits();
+    return splits.getLastPoint().isCopying()
+        || splits.findSkipIndex(log.getMark().index()) < Long.MAX_VALUE
+        || splits.getMinPartitionCount() > host.getPartitionCount();
   }
 
   private @Nullable String findExceededMemoryLimit() {

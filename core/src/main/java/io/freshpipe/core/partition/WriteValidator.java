@@ -49,6 +49,15 @@ final class WriteValidator {
     } catch (RecordValidator.DroppedStreamException e) {
       guard.failWrite(write, ErrorCode.STALE_CATALOG, String.valueOf(e.getMessage()));
       return false;
+    } catch (RecordValidator.ForeignKeyException e) {
+      boolean mayPrecedeSplit =
+          host.getPartitionCount() > host.getSplit().initialCount()
+              && request.metadataVersion() < host.getMetadataVersion();
+      guard.failWrite(
+          write,
+          mayPrecedeSplit ? ErrorCode.STALE_CATALOG : ErrorCode.INVALID_REQUEST,
+          String.valueOf(e.getMessage()));
+      return false;
     } catch (MalformedDataException e) {
       // The records may use a stream or field that this node has yet to learn of.
       boolean isCatalogOlder = request.metadataVersion() > host.getMetadataVersion();
@@ -59,6 +68,7 @@ final class WriteValidator {
       return false;
     }
     write.validatedVersion = host.getMetadataVersion();
+    write.validatedPartitionCount = host.getPartitionCount();
     write.arrivalIndex = log.getGroup().getLastIndex();
     if (!guard.checkEncoding(write)) {
       return false;

@@ -23,7 +23,9 @@ public record LogEntry(long index, long term, Kind kind, byte[] payload) {
     /** The start of a history id in a partition's log. */
     START(3),
     /** An object that joins a partition's manifest. */
-    OBJECT(4);
+    OBJECT(4),
+    /** A step of a partition's split. */
+    SPLIT(5);
 
     private final int code;
 

@@ -27,6 +27,10 @@ public record LogSnapshot(
     return new LogSnapshot(1, 1, new Membership(voters, List.of(), epoch), state);
   }
 
+  public LogSnapshot withTerm(long newTerm) {
+    return new LogSnapshot(index, newTerm, membership, state, removedVoterId);
+  }
+
   LogSnapshot withRemovedVoter(int nodeId) {
     return new LogSnapshot(index, term, membership, state, nodeId);
   }

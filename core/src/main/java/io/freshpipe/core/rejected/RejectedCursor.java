@@ -3,6 +3,7 @@ package io.freshpipe.core.rejected;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.history.SegmentScanner;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -24,6 +25,7 @@ final class RejectedCursor {
   private final int streamId;
   private final HistorySnapshot history;
   private final long sealedOffset;
+  private final PartitionKeys keys;
   private final List<RecordBatch> tail;
   private final RecordCursor tailRecord = new RecordCursor();
   private Iterator<SegmentRange> ranges = Collections.emptyIterator();
@@ -31,7 +33,13 @@ final class RejectedCursor {
   private int[] fieldIndexes = {};
   private @Nullable SegmentScanner scanner;
 
-  RejectedCursor(int streamId, HistorySnapshot history, long sealedOffset, List<RecordBatch> tail) {
+  RejectedCursor(
+      int streamId,
+      HistorySnapshot history,
+      long sealedOffset,
+      List<RecordBatch> tail,
+      PartitionKeys keys) {
+    this.keys = keys;
     this.streamId = streamId;
     this.history = history;
     this.sealedOffset = sealedOffset;
@@ -67,7 +75,8 @@ final class RejectedCursor {
       batch.resetCursor(tailRecord);
       for (long offset = batch.firstOffset(); tailRecord.next(); offset++) {
         if (tailRecord.getEntityId() == RejectedFormat.ENTITY_ID
-            && tailRecord.getStreamId() == streamId) {
+            && tailRecord.getStreamId() == streamId
+            && keys.containsKeyOf(tailRecord)) {
           visitor.accept(tailRecord, offset);
         }
       }
@@ -92,7 +101,13 @@ final class RejectedCursor {
         scanner = null;
         return;
       }
-      visitor.accept(record, record.getOffset());
+      if (keys.containsKey(
+          RejectedFormat.ENTITY_ID,
+          record.getKeyArray(),
+          record.getKeyStart(),
+          record.getKeyLength())) {
+        visitor.accept(record, record.getOffset());
+      }
     }
   }
 }

@@ -34,6 +34,7 @@ public final class RejectedRecordReader {
   private final Map<Integer, Count> countsByStreamId = new TreeMap<>();
   private boolean hasScannedHistory;
   private long nextCountNanos;
+  private int countedPartitionCount;
 
   private record PendingQuery(
       Request.ListRejected request,
@@ -78,7 +79,8 @@ public final class RejectedRecordReader {
 
   /** Counts the records of one stream again, if they may have changed. */
   public void updateCounts(long nowNanos) {
-    if (!log.getGroup().isLeader()) {
+    if (!log.getGroup().isLeader() || countedPartitionCount != host.getPartitionCount()) {
+      countedPartitionCount = host.getPartitionCount();
       countsByStreamId.clear();
       hasScannedHistory = false;
       return;
@@ -122,6 +124,10 @@ public final class RejectedRecordReader {
   }
 
   private boolean tryStartQuery(PendingQuery pending, long nowNanos) {
+    if (pending.request().partitionCount() != host.getPartitionCount()) {
+      failQuery(pending, "is being split; try again");
+      return true;
+    }
     RejectedQuery query = pending.request().query();
     StreamSchema stream = host.getCatalog().findStream(query.streamId());
     if (stream != null
@@ -166,7 +172,12 @@ public final class RejectedRecordReader {
             ? log.collectBatches(sealedOffset, log.getMark().index())
             : List.of();
     RejectedCursor cursor =
-        new RejectedCursor(stream.id(), log.getHistory().pinSnapshot(), sealedOffset, tail);
+        new RejectedCursor(
+            stream.id(),
+            log.getHistory().pinSnapshot(),
+            sealedOffset,
+            tail,
+            host.getSplit().getServedKeys(log.getGroup().getGroupId()));
     host.getHistoryResources()
         .getExecutor()
         .submitTask(

@@ -4,18 +4,25 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.PartitionKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** The base files of one partition. The methods that use {@code files} block. */
-public record BaseDirectory(FileStore files, String path, int partition) {
+/**
+ * The base files of one partition. The methods that use {@code files} block.
+ *
+ * @param keysSource returns the keys that a new base must keep, on any thread
+ */
+public record BaseDirectory(
+    FileStore files, String path, int partition, Supplier<PartitionKeys> keysSource) {
   public static final String NO_SPACE_REASON = "free disk space is down to the reserve for history";
 
   /** Bases can be recomputed, so they leave this much free space to the log's history. */
@@ -35,7 +42,11 @@ public record BaseDirectory(FileStore files, String path, int partition) {
   }
 
   public static BaseDirectory forReplica(FileStore files, int partition) {
-    return new BaseDirectory(files, "partitions/" + partition, partition);
+    return new BaseDirectory(files, "partitions/" + partition, partition, () -> PartitionKeys.ALL);
+  }
+
+  public BaseDirectory withKeys(Supplier<PartitionKeys> newSource) {
+    return new BaseDirectory(files, path, partition, newSource);
   }
 
   public String getBasesPath() {

@@ -58,7 +58,8 @@ public final class BaseRewriter implements RowSink, Closeable {
             previous.getSummary().programId(),
             offset,
             previous.getMemory(),
-            target);
+            target,
+            new RowFilter(previous.getDirectory(), program.getDefinition()));
   }
 
   @Override

@@ -30,6 +30,7 @@ final class BaseWriter implements Closeable {
   private final RowMemory memory;
   private final boolean isConversion;
   private final LeafSpill spill;
+  private final RowFilter filter;
   private final ByteWriter blockKey = new ByteWriter();
   private final ByteWriter chunk = new ByteWriter();
   private final ByteWriter header = new ByteWriter();
@@ -54,6 +55,17 @@ final class BaseWriter implements Closeable {
   }
 
   BaseWriter(BaseDirectory directory, int programId, long offset, RowMemory memory, Target target) {
+    this(directory, programId, offset, memory, target, RowFilter.ALL);
+  }
+
+  BaseWriter(
+      BaseDirectory directory,
+      int programId,
+      long offset,
+      RowMemory memory,
+      Target target,
+      RowFilter filter) {
+    this.filter = filter;
     this.directory = directory;
     this.memory = memory;
     leaves = new BlockTable(memory, 0);
@@ -85,6 +97,9 @@ final class BaseWriter implements Closeable {
       int start,
       int length)
       throws IOException {
+    if (!filter.containsRow(keyArray, keyStart, keyLength)) {
+      return;
+    }
     header.truncate(0);
     header.writeBytes(keyArray, keyStart, keyLength);
     header.writeVarLong(stateLength);

@@ -4,6 +4,7 @@ import io.freshpipe.core.history.BlockSummary;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.history.SegmentScanner;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -37,6 +38,7 @@ final class ChunkReader implements Closeable {
   private final ScanPass pass;
   private final NavigableSet<byte[]> selectedKeys;
   private final Chunk chunk;
+  private final PartitionKeys partitionKeys;
   private final List<RecordBatch> tail;
   private final Iterator<Source> sources;
   private final RecordCursor tailRecord = new RecordCursor();
@@ -52,12 +54,13 @@ final class ChunkReader implements Closeable {
   ChunkReader(
       ScanPass pass,
       List<Source> sources,
-      List<RecordBatch> tail,
+      ReplicaSnapshot snapshot,
       NavigableSet<byte[]> selectedKeys,
       Chunk chunk) {
     this.pass = pass;
     this.sources = sources.iterator();
-    this.tail = tail;
+    tail = snapshot.tail();
+    partitionKeys = snapshot.keys();
     this.selectedKeys = selectedKeys;
     this.chunk = chunk;
   }
@@ -198,7 +201,9 @@ final class ChunkReader implements Closeable {
     if (!Arrays.equals(key, 0, key.length, array, start, start + length)) {
       key = Arrays.copyOfRange(array, start, start + length);
       isKeySelected =
-          chunk.overlapsKeys(key, key) && (selectedKeys.isEmpty() || selectedKeys.contains(key));
+          chunk.overlapsKeys(key, key)
+              && (selectedKeys.isEmpty() || selectedKeys.contains(key))
+              && partitionKeys.containsKey(pass.getQuery().entityId(), array, start, length);
     }
     return isKeySelected;
   }

@@ -230,7 +230,7 @@ public final class PartitionScan implements Closeable {
   }
 
   private ChunkReader createReader() {
-    return new ChunkReader(pass, sources, snapshot.tail(), selectedKeys.navigableKeySet(), chunk);
+    return new ChunkReader(pass, sources, snapshot, selectedKeys.navigableKeySet(), chunk);
   }
 
   private void foldSlice() {

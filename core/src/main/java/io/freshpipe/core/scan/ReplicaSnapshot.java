@@ -2,6 +2,7 @@ package io.freshpipe.core.scan;
 
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -15,6 +16,7 @@ import java.util.Map;
  * @param ranges the sealed records, which stay readable until {@code release} runs
  * @param tail the later records
  * @param programs by feature group id
+ * @param keys after a split, the records can have other keys too
  */
 public record ReplicaSnapshot(
     List<SegmentRange> ranges,
@@ -22,7 +24,8 @@ public record ReplicaSnapshot(
     long offset,
     Runnable release,
     Catalog catalog,
-    Map<Integer, ViewProgram> programs) {
+    Map<Integer, ViewProgram> programs,
+    PartitionKeys keys) {
   /**
    * Returns false only if every record of an entity in the time range of {@code events} is
    * backfilled.

@@ -140,7 +140,8 @@ public final class ScanService {
         log.getMark().getOffset(),
         history::close,
         host.getCatalog(),
-        programs.copyPrograms());
+        programs.copyPrograms(),
+        host.getSplit().getServedKeys(log.getGroup().getGroupId()));
   }
 
   private final class OpenScan {
@@ -159,7 +160,14 @@ public final class ScanService {
 
     Response takePage(Request.Scan poll, PartitionLog log) {
       pollNanos = host.getNowNanos();
-      if (task == null) {
+      if (task == null && request.partitionCount() < host.getPartitionCount()) {
+        hasEnded = true;
+        return createFailure(
+            poll,
+            ErrorCode.INVALID_REQUEST,
+            "the %d partitions were split during the command; run it again"
+                .formatted(request.partitionCount()));
+      } else if (task == null) {
         ReplicaSnapshot snapshot =
             host.getMetadataVersion() < request.metadataVersion()
                 ? null

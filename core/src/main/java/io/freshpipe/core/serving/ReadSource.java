@@ -26,6 +26,9 @@ public interface ReadSource {
     return true;
   }
 
+  /** Returns the partition count of the log's last split, or 0. */
+  int getMinPartitionCount();
+
   /** Starts a quorum round, so that the proof instant soon passes the present. */
   void requestProof();
 

@@ -5,7 +5,9 @@ import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.migration.BaseMigrationTask;
 import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.partition.SplitChild;
 import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.rowstore.CopyBaseTask;
 import io.freshpipe.core.rowstore.LayeredRows;
 import io.freshpipe.core.rowstore.RowBase;
 import java.util.List;
@@ -77,9 +79,22 @@ final class BuildInput {
    * @param offset that of the local base, which decides how much newer a peer's must be
    */
   LocateBaseTask createPeerSearch(long offset) {
-    return createSearch(
-        log.getGroup().getHostPeerIds(),
-        isCompleteAfter(offset) ? BaseCosts.computeMinPeerGain(getMinCopiedRecords()) : 0);
+    LocateBaseTask search =
+        createSearch(
+            log.getGroup().getHostPeerIds(),
+            isCompleteAfter(offset) ? BaseCosts.computeMinPeerGain(getMinCopiedRecords()) : 0);
+    SplitChild child = log.getSplitChild();
+    if (child.findParent() >= 0) {
+      search.setParentCopy(
+          CopyBaseTask.createParentCopies(
+              getDirectory(),
+              child.findParent(),
+              job.getProgram().getDefinition(),
+              child.createBaseOffsetLimit(),
+              host.getRowStores().getMemory()),
+          child.findParent());
+    }
+    return search;
   }
 
   LocateBaseTask createLocalSearch() {
@@ -97,7 +112,8 @@ final class BuildInput {
   }
 
   BaseDirectory getDirectory() {
-    return BaseDirectory.forReplica(host.getRuntime().files(), log.getGroup().getGroupId());
+    return BaseDirectory.forReplica(host.getRuntime().files(), log.getGroup().getGroupId())
+        .withKeys(host.supplyStoredKeys(log.getGroup().getGroupId()));
   }
 
   RowBase createEmptyBase() {

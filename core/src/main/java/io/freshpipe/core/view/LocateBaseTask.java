@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,8 @@ final class LocateBaseTask implements SlicedTask<RowBase> {
   private final ArrayDeque<Integer> unaskedPeerIds;
   private final PriorityQueue<Offer> offers =
       new PriorityQueue<>(Comparator.comparingLong(Offer::offset).reversed());
+  private @Nullable LongFunction<CopyBaseTask> parentCopies;
+  private int parent;
   private boolean hasListing;
   private boolean hasFailedCopy;
   private @Nullable IOException peerFailure;
@@ -59,10 +62,22 @@ final class LocateBaseTask implements SlicedTask<RowBase> {
     unaskedPeerIds = new ArrayDeque<>(peerIds);
   }
 
+  /** Makes the task first try the newest base of a split's {@code newParent} on this node. */
+  void setParentCopy(LongFunction<CopyBaseTask> copiesByOffset, int newParent) {
+    parentCopies = copiesByOffset;
+    parent = newParent;
+  }
+
   @Override
   public @Nullable RowBase runSlice() throws IOException {
     if (conversion != null) {
       return conversion.runSlice();
+    }
+    if (parentCopies != null) {
+      long offset =
+          findNewestOffset(BaseDirectory.forReplica(directory.files(), parent).listFiles());
+      copy = offset > findNewestOffset(directory.listFiles()) ? parentCopies.apply(offset) : null;
+      parentCopies = null;
     }
     if (copy != null || !unaskedPeerIds.isEmpty() || !offers.isEmpty()) {
       return runPeerSlice();

@@ -46,4 +46,9 @@ public record PartitionStages(
   public @Nullable String getBlockedReason() {
     return log.getGroup().getBlockedReason();
   }
+
+  @Override
+  public int getMinPartitionCount() {
+    return log.getSplits().getMinPartitionCount();
+  }
 }

@@ -228,7 +228,8 @@ final class SharedBuild {
   private void startCopy(PeerBuild peer) {
     long offset = peer.getStatus().baseOffset();
     BaseDirectory directory =
-        BaseDirectory.forReplica(host.getRuntime().files(), log.getGroup().getGroupId());
+        BaseDirectory.forReplica(host.getRuntime().files(), log.getGroup().getGroupId())
+            .withKeys(host.supplyStoredKeys(log.getGroup().getGroupId()));
     CopyBaseTask work =
         new CopyBaseTask(
             host.getRuntime().remoteFiles(),

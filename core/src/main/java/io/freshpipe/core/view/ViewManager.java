@@ -259,6 +259,13 @@ public final class ViewManager {
     return isRecoveryRunning;
   }
 
+  /** Returns whether reads of a partition's active groups would wait for no load. */
+  public boolean areActiveRowsWarm(int partition) {
+    return views.values().stream()
+        .filter(view -> view.job().isActive() && view.job().isRequired())
+        .allMatch(view -> getReplica(view, partition).isCaughtUp());
+  }
+
   /** Returns a partition's inactive {@code READY} groups that cannot give fresh answers. */
   public List<Integer> listLaggingGroupIds(int partition) {
     return inactiveViews.stream()

@@ -25,7 +25,7 @@ class SkippedVersionsTest {
   void storedRangeAndItsLoggedDeltaGiveTheSameHistory() {
     MetadataDelta delta =
         new MetadataDelta(
-            2, List.of(), Map.of(), null, Map.of(), null, 0, 98, 0, null, Map.of(), null);
+            2, List.of(), Map.of(), null, Map.of(), null, 0, 98, 0, null, Map.of(), null, null);
 
     assertThat(delta.applyTo(initial).history())
         .isEqualTo(decodeMetadata(100).history())

@@ -281,7 +281,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         Map.of(),
         List.of(),
         List.of(),
-        false);
+        false,
+        null);
   }
 
   @Override

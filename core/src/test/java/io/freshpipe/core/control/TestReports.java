@@ -30,7 +30,8 @@ final class TestReports {
         Map.of(),
         List.of(),
         List.of(),
-        false);
+        false,
+        null);
   }
 
   static IndexedReport createReport(List<NodeReport.Replica> replicas, long freeDiskBytes) {

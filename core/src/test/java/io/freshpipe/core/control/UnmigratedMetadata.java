@@ -27,6 +27,7 @@ public final class UnmigratedMetadata {
             metadata.featureLevel(),
             metadata.history(),
             metadata.recordedStarts(),
-            metadata.secondLevelTimeMillis()));
+            metadata.secondLevelTimeMillis(),
+            metadata.split()));
   }
 }

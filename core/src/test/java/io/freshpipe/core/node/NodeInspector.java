@@ -10,6 +10,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.ShardId;
+import io.freshpipe.core.split.PartitionSplit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -154,5 +155,10 @@ public final class NodeInspector {
                     .getContext()
                     .getPeerVersions()
                     .recordFrame(new FrameStamp(0, 0, 0, Long.MAX_VALUE), version + 1, version));
+  }
+
+  /** Returns the state that the shard of {@code groupId} has applied. */
+  public static PartitionSplit getSplit(Node node, int groupId) {
+    return getOwner(node, groupId).getContext().getSplit();
   }
 }

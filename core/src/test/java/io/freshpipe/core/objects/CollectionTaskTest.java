@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
@@ -87,7 +88,8 @@ class CollectionTaskTest {
                       ownKey,
                       ObjectManifest.EMPTY,
                       ClusterHistory.INITIAL.withId(OWN_ID, false),
-                      expiredKeys))
+                      expiredKeys,
+                      PartitionSplit.createInitial(2)))
               .unusedKeys();
     }
     return store.listObjects(directory).stream().map(FileStore.FileInfo::name).toList();

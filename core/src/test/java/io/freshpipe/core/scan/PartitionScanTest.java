@@ -12,6 +12,7 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -320,7 +321,8 @@ class PartitionScanTest {
         batches.size(),
         () -> {},
         catalog,
-        programs);
+        programs,
+        PartitionKeys.ALL);
   }
 
   private static RecordBatch encodeEvent(Event event) {

@@ -114,24 +114,25 @@ final class ClientHistory {
       return;
     }
     for (EncodedEvent.KeyRecord record : encoded.getRecords()) {
-      if (!observer.isChecked(record.partition())) {
+      int partition = observer.findAcceptingPartition(record);
+      if (!observer.isChecked(partition)) {
         continue;
       }
       String key = event.get(record.entity()).toString();
       long offset = result.offsets().get(record.entity());
       acknowledgments.add(
           new Acknowledgment(
-              record.partition(),
+              partition,
               key,
               (String) event.get("event_id"),
               offset,
               result.status() == WriteStatus.DUPLICATE));
-      if (offset > observer.getRecords(record.partition()).size()) {
+      if (offset > observer.getRecords(partition).size()) {
         throw new InvariantViolation(
             "acknowledged after the commit", acknowledgments.getLast() + " is not committed");
       }
       if (result.status() == WriteStatus.ACCEPTED) {
-        checkFields(event, observer.getRecords(record.partition()).get((int) offset - 1));
+        checkFields(event, observer.getRecords(partition).get((int) offset - 1));
         Long precedingOffset = precedingOffsets.put(key, offset);
         if (precedingOffset != null && offset <= precedingOffset) {
           throw new InvariantViolation(
@@ -246,6 +247,9 @@ final class ClientHistory {
     Map<String, TrueRecord> recordByIdentity = new HashMap<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       for (TrueRecord record : observer.getRecords(partition)) {
+        if (record.computePartition(partitionCount) != partition) {
+          continue;
+        }
         if (record.isAlias()) {
           if (!recordByIdentity.containsKey(record.key() + "/" + record.eventId())) {
             throw new InvariantViolation("durable", record + " is an alias of no earlier record");

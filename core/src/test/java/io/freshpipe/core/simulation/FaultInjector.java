@@ -372,7 +372,9 @@ final class FaultInjector {
     Fault fault =
         new Fault.SlowStage(
             cluster.pickOne(List.of(Stage.values())),
-            random.nextBoolean() ? null : random.nextInt(cluster.getShape().partitionCount()),
+            random.nextBoolean()
+                ? null
+                : random.nextInt(cluster.getNewestMetadata().getSplit().getLogCount()),
             random.nextLong(3000),
             durationNanos / MILLISECOND);
     if (process != null && process.isRunning()) {

@@ -5,7 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A feature as a pipeline file defines it, and its value by the manual's rules. It shares no code
@@ -31,6 +33,7 @@ record FeatureModel(
 
   private static final Object EVALUATION_ERROR = new Object();
   private static final int LIST_LENGTH = 3;
+  private static final int MAX_EXACT_TOP_K_COUNT = 256;
   private static final int MAX_EXACT_DISTINCT_COUNT = 256;
 
   String formatDefinition() {
@@ -126,6 +129,9 @@ record FeatureModel(
 
   /** Compares two values, and allows for the rounding of doubles and the error of a sketch. */
   boolean areEqual(Object first, Object second) {
+    if (first instanceof ValueCounts counts && second instanceof List<?> values) {
+      return counts.allowsList(values);
+    }
     if (function.equals("count_distinct")
         && first instanceof Long expected
         && second instanceof Long actual
@@ -171,9 +177,28 @@ record FeatureModel(
     return record.backfill() && !other.backfill() && record.eventTime() <= other.eventTime();
   }
 
-  private static List<Object> listMostFrequent(List<Object> values) {
+  /** The true counts behind a {@code top_k} with too many values to be exact. */
+  private record ValueCounts(Map<Object, Long> counts, double maxError) {
+    boolean allowsList(List<?> values) {
+      List<Long> highestCounts =
+          counts.values().stream().sorted(Comparator.reverseOrder()).toList();
+      return values.size() == LIST_LENGTH
+          && Set.copyOf(values).size() == LIST_LENGTH
+          && IntStream.range(0, LIST_LENGTH)
+              .allMatch(
+                  rank ->
+                      counts.containsKey(values.get(rank))
+                          && Math.abs(counts.get(values.get(rank)) - highestCounts.get(rank))
+                              <= maxError);
+    }
+  }
+
+  private static Object listMostFrequent(List<Object> values) {
     Map<Object, Long> counts =
         values.stream().collect(Collectors.groupingBy(each -> each, Collectors.counting()));
+    if (counts.size() > MAX_EXACT_TOP_K_COUNT) {
+      return new ValueCounts(counts, 0.004 * values.size());
+    }
     return counts.keySet().stream()
         .sorted(
             Comparator.comparingLong(each -> -counts.get(each))

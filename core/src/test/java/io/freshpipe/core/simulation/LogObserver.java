@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.IndexCopy;
@@ -11,6 +12,8 @@ import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.LogPosition;
 import io.freshpipe.core.raft.Membership;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.split.SplitPoint;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.ArrayList;
@@ -35,6 +38,7 @@ final class LogObserver {
   private final Map<Integer, GroupTruth> groups = new TreeMap<>();
   private final Map<Object, Progress> progressByReplica = new HashMap<>();
   private final Map<Milestone, IntConsumer> triggers = new EnumMap<>(Milestone.class);
+  private final Map<Integer, Long> foundingIds = new HashMap<>();
   private final ViewHistory views = new ViewHistory();
   private ClusterMetadata newestMetadata;
   private int partitionStride = 1;
@@ -55,6 +59,7 @@ final class LogObserver {
     final Map<Long, LogEntry> committedEntries = new HashMap<>();
     final List<TrueRecord> records = new ArrayList<>();
     ObjectManifest manifest = ObjectManifest.EMPTY;
+    SplitPoint splitPoint = SplitPoint.NONE;
 
     /** The nodes whose log has held each membership. */
     final Map<Membership, Set<Integer>> holderIdsByMembership = new HashMap<>();
@@ -110,6 +115,14 @@ final class LogObserver {
     return getTruth(partition).records;
   }
 
+  /** Returns the partition whose log has all committed records of the key of {@code record}. */
+  int findAcceptingPartition(EncodedEvent.KeyRecord record) {
+    int partition = record.computePartition(newestMetadata.getPartitionCount());
+    return getTruth(partition).splitPoint.isCopying()
+        ? partition - newestMetadata.getSplit().parentCount()
+        : partition;
+  }
+
   ObjectManifest getManifest(int partition) {
     return getTruth(partition).manifest;
   }
@@ -149,10 +162,14 @@ final class LogObserver {
     ClusterMetadata metadata = process.getNode().getMetadata();
     if (metadata != null
         && (newestMetadata == null || metadata.version() > newestMetadata.version())) {
+      foundChildren(metadata.getSplit());
       newestMetadata = metadata;
       views.observeCatalog(metadata.catalog(), timeline.getWallMillis());
     }
     for (IndexCopy copy : NodeInspector.getIndexCopies(process.getNode())) {
+      if (isDiscardedChild(process, copy.partition())) {
+        continue;
+      }
       observeWatermark(
           process,
           getTruth(copy.partition()),
@@ -160,7 +177,7 @@ final class LogObserver {
           copy.index().getMark().watermark());
     }
     for (RaftGroup group : NodeInspector.getGroups(process.getNode())) {
-      if (!isChecked(group.getGroupId())) {
+      if (!isChecked(group.getGroupId()) || isDiscardedChild(process, group.getGroupId())) {
         continue;
       }
       GroupTruth truth = getTruth(group.getGroupId());
@@ -276,7 +293,7 @@ final class LogObserver {
     }
   }
 
-  private static void observeCommit(int nodeId, RaftGroup group, GroupTruth truth, LogEntry entry) {
+  private void observeCommit(int nodeId, RaftGroup group, GroupTruth truth, LogEntry entry) {
     LogEntry first = truth.committedEntries.putIfAbsent(entry.index(), entry);
     if (first != null
         && (first.term() != entry.term() || !Arrays.equals(first.payload(), entry.payload()))) {
@@ -297,11 +314,69 @@ final class LogObserver {
       truth.manifest =
           truth.manifest.withObject(StoredObject.readFrom(new ByteReader(entry.payload())));
     }
+    if (first == null && entry.kind() == LogEntry.Kind.SPLIT) {
+      observeSplitPoint(
+          group.getGroupId(), truth, SplitPoint.readFrom(new ByteReader(entry.payload())));
+    }
     if (first == null && entry.kind() == LogEntry.Kind.DATA && group.getGroupId() >= 0) {
       RecordBatch batch = RecordBatch.decode(entry.payload());
       long acceptedNanos = truth.acceptedNanos.get(new LogPosition(entry.term(), entry.index()));
-      truth.records.addAll(TrueRecord.decodeBatch(batch, truth.records.size() + 1L, acceptedNanos));
+      if (truth.splitPoint.isCopying()) {
+        copyParentRecords(group.getGroupId(), truth, batch.getLastOffset());
+        return;
+      }
+      for (TrueRecord record :
+          TrueRecord.decodeBatch(batch, truth.records.size() + 1L, acceptedNanos)) {
+        int partitionCount = truth.splitPoint.partitionCount();
+        if (partitionCount > 0 && record.computePartition(partitionCount) != group.getGroupId()) {
+          throw new InvariantViolation(
+              "a split partition takes only its own keys",
+              "partition " + group.getGroupId() + " committed " + record);
+        }
+        truth.records.add(record);
+      }
     }
+  }
+
+  private void foundChildren(PartitionSplit split) {
+    if (split.phase() == PartitionSplit.Phase.COPYING
+        && split.id() != newestMetadata.getSplit().id()) {
+      for (int child = split.parentCount(); child < split.getLogCount(); child++) {
+        groups.remove(child);
+        foundingIds.put(child, split.id());
+        getTruth(child).splitPoint = SplitPoint.createFirst(split);
+      }
+    }
+  }
+
+  /** Returns whether a node has yet to learn of the split that founded a partition. */
+  private boolean isDiscardedChild(SimulatedProcess process, int groupId) {
+    return foundingIds.containsKey(groupId)
+        && foundingIds.get(groupId) > NodeInspector.getSplit(process.getNode(), groupId).id();
+  }
+
+  private void observeSplitPoint(int partition, GroupTruth truth, SplitPoint point) {
+    if (point.isCopying()) {
+      copyParentRecords(partition, truth, point.offset());
+    } else if (truth.splitPoint.isCopying()) {
+      SplitPoint parentPoint = getParentTruth(partition, truth).splitPoint;
+      if (parentPoint.splitId() != point.splitId()
+          || parentPoint.offset() != truth.records.size()) {
+        throw new InvariantViolation(
+            "a child takes over where its parent has stopped", point + " follows " + parentPoint);
+      }
+    }
+    truth.splitPoint = point;
+  }
+
+  /** A copied record was accepted when the parent appended it. */
+  private void copyParentRecords(int child, GroupTruth truth, long throughOffset) {
+    truth.records.addAll(
+        getParentTruth(child, truth).records.subList(truth.records.size(), (int) throughOffset));
+  }
+
+  private GroupTruth getParentTruth(int child, GroupTruth truth) {
+    return getTruth(child - truth.splitPoint.partitionCount() / 2);
   }
 
   private void fireTrigger(Milestone milestone, int nodeId) {

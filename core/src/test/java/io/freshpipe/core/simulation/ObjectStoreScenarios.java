@@ -25,12 +25,17 @@ final class ObjectStoreScenarios {
 
   /** Ends with a rebuild of all rows, so that every answer depends on the stored segments. */
   static void evictUnderFaults(ScenarioContext context) {
+    evictUnderFaults(context, () -> {});
+  }
+
+  static void evictUnderFaults(ScenarioContext context, Runnable onFaultsEnded) {
     ObjectStoreScenarios scenario = new ObjectStoreScenarios(context);
     context.workload.setPingBackfillOnly(context.random.nextBoolean());
     scenario.changeStoreFault();
     context.runBetween(1000, 5000);
     scenario.takeBackupsUnderFaults();
     scenario.hasFaults = false;
+    onFaultsEnded.run();
     RetentionScenarios.requireQuiescence(context);
     scenario.checkAndDeleteBackups();
     context.requireProgress(
@@ -67,7 +72,8 @@ final class ObjectStoreScenarios {
         RestorePoint point = repository.readRestorePoint(backup.getKey());
         for (int partition = 0; partition < point.logs().size(); partition++) {
           point.restoreGroup(new MemoryFileStore(), point.metadata(), partition);
-          if (point.logs().get(partition).getLastOffset() < backup.getValue().get(partition)) {
+          if (point.logs().get(partition).getLastOffset()
+              < backup.getValue().get(partition % backup.getValue().size())) {
             throw new IOException(backup + " lacks offsets of partition " + partition);
           }
         }

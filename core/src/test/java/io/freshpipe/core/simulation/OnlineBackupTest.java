@@ -8,11 +8,13 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
+import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +136,63 @@ class OnlineBackupTest {
     original.writeEvents(30);
     assertThatThrownBy(() -> repository.readRestorePoint("latest"))
         .hasMessageContainingAll(formatLatestId(original), formatLatestId(copy));
+  }
+
+  @Test
+  void backupsFromBeforeDuringAndAfterASplitRestoreEveryEvent() throws IOException {
+    SimulatedCluster cluster = original.test.cluster;
+    List<Map<String, Object>> events = writeToManyCards();
+    List<String> ids = new ArrayList<>(List.of(store.tryBackup(cluster, List.of(), 8)));
+    original.test.runCommand(1, new AdminCommand.SplitPartitions(4));
+    for (PartitionSplit.Phase phase :
+        List.of(
+            PartitionSplit.Phase.COPYING,
+            PartitionSplit.Phase.SWITCHING,
+            PartitionSplit.Phase.IDLE)) {
+      original.test.waitUntil(() -> cluster.getNewestMetadata().getSplit().phase() == phase);
+      ids.add(store.tryBackup(cluster, List.of(), 8));
+    }
+    // The parents replace their objects by ones without the children's keys.
+    original.runSeconds(220);
+    ids.add("latest");
+
+    List<Integer> partitionCounts = new ArrayList<>();
+    for (String id : ids.reversed()) {
+      StoreFixture copy = restoreCluster(id, 3);
+      partitionCounts.add(copy.test.cluster.getNewestMetadata().getPartitionCount());
+      assertThat(events).allMatch(event -> copy.readTotal(1, (String) event.get("card")) == 1);
+      assertThat(copy.test.writeEvents(copy.client, "payments", events))
+          .extracting(WriteResult::status)
+          .containsOnly(WriteStatus.DUPLICATE);
+    }
+    assertThat(partitionCounts).containsExactly(4, 4, 4, 2, 2);
+  }
+
+  @Test
+  void cancelledSplitLeavesNoObject() {
+    SimulatedCluster cluster = original.test.cluster;
+    writeToManyCards();
+    cluster.findProcess(3).setWorkersStalled(WorkClass.RECOVERY, true);
+    original.test.runCommand(1, new AdminCommand.SplitPartitions(4));
+    original.test.waitUntil(() -> !original.store.objects.listObjects("segments/2").isEmpty());
+    original.writeEvents(20);
+
+    original.test.runCommand(1, new AdminCommand.CancelSplit());
+    original.runSeconds(90);
+
+    assertThat(cluster.getNewestMetadata().getPartitionCount()).isEqualTo(2);
+    assertThat(original.store.hasOnlyCommittedSegments()).isTrue();
+    assertThat(original.store.objects.listObjects("manifests/2")).isEmpty();
+    assertThat(original.store.objects.listObjects("tails")).allMatch(tail -> tail.sizeBytes() < 64);
+  }
+
+  /** Returns once the events are only in the store. */
+  private List<Map<String, Object>> writeToManyCards() {
+    List<Map<String, Object>> events =
+        IntStream.range(0, 40).mapToObj(index -> original.createEvent("card-" + index)).toList();
+    original.test.writeEvents(original.client, "payments", events);
+    original.runSeconds(10);
+    return events;
   }
 
   @Test

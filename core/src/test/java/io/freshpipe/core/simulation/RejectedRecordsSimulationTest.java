@@ -227,7 +227,12 @@ class RejectedRecordsSimulationTest {
 
   private Response queryNode(int nodeId) {
     return nodes.sendRequest(
-        nodeId, new Request.ListRejected(1, 0, RejectedQuery.createCount(1, Long.MAX_VALUE)));
+        nodeId,
+        new Request.ListRejected(
+            1,
+            0,
+            nodes.cluster.getShape().partitionCount(),
+            RejectedQuery.createCount(1, Long.MAX_VALUE)));
   }
 
   private int sumReportedCounts() {

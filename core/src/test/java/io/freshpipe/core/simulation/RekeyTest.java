@@ -19,6 +19,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.node.Fault;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -234,7 +235,14 @@ class RekeyTest {
             List.of());
     CompletableFuture<Response> page = new CompletableFuture<>();
     client.runOnLoop(
-        () -> client.getCore().openScan(0, query.encode(), new byte[0]).fetchPage(page));
+        () ->
+            client
+                .getCore()
+                .openScan(
+                    new PartitionKeys(0, client.getCore().getRoutingTable().replicas().size()),
+                    query.encode(),
+                    new byte[0])
+                .fetchPage(page));
     test.waitUntil(page::isDone);
 
     Map<Long, Object> amountsByTime = new HashMap<>();

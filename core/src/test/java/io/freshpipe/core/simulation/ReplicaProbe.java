@@ -33,7 +33,8 @@ final class ReplicaProbe {
         continue;
       }
       int partition =
-          Partitioner.computePartition(view.entityId(), key, cluster.getShape().partitionCount());
+          Partitioner.computePartition(
+              view.entityId(), key, cluster.getNewestMetadata().getPartitionCount());
       Request request =
           new Request.Read(1, partition, view.name(), view.version(), key, 0, false, 0)
               .withArguments(ReadArgumentEncoder.encode(view, read, Map.of()));

@@ -54,6 +54,9 @@ enum Scenario {
   MISSED_COMMANDS(0, 0, CatalogScenarios::changeCatalogDuringCut),
   HALF_OF_CLOCKS_WRONG(0, 0, ClockScenarios::shiftHalfOfClocks),
   OBJECT_STORE(0, 0, ObjectStoreScenarios::evictUnderFaults),
+  SPLIT(0, 0, SplitScenarios::splitUnderFaults),
+  SPLIT_WITH_OBJECT_STORE(0, 0, SplitScenarios::splitWithObjectStore),
+  INTERRUPTED_SWITCH(0, 0, SplitScenarios::interruptSwitch),
   // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),
@@ -107,7 +110,7 @@ enum Scenario {
 
   /** Returns null if the nodes have no object store. */
   ObjectStorage createObjectStorage(RandomGenerator random) {
-    return this == OBJECT_STORE
+    return this == OBJECT_STORE || this == SPLIT_WITH_OBJECT_STORE
         ? new ObjectStorage(
             new MemoryObjectStore(), random.nextLong(1, 4000), /* keepsRestartInput= */ false)
         : null;
@@ -128,7 +131,7 @@ enum Scenario {
           new LogTuning(1 << 20, 60 * SECOND, minCopiedRecords, 1);
       case LAST_COPY_IN_LOG, ALL_WALS_DAMAGED ->
           new LogTuning(300, 300 * MILLISECOND, minCopiedRecords, maxAppendBytes);
-      case OUTDATED_CATALOG, BACKFILL_RETENTION, OBJECT_STORE ->
+      case OUTDATED_CATALOG, BACKFILL_RETENTION, OBJECT_STORE, SPLIT_WITH_OBJECT_STORE ->
           new LogTuning(
               random.nextLong(300, 3000),
               random.nextLong(300, 1500) * MILLISECOND,

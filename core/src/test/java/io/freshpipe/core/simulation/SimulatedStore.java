@@ -43,7 +43,9 @@ final class SimulatedStore implements ObjectStore {
 
   /** Checks that no node has deleted an object of a committed manifest. */
   void checkCommittedObjects() {
-    for (int partition = 0; partition < cluster.getShape().partitionCount(); partition++) {
+    for (int partition = 0;
+        partition < cluster.getNewestMetadata().getPartitionCount();
+        partition++) {
       for (StoredObject object : cluster.getObserver().getManifest(partition).objects()) {
         if (deletedKeys.contains(object.formatKey(partition))) {
           throw new InvariantViolation(
@@ -56,7 +58,9 @@ final class SimulatedStore implements ObjectStore {
   /** Returns whether the segments in the store are exactly those of the committed manifests. */
   boolean hasOnlyCommittedSegments() {
     Set<String> expectedKeys = new HashSet<>();
-    for (int partition = 0; partition < cluster.getShape().partitionCount(); partition++) {
+    for (int partition = 0;
+        partition < cluster.getNewestMetadata().getPartitionCount();
+        partition++) {
       for (StoredObject object : cluster.getObserver().getManifest(partition).objects()) {
         expectedKeys.add(object.formatKey(partition));
       }

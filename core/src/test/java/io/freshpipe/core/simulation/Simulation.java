@@ -102,7 +102,7 @@ final class Simulation {
     workload.stop();
     checkProgress();
     cluster.getObserver().checkWatermarks();
-    history.checkAgainstLog(cluster.getShape().partitionCount());
+    history.checkAgainstLog(cluster.getNewestMetadata().getPartitionCount());
     return new Summary(
         timeline.getActionCount(),
         history.getAcknowledgmentCount(),
@@ -165,10 +165,15 @@ final class Simulation {
     return machine.getDisk().getFiles().listAllFiles().stream()
         .map(FileStore.FileInfo::name)
         .filter(name -> name.startsWith("partitions/"))
-        .map(
-            name ->
-                cluster.getNewestMetadata().getPlacement(Integer.parseInt(name.split("/", -1)[1])))
-        .anyMatch(placement -> !placement.hosts().contains(machine.getId()));
+        .map(name -> Integer.parseInt(name.split("/", -1)[1]))
+        .anyMatch(
+            partition ->
+                partition >= cluster.getNewestMetadata().getPartitionCount()
+                    || !cluster
+                        .getNewestMetadata()
+                        .getPlacement(partition)
+                        .hosts()
+                        .contains(machine.getId()));
   }
 
   private boolean areReplaysFinished() {
@@ -187,7 +192,9 @@ final class Simulation {
               + " "
               + metadata.metadataPlacement()
               + " "
-              + metadata.partitions());
+              + metadata.partitions()
+              + " "
+              + metadata.getSplit());
       for (SimulatedMachine machine : cluster.getMachines()) {
         trace.accept(
             "node "

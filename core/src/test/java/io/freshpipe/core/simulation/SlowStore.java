@@ -47,7 +47,7 @@ record SlowStore(ObjectStore store, Runnable pause) implements ObjectStore, Requ
   }
 
   static List<Long> listCommittedOffsets(SimulatedCluster cluster) {
-    return IntStream.range(0, cluster.getShape().partitionCount())
+    return IntStream.range(0, cluster.getNewestMetadata().getPartitionCount())
         .mapToObj(partition -> (long) cluster.getObserver().getRecords(partition).size())
         .toList();
   }

@@ -38,7 +38,7 @@ final class StoreFixture implements AutoCloseable {
         new SimulatedCluster.Shape(
             nodeCount,
             0,
-            CARDS.size(),
+            point == null ? CARDS.size() : point.logs().size(),
             MILLISECOND,
             1L << 30,
             1L << 30,

@@ -2,6 +2,7 @@ package io.freshpipe.core.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ValueTag;
@@ -19,6 +20,7 @@ record TrueRecord(
     boolean backfill,
     boolean isAlias,
     int streamId,
+    int entityId,
     String key,
     String eventId,
     long eventTime,
@@ -43,6 +45,7 @@ record TrueRecord(
               batch.backfill(),
               batch.kind().isAlias(),
               cursor.getStreamId(),
+              cursor.getEntityId(),
               new String(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength(), UTF_8),
               new String(
                   cursor.getArray(), cursor.getEventIdStart(), cursor.getEventIdLength(), UTF_8),
@@ -52,6 +55,10 @@ record TrueRecord(
                   .toList()));
     }
     return records;
+  }
+
+  int computePartition(int partitionCount) {
+    return Partitioner.computePartition(entityId, key.getBytes(UTF_8), partitionCount);
   }
 
   long getOrderTime() {

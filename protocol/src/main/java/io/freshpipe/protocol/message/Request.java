@@ -238,7 +238,8 @@ public sealed interface Request {
   record ReadClock(long requestId) implements Request {}
 
   /** Asks a replica for {@link Response.RejectedRecords}. */
-  record ListRejected(long requestId, int partition, RejectedQuery query) implements Request {}
+  record ListRejected(long requestId, int partition, int partitionCount, RejectedQuery query)
+      implements Request {}
 
   /**
    * Asks a replica for the next {@link Response.ScanPage}.
@@ -252,6 +253,7 @@ public sealed interface Request {
   record Scan(
       long requestId,
       int partition,
+      int partitionCount,
       long scanId,
       long metadataVersion,
       HistoryId historyId,

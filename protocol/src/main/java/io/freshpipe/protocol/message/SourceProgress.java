@@ -12,12 +12,15 @@ import java.util.TreeMap;
  *
  * @param eventTimes {@link #NO_EVENT_TIMES} if the source's event times prove nothing
  * @param olderBarriers replace {@code barrier} in the partitions with unacknowledged records
+ * @param partitionCount the count under which {@code olderBarriers} are numbered; 0 for the count
+ *     before the cluster's first split
  */
 public record SourceProgress(
     SourcePart part,
     PartitionedWatermark<Long> eventTimes,
     Barrier barrier,
-    Map<Integer, Barrier> olderBarriers) {
+    Map<Integer, Barrier> olderBarriers,
+    int partitionCount) {
   public static final PartitionedWatermark<Long> NO_EVENT_TIMES =
       PartitionedWatermark.of(Long.MIN_VALUE);
 
@@ -29,6 +32,15 @@ public record SourceProgress(
     PartitionedWatermark.checkListedCount(
         Math.max(olderBarriers.size(), eventTimes.lowerValues().size()));
     olderBarriers = Collections.unmodifiableMap(new TreeMap<>(olderBarriers));
+    partitionCount = olderBarriers.isEmpty() ? 0 : partitionCount;
+  }
+
+  public SourceProgress(
+      SourcePart part,
+      PartitionedWatermark<Long> eventTimes,
+      Barrier barrier,
+      Map<Integer, Barrier> olderBarriers) {
+    this(part, eventTimes, barrier, olderBarriers, 0);
   }
 
   /** Creates the progress of a whole source that is equal in all partitions. */
@@ -45,13 +57,22 @@ public record SourceProgress(
     eventTimes.writeTo(writer, writer::writeLong);
     barrier.writeTo(writer);
     PartitionedWatermark.writeValues(writer, olderBarriers, older -> older.writeTo(writer));
+    if (!olderBarriers.isEmpty()) {
+      writer.writeVarLong(partitionCount);
+    }
   }
 
   static SourceProgress readFrom(ByteReader reader) {
+    SourcePart part = SourcePart.readFrom(reader);
+    PartitionedWatermark<Long> eventTimes = PartitionedWatermark.readFrom(reader, reader::readLong);
+    Barrier barrier = Barrier.readFrom(reader);
+    Map<Integer, Barrier> olderBarriers =
+        PartitionedWatermark.readValues(reader, () -> Barrier.readFrom(reader));
     return new SourceProgress(
-        SourcePart.readFrom(reader),
-        PartitionedWatermark.readFrom(reader, reader::readLong),
-        Barrier.readFrom(reader),
-        PartitionedWatermark.readValues(reader, () -> Barrier.readFrom(reader)));
+        part,
+        eventTimes,
+        barrier,
+        olderBarriers,
+        olderBarriers.isEmpty() ? 0 : reader.readVarInt());
   }
 }

@@ -146,10 +146,12 @@ public final class WireCodec {
     } else if (request instanceof Request.ListRejected list) {
       writeHeader(LIST_REJECTED, list.requestId(), writer);
       writer.writeVarLong(list.partition());
+      writer.writeVarLong(list.partitionCount());
       list.query().writeTo(writer);
     } else if (request instanceof Request.Scan scan) {
       writeHeader(SCAN, scan.requestId(), writer);
       writer.writeVarLong(scan.partition());
+      writer.writeVarLong(scan.partitionCount());
       writer.writeLong(scan.scanId());
       writer.writeVarLong(scan.metadataVersion());
       scan.historyId().writeTo(writer);
@@ -226,10 +228,12 @@ public final class WireCodec {
               SourceProgress.readFrom(reader),
               HistoryId.readFrom(reader));
       case LIST_REJECTED ->
-          new Request.ListRejected(requestId, reader.readVarInt(), RejectedQuery.readFrom(reader));
+          new Request.ListRejected(
+              requestId, reader.readVarInt(), reader.readVarInt(), RejectedQuery.readFrom(reader));
       case SCAN ->
           new Request.Scan(
               requestId,
+              reader.readVarInt(),
               reader.readVarInt(),
               reader.readLong(),
               reader.readVarLong(),

@@ -73,6 +73,16 @@ final class AdminRoutes {
         HttpMethod.POST,
         "/v1/upgrade/finalize",
         _ -> submitCommand(new AdminCommand.FinalizeUpgrade()));
+    router.addRoute(
+        HttpMethod.POST,
+        "/v1/split",
+        request ->
+            submitCommand(
+                new AdminCommand.SplitPartitions(
+                    (int) request.getOptionalLong("partition_count", 2, Integer.MAX_VALUE, 0))),
+        "partition_count");
+    router.addRoute(
+        HttpMethod.DELETE, "/v1/split", _ -> submitCommand(new AdminCommand.CancelSplit()));
     router.addRoute(HttpMethod.POST, "/v1/partitions/{partition}/recover", this::recoverReplicas);
   }
 

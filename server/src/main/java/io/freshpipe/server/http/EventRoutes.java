@@ -225,7 +225,7 @@ final class EventRoutes {
                 json,
                 result,
                 sourceWrite != null && result.status() == WriteStatus.UNKNOWN
-                    ? sourceWrite.listPendingPartitions(index)
+                    ? sourceWrite.listPendingRecords(index)
                     : null);
           }
           json.writeEndArray();
@@ -234,7 +234,9 @@ final class EventRoutes {
   }
 
   static void writeResult(
-      JsonGenerator json, WriteResult result, @Nullable List<Integer> pendingPartitions) {
+      JsonGenerator json,
+      WriteResult result,
+      @Nullable List<EncodedEvent.KeyRecord> pendingRecords) {
     json.writeStartObject();
     json.writeStringProperty("status", result.status().name());
     if (result.isAcknowledged()) {
@@ -250,8 +252,13 @@ final class EventRoutes {
       }
     } else {
       json.writeStringProperty("error", result.error());
-      if (pendingPartitions != null) {
-        json.writePOJOProperty("pending_partitions", pendingPartitions);
+      if (pendingRecords != null) {
+        json.writePOJOProperty(
+            "pending_partitions",
+            pendingRecords.stream().map(EncodedEvent.KeyRecord::partition).distinct().toList());
+        if (!pendingRecords.isEmpty()) {
+          json.writeNumberProperty("partition_count", pendingRecords.getFirst().partitionCount());
+        }
       }
     }
     json.writeEndObject();

@@ -58,6 +58,12 @@ final class NodeMetricsEncoder {
     encoder.addTopics();
     encoder.addBlockedProducers();
     encoder.addRejectedRecords(catalog);
+    encoder.addGauge(
+        "split_replicas",
+        "Replicas of the new partitions of a running split.",
+        sample.report().replicas().stream()
+            .filter(replica -> replica.childState() != null)
+            .count());
     encoder.addHottestKey();
     encoder.addViewStates(catalog);
     encoder.addFailedEvents(catalog);

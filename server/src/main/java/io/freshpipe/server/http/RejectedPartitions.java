@@ -25,12 +25,14 @@ final class RejectedPartitions {
   private final FreshpipeClient client;
   private final Executor executor;
   private final RejectedQuery query;
+  private final int partitionCount;
   private final List<Response.RejectedRecords> counts = new ArrayList<>();
 
   private RejectedPartitions(FreshpipeClient client, Executor executor, RejectedQuery query) {
     this.client = client;
     this.executor = executor;
     this.query = query;
+    partitionCount = client.getRoutingTable().replicas().size();
   }
 
   static CompletableFuture<RejectedPartitions> countRecords(
@@ -64,9 +66,7 @@ final class RejectedPartitions {
   }
 
   private CompletableFuture<RejectedPartitions> countRemainingPartitions() {
-    int end =
-        Math.min(
-            counts.size() + MAX_CONCURRENT_QUERIES, client.getRoutingTable().replicas().size());
+    int end = Math.min(counts.size() + MAX_CONCURRENT_QUERIES, partitionCount);
     if (counts.size() >= end) {
       return CompletableFuture.completedFuture(this);
     }
@@ -127,6 +127,10 @@ final class RejectedPartitions {
             response -> {
               if (response instanceof Response.Failure failure) {
                 throw ApiException.unavailable("partition " + partition + ": " + failure.message());
+              }
+              if (client.getRoutingTable().replicas().size() != partitionCount) {
+                throw ApiException.unavailable(
+                    "the partitions were split during the request; try again");
               }
               return (Response.RejectedRecords) response;
             });

@@ -1,6 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -45,7 +46,8 @@ final class SourceRoutes {
   private CompletableFuture<ApiResponse> reportWatermark(ApiRequest request) {
     String source = request.getString("source");
     JsonObjectReader body =
-        JsonObjectReader.parseBody(request.body(), List.of("event_time", "barrier", "partitions"));
+        JsonObjectReader.parseBody(
+            request.body(), List.of("event_time", "barrier", "partitions", "partition_count"));
     return ClusterRouting.getStream(node, client, request.getString("stream"), source)
         .thenCompose(
             stream -> {
@@ -76,11 +78,16 @@ final class SourceRoutes {
         lowerTimes.merge(partition, entry.getTime("event_time"), Math::min);
       }
     }
+    int partitionCount =
+        body.hasProperty("partition_count")
+            ? body.getInt("partition_count", 1, ClusterMetadata.MAX_PARTITION_COUNT)
+            : 0;
     return new SourceProgress(
         SourcePart.WHOLE,
-        new PartitionedWatermark<>(body.getTime("event_time"), lowerTimes),
+        new PartitionedWatermark<>(body.getTime("event_time"), lowerTimes, partitionCount),
         readBarrier(body, barrierRoute),
-        olderBarriers);
+        olderBarriers,
+        partitionCount);
   }
 
   private static Barrier readBarrier(JsonObjectReader object, String barrierRoute) {

@@ -48,11 +48,9 @@ final class SourceWrite implements KeyListener {
     return marked;
   }
 
-  List<Integer> listPendingPartitions(int eventIndex) {
+  List<EncodedEvent.KeyRecord> listPendingRecords(int eventIndex) {
     return events.get(eventIndex).getRecords().stream()
         .filter(record -> !getAcknowledgedIndexes(record.entity()).get(eventIndex))
-        .map(EncodedEvent.KeyRecord::partition)
-        .distinct()
         .toList();
   }
 

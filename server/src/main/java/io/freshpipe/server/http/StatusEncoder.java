@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes the cluster status as JSON. A quantity or node that is unknown is null. */
@@ -46,6 +47,7 @@ final class StatusEncoder {
             .map(Instant::toString)
             .orElse(null));
     writeNodeId(json, "metadata_leader", status.metadataLeaderId());
+    writeSplit(json, status.split());
     json.writeArrayPropertyStart("nodes");
     status.nodes().forEach(node -> writeNode(json, node));
     json.writeEndArray();
@@ -199,6 +201,19 @@ final class StatusEncoder {
         json, "max_rate", view.maxReplayRate() == 0 ? ClusterStatus.UNKNOWN : view.maxReplayRate());
     json.writeStringProperty("hold_reason", view.throttleReason());
     json.writeStringProperty("error", view.failure());
+    json.writeEndObject();
+  }
+
+  private static void writeSplit(JsonGenerator json, ClusterStatus.@Nullable Split split) {
+    if (split == null) {
+      json.writeNullProperty("split");
+      return;
+    }
+    json.writeObjectPropertyStart("split");
+    json.writeStringProperty("phase", split.phase().name());
+    json.writeNumberProperty("partition_count", split.partitionCount());
+    json.writeNumberProperty("finished_count", split.finishedCount());
+    json.writeStringProperty("wait_reason", split.waitReason());
     json.writeEndObject();
   }
 }

@@ -139,6 +139,8 @@ public final class BackupService {
     while (true) {
       try {
         return operation.run();
+      } catch (BackupWriter.SplitException e) {
+        throw e;
       } catch (IOException e) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new IOException(

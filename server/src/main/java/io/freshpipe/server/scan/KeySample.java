@@ -4,6 +4,7 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -51,6 +52,7 @@ final class KeySample {
     }
     long nowMillis = client.getClusterTimeMillis();
     long endTime = Long.MAX_VALUE;
+    int partitionCount = client.getRoutingTable().replicas().size();
     for (long lookback = 1000;
         keysByHash.size() < maxCount && endTime > 0;
         lookback *= LOOKBACK_FACTOR) {
@@ -64,10 +66,9 @@ final class KeySample {
                 List.of(),
                 events,
                 List.of());
-        for (int partition = 0;
-            partition < client.getRoutingTable().replicas().size();
-            partition++) {
-          HistoryScan scan = client.openScan(partition, query, new byte[0]);
+        for (int partition = 0; partition < partitionCount; partition++) {
+          HistoryScan scan =
+              client.openScan(new PartitionKeys(partition, partitionCount), query, new byte[0]);
           scans.submitScan(
               () -> scan.forEachRow(row -> addKey(input.getKey(), input.getValue(), row)));
         }

@@ -3,6 +3,7 @@ package io.freshpipe.server.scan;
 import io.freshpipe.client.Features;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -108,7 +109,9 @@ public final class VersionComparison {
                 batch,
                 ScanQuery.LATEST_OFFSET,
                 client.getClusterTimeMillis());
-        HistoryScan scan = client.openScan(partition.getKey(), query, new byte[0]);
+        HistoryScan scan =
+            client.openScan(
+                new PartitionKeys(partition.getKey(), partitionCount), query, new byte[0]);
         Iterator<ScanQuery.Key> rowKeys = batch.iterator();
         scans.submitScan(
             () -> scan.forEachRow(row -> compareAnswers(rowKeys.next(), versions, row.answers())));

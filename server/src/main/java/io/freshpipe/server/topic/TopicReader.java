@@ -268,7 +268,8 @@ final class TopicReader {
             context.part(),
             SourceProgress.NO_EVENT_TIMES,
             acknowledged.commonValue().barrier(),
-            olderBarriers));
+            olderBarriers,
+            acknowledged.partitionCount()));
   }
 
   /** Also learns whether a loss was recorded or accepted. */

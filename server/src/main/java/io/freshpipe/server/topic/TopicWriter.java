@@ -33,6 +33,8 @@ final class TopicWriter {
   private final Map<Integer, PartitionQueue> queues = new HashMap<>();
   private final List<Write> writes = new ArrayList<>();
   private @Nullable String invalidStoreError;
+  // A queue has one partition of this count. A split changes it only while no key has a queue.
+  private int partitionCount;
 
   private record Write(
       int queueId, List<QueuedRecord> records, CompletableFuture<List<WriteResult>> results) {}
@@ -51,8 +53,15 @@ final class TopicWriter {
       addCopy(INVALID_QUEUE, record, record.event(), isSelected, nowNanos);
     }
     for (EncodedEvent.KeyRecord key : record.event().getRecords()) {
+      if (queues.isEmpty() || partitionCount == 0) {
+        partitionCount = key.partitionCount();
+      }
       addCopy(
-          key.partition(), record, record.event().selectEntity(key.entity()), isSelected, nowNanos);
+          key.computePartition(partitionCount),
+          record,
+          record.event().selectEntity(key.entity()),
+          isSelected,
+          nowNanos);
     }
   }
 
@@ -114,7 +123,9 @@ final class TopicWriter {
       } else {
         writes.add(write);
         // A paced backlog is no stall, which would widen the window.
-        if (host.takeProgressFlag(write.queueId())) {
+        if (write.queueId() != INVALID_QUEUE
+            && host.takeProgressFlag(
+                write.records().getFirst().event().getRecords().getFirst().partition())) {
           Objects.requireNonNull(queues.get(write.queueId())).recordProgress(nowNanos);
         }
       }
@@ -137,7 +148,7 @@ final class TopicWriter {
             .skip(PartitionedWatermark.MAX_LISTED_PARTITIONS)
             .findFirst()
             .orElse(readBarrier);
-    return new PartitionedWatermark<>(common, barriers);
+    return new PartitionedWatermark<>(common, barriers, partitionCount);
   }
 
   /** Returns the positions below which every record is stored. */

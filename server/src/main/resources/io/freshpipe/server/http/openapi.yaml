@@ -73,6 +73,7 @@ paths:
               properties:
                 barrier: {type: string}
                 event_time: {type: [string, integer], description: RFC 3339 or epoch milliseconds.}
+                partition_count: {type: integer, minimum: 1, description: "The lowest one in the results that named these partitions. Default: the count before the first split."}
                 partitions:
                   type: array
                   maxItems: 256
@@ -566,6 +567,22 @@ paths:
         "200": {$ref: "#/components/responses/CommandResult"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/split:
+    post:
+      operationId: splitPartitions
+      summary: Starts to double the partition count, unless a split is running. The status has `split` until it ends.
+      parameters:
+        - {name: partition_count, in: query, description: "The expected result, which makes a repetition harmless.", schema: {type: integer, minimum: 2}}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelSplit
+      summary: Abandons a split that is PENDING or COPYING.
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/upgrade/finalize:
     post:
       operationId: finalizeUpgrade
@@ -701,6 +718,7 @@ components:
         offsets: {type: object, additionalProperties: {type: integer, format: int64}}
         conflict: {type: boolean, description: True if a DUPLICATE's fields differ from the stored copy's; otherwise absent.}
         pending_partitions: {type: array, items: {type: integer}, description: The partitions that have not acknowledged a declared source's UNKNOWN event.}
+        partition_count: {type: integer, description: The count under which pending_partitions are numbered.}
         late: {type: boolean, description: True if the event is at or below its source's watermark; otherwise absent.}
         error: {type: string}
 
@@ -823,6 +841,14 @@ components:
         restored_at: {type: [string, "null"], format: date-time, description: The last restore from a backup.}
         partition_count: {type: integer}
         metadata_leader: {type: [integer, "null"]}
+        split:
+          type: [object, "null"]
+          description: Null unless partitions are being split.
+          properties:
+            phase: {type: string, enum: [PENDING, COPYING, SWITCHING]}
+            partition_count: {type: integer, description: The count that the split leads to.}
+            finished_count: {type: integer, description: The new partitions that have finished this phase.}
+            wait_reason: {type: [string, "null"]}
         topics:
           type: array
           description: The sums of the running readers of each Kafka topic. Counts of offsets include transaction markers and compacted records.

@@ -97,7 +97,7 @@ class LargeFrameTest {
   @Test
   void pagesOfInvalidRecordsAreRefusedAtTheSharedLimit() throws IOException {
     long limitBytes = ClientListener.computeMaxUnsentBytes(Runtime.getRuntime().maxMemory());
-    Request listing = new Request.ListRejected(1, 0, new RejectedQuery(1, 0, 1, 1));
+    Request listing = new Request.ListRejected(1, 0, 1, new RejectedQuery(1, 0, 1, 1));
     long unsentBytes = 0;
     for (int i = 0; i < 24; i++) {
       unsentBytes += new DataInputStream(sendRequests(List.of(listing)).getInputStream()).readInt();

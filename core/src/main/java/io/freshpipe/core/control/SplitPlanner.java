@@ -1,0 +1,195 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.control.AdminResult.Status;
+import io.freshpipe.core.migration.CatalogMigration;
+import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.split.PartitionSplit.Phase;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a {@link PartitionSplit} through its phases. The functions here are pure. */
+final class SplitPlanner {
+  private static final int MIN_READY_REPLICA_COUNT = 2;
+
+  private final ClusterMetadata metadata;
+  private final PartitionSplit split;
+  private final Map<Integer, IndexedReport> reports;
+
+  /** {@code reports} are those of the running nodes. */
+  SplitPlanner(ClusterMetadata metadata, Map<Integer, IndexedReport> reports) {
+    this.metadata = metadata;
+    this.reports = reports;
+    split = metadata.getSplit();
+  }
+
+  static CommandEffect requestSplit(int expectedCount, ClusterMetadata metadata) {
+    PartitionSplit split = metadata.getSplit();
+    boolean isIdle = split.phase() == Phase.IDLE;
+    if (isIdle && expectedCount == split.parentCount()) {
+      return CommandEffect.changeNothing(
+          Status.OK, "the cluster already has " + expectedCount + " partitions");
+    }
+    if (expectedCount != 0 && expectedCount != split.getTargetCount()) {
+      return CommandEffect.changeNothing(
+          Status.CONFLICT,
+          "a split of %d partitions gives %d, not %d"
+              .formatted(split.parentCount(), split.getTargetCount(), expectedCount));
+    }
+    if (split.getTargetCount() > ClusterMetadata.MAX_PARTITION_COUNT) {
+      return CommandEffect.changeNothing(
+          Status.CONFLICT,
+          "%d partitions would exceed the limit of %d"
+              .formatted(split.getTargetCount(), ClusterMetadata.MAX_PARTITION_COUNT));
+    }
+    return changeSplit(
+        "the %d partitions are being split into %d"
+            .formatted(split.parentCount(), split.getTargetCount()),
+        isIdle ? split.withPhase(Phase.PENDING) : split);
+  }
+
+  static CommandEffect cancelSplit(ClusterMetadata metadata) {
+    return switch (metadata.getSplit().phase()) {
+      case IDLE -> CommandEffect.changeNothing(Status.OK, "no split is running");
+      case PENDING, COPYING ->
+          changeSplit("the split is cancelled", metadata.getSplit().endSplit());
+      case SWITCHING ->
+          CommandEffect.changeNothing(
+              Status.CONFLICT,
+              "the new partitions already take writes, so the split cannot be cancelled");
+    };
+  }
+
+  /** Returns the delta to the next phase, or null. */
+  @Nullable MetadataDelta createDelta() {
+    PartitionSplit next =
+        switch (split.phase()) {
+          case IDLE -> null;
+          case PENDING ->
+              findStartObstacle() == null
+                  ? split.startCopying(metadata.version() + 1, metadata.history().getCurrentId())
+                  : null;
+          case COPYING -> {
+            // After a loss of entries, a child may have records that its parent has replaced.
+            if (findPrecedingWork() != null
+                || !metadata.history().isValid(split.historyId())
+                || metadata.partitions().stream()
+                    .anyMatch(placement -> placement.epoch() > split.id())) {
+              yield split.withPhase(Phase.PENDING);
+            }
+            yield streamChildObstacles().findAny().isEmpty()
+                ? split.withPhase(Phase.SWITCHING)
+                : null;
+          }
+          case SWITCHING -> streamChildObstacles().findAny().isEmpty() ? split.endSplit() : null;
+        };
+    return next == null ? null : MetadataDelta.createSplitDelta(metadata, next);
+  }
+
+  /** Returns null unless a split is running. */
+  ClusterStatus.@Nullable Split describeSplit() {
+    if (split.phase() == Phase.IDLE) {
+      return null;
+    }
+    if (split.phase() == Phase.PENDING) {
+      return new ClusterStatus.Split(split.phase(), split.getTargetCount(), 0, findStartObstacle());
+    }
+    List<String> obstacles = streamChildObstacles().toList();
+    return new ClusterStatus.Split(
+        split.phase(),
+        split.getTargetCount(),
+        split.parentCount() - obstacles.size(),
+        obstacles.isEmpty() ? null : obstacles.getFirst());
+  }
+
+  private static CommandEffect changeSplit(String message, PartitionSplit split) {
+    return new CommandEffect(AdminResult.of(Status.OK, message), null, List.of(), 0, split);
+  }
+
+  /** Returns the work for which a split waits, and discards its copies; or null. */
+  private @Nullable String findPrecedingWork() {
+    if (CatalogMigration.isPending(metadata.catalog())) {
+      return "the catalog is being migrated";
+    }
+    if (metadata.catalog().isRekeying()) {
+      return "a stream is gaining a key";
+    }
+    return metadata.partitions().stream().anyMatch(Placement::isMoving)
+            || metadata.nodes().stream().anyMatch(node -> node.state() == NodeState.DRAINING)
+        ? "replicas are moving"
+        : null;
+  }
+
+  private @Nullable String findStartObstacle() {
+    for (int nodeId : new TreeSet<>(metadata.findHostIds())) {
+      IndexedReport indexed = reports.get(nodeId);
+      if (indexed == null || !isUp(nodeId)) {
+        return "node " + nodeId + " is not UP";
+      }
+      NodeReport report = indexed.getReport();
+      if (report.replicas().stream()
+          .anyMatch(
+              replica ->
+                  replica.partition() >= split.parentCount()
+                      && replica.childState() == NodeReport.ChildState.READY)) {
+        return "node " + nodeId + " still has the copies of an earlier attempt";
+      }
+      long missingBytes =
+          report.replicas().stream().mapToLong(NodeReport.Replica::historyBytes).sum() / 2
+              - DiskSpace.computeSpareBytes(report);
+      if (missingBytes > 0) {
+        return "node %d needs %d MB more free disk space for the copy of half of its history"
+            .formatted(nodeId, Math.ceilDiv(missingBytes, 1_000_000));
+      }
+    }
+    return findPrecedingWork();
+  }
+
+  /** Returns one reason for each child that holds the next phase back. */
+  private Stream<String> streamChildObstacles() {
+    return IntStream.range(split.parentCount(), split.getTargetCount())
+        .mapToObj(this::findChildObstacle)
+        .filter(Objects::nonNull);
+  }
+
+  private @Nullable String findChildObstacle(int child) {
+    Placement placement = metadata.getPlacement(child);
+    int readyCount = 0;
+    boolean hasReadyLeader = false;
+    for (int nodeId :
+        Stream.concat(placement.hosts().stream(), placement.indexCopies().target().stream())
+            .toList()) {
+      IndexedReport report = reports.get(nodeId);
+      NodeReport.Replica replica = report == null ? null : report.findReplica(child);
+      boolean hasLog = placement.hosts().contains(nodeId);
+      if (replica != null && (hasLog ? hasFinishedPhase(replica) : replica.serving())) {
+        readyCount += hasLog ? 1 : 0;
+        hasReadyLeader |= replica.isLeader();
+      } else if (split.phase() == Phase.COPYING && isUp(nodeId)) {
+        // Later, a replica that is behind catches up with its peers.
+        String reason = replica == null ? null : replica.blockedReason();
+        return "partition %d on node %d: %s"
+            .formatted(
+                child,
+                nodeId,
+                Objects.requireNonNullElse(reason, "the replica is copying or uploading history"));
+      }
+    }
+    return readyCount >= MIN_READY_REPLICA_COUNT && hasReadyLeader
+        ? null
+        : "partition " + child + " lacks a leader and a follower with all of its records";
+  }
+
+  private boolean hasFinishedPhase(NodeReport.Replica replica) {
+    return replica.childState() == NodeReport.ChildState.SWITCHED
+        || (replica.childState() == NodeReport.ChildState.READY && split.phase() == Phase.COPYING);
+  }
+
+  private boolean isUp(int nodeId) {
+    return Objects.requireNonNull(metadata.findNode(nodeId)).state() == NodeState.UP;
+  }
+}

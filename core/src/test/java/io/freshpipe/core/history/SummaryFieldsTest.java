@@ -1,0 +1,23 @@
+package io.freshpipe.core.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SummaryFieldsTest {
+  @Test
+  void partitionCountKeepsItsEncoding() {
+    byte[] fields = HexFormat.of().parseHex("010108");
+    SegmentSummary summary =
+        new SegmentSummary(1, 2, 0, 0, 0, List.of()).readOptionalFields(new ByteReader(fields));
+    ByteWriter writer = new ByteWriter();
+    summary.writeOptionalFields(writer);
+
+    assertThat(summary.partitionCount()).isEqualTo(8);
+    assertThat(writer.toByteArray()).isEqualTo(fields);
+  }
+}
