@@ -91,7 +91,6 @@ final class OutputFile {
   long writeRows(ScanJob job, List<Column> columns, String source, String order)
       throws IOException, SQLException {
     WorkDatabase database = job.getDatabase();
-    database.limitThreads(columns.size());
     if (format == Format.CSV) {
       checkFormulas(database, columns, source);
     }

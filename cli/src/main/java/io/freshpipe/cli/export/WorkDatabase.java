@@ -18,10 +18,8 @@ import org.duckdb.DuckDBFunctions;
  * A connection to the DuckDB file in which a job keeps its labels, and joins and sorts its rows.
  */
 final class WorkDatabase implements AutoCloseable {
-  /** Each thread takes a share of the memory limit, so wide rows get half as many. */
-  private static final int MAX_THREAD_COUNT = 8;
-
-  private static final int MAX_NARROW_COLUMN_COUNT = 64;
+  /** Each takes a share of the memory limit. Eight exceeded it with 4 million rows of 45 columns. */
+  private static final int MAX_THREAD_COUNT = 4;
 
   private final DuckDBConnection connection;
 
@@ -60,14 +58,6 @@ final class WorkDatabase implements AutoCloseable {
       case DOUBLE -> "DOUBLE";
       case BOOLEAN -> "BOOLEAN";
     };
-  }
-
-  void limitThreads(int columnCount) throws SQLException {
-    if (columnCount > MAX_NARROW_COLUMN_COUNT) {
-      executeSql(
-          "SET threads = "
-              + Math.min(MAX_THREAD_COUNT / 2, Runtime.getRuntime().availableProcessors()));
-    }
   }
 
   /** Creates a view for this connection. */
