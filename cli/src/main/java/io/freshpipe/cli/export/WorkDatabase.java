@@ -18,7 +18,9 @@ import org.duckdb.DuckDBFunctions;
  * A connection to the DuckDB file in which a job keeps its labels, and joins and sorts its rows.
  */
 final class WorkDatabase implements AutoCloseable {
-  /** Each takes a share of the memory limit. Eight exceeded it with 4 million rows of 45 columns. */
+  /**
+   * Each takes a share of the memory limit. Eight exceeded it with 4 million rows of 45 columns.
+   */
   private static final int MAX_THREAD_COUNT = 4;
 
   private final DuckDBConnection connection;

@@ -30,8 +30,7 @@ final class WriteRouter {
   static final Profile DECISION =
       new Profile(false, true, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
   static final Profile BACKFILL =
-      new Profile(
-          true, false, 32 << 10, 512 << 10, Integer.getInteger("bwin", 1) << 20, 250 * MILLISECOND);
+      new Profile(true, false, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
 
   // Concurrent decisions have no order, so none waits for another's batch, up to this many.
   private static final int MAX_DECISION_WRITERS_PER_PARTITION = 32;
