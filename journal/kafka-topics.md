@@ -52,3 +52,16 @@ Three nodes, three brokers, a controller and the generator shared 4 CPUs of a bu
 
 On loaded CPUs, `TopicIntegrationTest` once stayed stale after `accept-loss`. By the code, the status asked for that command before the gap and the positions
 after it were stored, so an early acceptance had no effect. The status now waits for both. The failure was not reproduced, so this cause is inferred.
+
+## On more CPUs
+
+[The benchmarks](../docs/benchmarks.md#kafka-topics) have 5423d32d at the nominal load: the age meets its target, and the CPU time is at its limit. Of the extra 0.60 to 0.70 core,
+the readers' threads take 0.39 to 0.42, the nodes' clients 0.17 to 0.19, and the control loops 0.06 to 0.07. The shards take no more. So a cheaper live path raises the ratio.
+
+| `topic-faults` on five CPUs, fd6e3125 | violations | not fresh before the first fault | highest topic age with a node paused; cut off; killed |
+| --- | --- | --- | --- |
+| Factor 0.25 | None | 3,403 in 8 s | 1.0; 0.8; **6.0 s**, which fails the drill |
+| Factor 0.5, with nine CPUs until the first fault | None in 1.6 million answers | 0 | 0.8; 0.7; 0.7 s |
+
+The lighter run was saturated, either by other load on the host or by itself. Two paths cost more once a node is slow, and neither was isolated:
+a late report lists its partitions, and `SourceGossip` converts each listed instant for each peer; and a reader whose probe is late fetches without pacing.

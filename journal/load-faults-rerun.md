@@ -12,3 +12,21 @@ A developer (a model) tried to reproduce earlier misses. Each row is one run of 
 
 Two faults of the tools distorted these runs. The [checker starved](bug-starved-checker-blocks-bench.md), so the last two rows gave it `SCHED_BATCH`.
 A [base of the template was missing](bug-interrupted-read-deletes-base.md), so the drain's run reported that view's seeded counts as lost writes.
+
+## Six nodes in three zones
+
+[The benchmarks](../docs/benchmarks.md#faults-on-one-machine) have three runs of fd6e3125, one at each rate, with no violation. No decision was stale or refused.
+All late ones were in the first run, which had the lowest rate, and followed a node's return. In its rolling restart the generator itself was 233 ms late, against 4 ms in the
+other. So other load on the host is suspected, but steal time was not recorded. `latest` reads over HTTP beside a cut-off leader were not measured.
+
+On twelve 2-core machines, the end of a zone's 20 s cut left 15,000 decisions not fresh. Two such cuts of 14 s here, at a third of that rate for each node, left none.
+The machine that yielded its leaderships had 0.9 core of steal time. `CatchUpBudget` allows 12 MiB/s however late the event loop is; a rate that
+follows the loop's delay, as `BacklogLimit`'s does, is the next thing to try. It is not built, since nothing here could show a gain.
+
+## Outages that stay
+
+| outage | why no fix was built |
+| --- | --- |
+| [Writes wait for index nodes after a full stop](bug-cold-start-needs-index-nodes.md) | A write needs a true `source_time`. The log's last time is only a lower limit, and a producer's event time may be a backlog's, so neither can replace the missing clocks. |
+| [A dead voter stays beside a full disk](bug-dead-voter-stays-beside-limited-node.md) | The pair could take no write either, and would give up the quorum with the returning voter, which can. |
+| [1,000 views](bug-large-catalog-stalls-nodes.md) miss their 100 s | In two runs, all were `READY` just after the limit, and 969 at it. No live request failed. It was not profiled again. |
