@@ -22,8 +22,14 @@ The cluster copies the first kind, and deduplication removes the overlap.
 A live resend within 2 minutes counts once with any time. If it comes after the `apply`, the new key has only that time, which no backfill write matches.
 Waiting 2 minutes would delay even the smallest rekey. So `RekeyResends` writes events whose window is open as live events, and first searches the new key for the times of their aliases.
 
-Aliases are not copied, since no write can store one. A duplicate from before the `apply` that is sent again after it therefore counts twice, if its time differs from the event's.
-Copying aliases would still miss a resend that arrives before they do.
+At first, aliases were not copied, so a duplicate with another time counted twice if it was sent again after the `apply`. Copying them alone would miss a resend that arrives
+before they do. So an event with an alias takes the same search, and an alias-only write then stores its other times. A Bloom filter of each partition's aliases selects those events.
+Two plain live writes would usually leave the alias too, but would store a second event if only the first committed, and the range was repeated 2 minutes later.
+
+## Declared sources
+
+A pending write that was encoded without the new key holds only its other keys' partitions. Earlier reports have already passed it in the new key's partition, and claims never
+decrease, so no client can repair that. A view of an added key therefore takes a source's oldest partition. One stalled partition then makes all of its keys stale.
 
 ## Wrong guesses
 

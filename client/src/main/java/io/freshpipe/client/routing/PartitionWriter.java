@@ -420,7 +420,8 @@ final class PartitionWriter {
                     targetId,
                     sentBatch.computeId(),
                     profile.isDecision(),
-                    minBacklogCount),
+                    minBacklogCount,
+                    profile.isAliasOnly()),
             handler);
   }
 

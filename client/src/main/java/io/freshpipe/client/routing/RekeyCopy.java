@@ -15,7 +15,6 @@ import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.RekeyRange;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -43,10 +42,18 @@ final class RekeyCopy {
   private final Iterator<StreamSchema.KeyBinding> sourceKeys;
   private final Function<RecordCursor, @Nullable EncodedEvent> encoder;
   private final RekeyResends resends;
+  private final long startVersion;
+  private AliasFilters.Filter aliasFilter = new AliasFilters.Filter();
   private long eventCount;
 
   /** A scanned row, and its event for the added key. */
   record Event(ScanRow row, EncodedEvent copy) {}
+
+  enum WriteKind {
+    LIVE,
+    BACKFILL,
+    ALIAS
+  }
 
   RekeyCopy(
       RoutingCore core,
@@ -59,6 +66,7 @@ final class RekeyCopy {
     this.range = range;
     this.callback = callback;
     StreamSchema.KeyBinding key = Objects.requireNonNull(stream.findKey(range.entityId()));
+    startVersion = key.progress() == null ? 0 : key.progress().startVersion();
     sourceKeys = stream.keys().subList(0, stream.keys().indexOf(key)).iterator();
     encoder = core.getEncoder().createRekeyEncoder(stream, key);
     resends = new RekeyResends(this, core::getClusterTimeMillis, scheduler, range, key.addedTime());
@@ -69,17 +77,47 @@ final class RekeyCopy {
       callback.accept(new RekeyRange.Result(eventCount, null));
       return;
     }
-    ScanQuery query =
-        new ScanQuery(
-            ScanQuery.Kind.REKEYED_EVENTS,
-            sourceKeys.next().entityId(),
-            List.of(),
-            new EventSelection(range.streamId(), Long.MIN_VALUE, Long.MAX_VALUE),
-            List.of(),
-            range.minOffset(),
-            range.maxOffset(),
-            0);
-    scanRows(range.partition(), query, this::copyRows, this::scanNextKey);
+    int entityId = sourceKeys.next().entityId();
+    AliasFilters.Id id =
+        new AliasFilters.Id(range.streamId(), startVersion, entityId, range.partition());
+    AliasFilters.Filter cached = startVersion == 0 ? null : core.getAliasFilters().findFilter(id);
+    if (cached != null) {
+      aliasFilter = cached;
+      scanEvents(entityId);
+      return;
+    }
+    aliasFilter = new AliasFilters.Filter();
+    scanRows(
+        range.partition(),
+        createQuery(ScanQuery.Kind.ALIASES, entityId, 0, ScanQuery.LATEST_OFFSET),
+        (rows, next) -> {
+          rows.forEach(row -> aliasFilter.addEventId(RecordCursor.openRecord(row.record())));
+          next.run();
+        },
+        () -> {
+          core.getAliasFilters().putFilter(id, aliasFilter);
+          scanEvents(entityId);
+        });
+  }
+
+  private void scanEvents(int entityId) {
+    scanRows(
+        range.partition(),
+        createQuery(ScanQuery.Kind.REKEYED_EVENTS, entityId, range.minOffset(), range.maxOffset()),
+        this::copyRows,
+        this::scanNextKey);
+  }
+
+  private ScanQuery createQuery(ScanQuery.Kind kind, int entityId, long minOffset, long maxOffset) {
+    return new ScanQuery(
+        kind,
+        entityId,
+        List.of(),
+        new EventSelection(range.streamId(), Long.MIN_VALUE, Long.MAX_VALUE),
+        List.of(),
+        minOffset,
+        maxOffset,
+        0);
   }
 
   /**
@@ -98,7 +136,7 @@ final class RekeyCopy {
   }
 
   /** Runs {@code onStored} once all events are acknowledged. A failure ends the copy. */
-  void writeEvents(List<Event> events, boolean isLive, WriteOptions options, Runnable onStored) {
+  void writeEvents(List<Event> events, WriteKind kind, WriteOptions options, Runnable onStored) {
     List<EncodedEvent> copies = events.stream().map(Event::copy).toList();
     Consumer<List<WriteResult>> onResults =
         results ->
@@ -108,11 +146,19 @@ final class RekeyCopy {
                 .ifPresentOrElse(result -> failCopy(String.valueOf(result.error())), onStored);
     if (copies.isEmpty()) {
       onStored.run();
-    } else if (isLive) {
-      core.write(copies, options, deferCallback(onResults));
-    } else {
-      core.writeBackfill(copies, options, deferCallback(onResults));
+      return;
     }
+    switch (kind) {
+      case LIVE -> core.write(copies, options, deferCallback(onResults));
+      case BACKFILL -> core.writeBackfill(copies, options, deferCallback(onResults));
+      case ALIAS -> core.writeAliases(copies, options, deferCallback(onResults));
+    }
+  }
+
+  /** Returns null if the row's event has no value for the added key. */
+  @Nullable Event createEvent(ScanRow row) {
+    EncodedEvent copy = encoder.apply(RecordCursor.openRecord(row.record()));
+    return copy == null ? null : new Event(row, copy);
   }
 
   /** A write's callback runs inside the writers, and also when the client closes. */
@@ -139,25 +185,24 @@ final class RekeyCopy {
   }
 
   private void copyRows(List<ScanRow> rows, Runnable onCopied) {
-    List<Event> events = new ArrayList<>(rows.size());
-    for (ScanRow row : rows) {
-      EncodedEvent copy = encoder.apply(RecordCursor.openRecord(row.record()));
-      if (copy != null) {
-        events.add(new Event(row, copy));
-      }
-    }
+    List<Event> events = rows.stream().map(this::createEvent).filter(Objects::nonNull).toList();
     eventCount += events.size();
     Map<Boolean, List<Event>> eventsByRecency =
-        events.stream().collect(Collectors.partitioningBy(resends::mayHaveResend));
+        events.stream().collect(Collectors.partitioningBy(this::mayHaveResend));
     runWhenAllowed(
         events.size(),
         scheduler.getNow(),
         () ->
             writeEvents(
                 eventsByRecency.getOrDefault(false, List.of()),
-                /* isLive= */ false,
+                WriteKind.BACKFILL,
                 WriteOptions.DEFAULT,
                 () -> resends.copyEvents(eventsByRecency.getOrDefault(true, List.of()), onCopied)));
+  }
+
+  private boolean mayHaveResend(Event event) {
+    return resends.mayHaveResend(event)
+        || aliasFilter.mayContainEventId(RecordCursor.openRecord(event.row().record()));
   }
 
   private void runWhenAllowed(int count, long startNanos, Runnable action) {

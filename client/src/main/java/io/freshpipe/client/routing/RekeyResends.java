@@ -3,11 +3,13 @@ package io.freshpipe.client.routing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.routing.RekeyCopy.Event;
+import io.freshpipe.client.routing.RekeyCopy.WriteKind;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.RekeyRange;
 import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,17 +20,19 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Copies the live events from about the time of the {@code apply}. A producer may have resent one
- * afterwards with another event time. The added key then has only that resend, which a backfill
- * write of the event would not match.
+ * Copies the events that a producer may have resent with another event time: those with an alias,
+ * and those from about the time of the {@code apply}. The added key may have only that resend,
+ * which a backfill write of the event would not match.
  *
  * <p>An earlier resend has left an alias under the first key, so the added key is searched for its
- * time. Any other resend is close enough in time to match a live write of the event.
+ * time. Any other resend is close enough in time to match a live write of the event. All of the
+ * event's other times then become aliases under the added key.
  */
 final class RekeyResends {
   /** The search for aliases and the live write after it each get this part of the resend window. */
@@ -86,6 +90,7 @@ final class RekeyResends {
     private final long startNanos = scheduler.getNow();
     private final long startMillis = clusterClockMillis.getAsLong();
     private final Map<Identity, Set<Long>> aliasTimes = new HashMap<>();
+    private final List<Event> aliases = new ArrayList<>();
     private final List<Event> liveEvents = new ArrayList<>();
     private final List<Event> backfillEvents = new ArrayList<>();
 
@@ -113,10 +118,12 @@ final class RekeyResends {
       scanRecords(
           range.partition(),
           query,
-          alias -> {
+          row -> {
+            RecordCursor alias = RecordCursor.openRecord(row.record());
             Set<Long> times = aliasTimes.get(new Identity(alias));
             if (times != null) {
               times.add(alias.getTimeMillis());
+              Optional.ofNullable(copy.createEvent(row)).ifPresent(aliases::add);
             }
           },
           () -> classifyEvents(events.iterator()));
@@ -127,6 +134,7 @@ final class RekeyResends {
         Event event = remaining.next();
         Set<Long> times = Objects.requireNonNull(aliasTimes.get(new Identity(openSource(event))));
         if (!times.isEmpty()) {
+          aliases.add(event);
           searchForResend(event, times, () -> classifyEvents(remaining));
           return;
         }
@@ -137,13 +145,15 @@ final class RekeyResends {
         copyEvents(events, onCopied);
         return;
       }
+      Runnable writeAliases =
+          () -> copy.writeEvents(aliases, WriteKind.ALIAS, WriteOptions.DEFAULT, onCopied);
       copy.writeEvents(
           liveEvents,
-          /* isLive= */ true,
+          WriteKind.LIVE,
           WriteOptions.DEFAULT.withTimeout(STEP_TIMEOUT),
           () ->
               copy.writeEvents(
-                  backfillEvents, /* isLive= */ false, WriteOptions.DEFAULT, onCopied));
+                  backfillEvents, WriteKind.BACKFILL, WriteOptions.DEFAULT, writeAliases));
     }
 
     /**
@@ -169,7 +179,7 @@ final class RekeyResends {
               List.of(),
               selection,
               List.of(new ScanQuery.Key(identity.key()))),
-          stored::add,
+          row -> stored.add(RecordCursor.openRecord(row.record())),
           () -> {
             if (stored.stream()
                 .noneMatch(
@@ -183,12 +193,12 @@ final class RekeyResends {
     }
 
     private void scanRecords(
-        int partition, ScanQuery query, Consumer<RecordCursor> action, Runnable onEnd) {
+        int partition, ScanQuery query, Consumer<ScanRow> action, Runnable onEnd) {
       copy.scanRows(
           partition,
           query,
           (rows, next) -> {
-            rows.forEach(row -> action.accept(RecordCursor.openRecord(row.record())));
+            rows.forEach(action);
             next.run();
           },
           onEnd);

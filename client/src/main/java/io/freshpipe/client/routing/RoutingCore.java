@@ -56,6 +56,8 @@ public final class RoutingCore {
   private final EventEncoder encoder;
   private final WriteRouter liveWrites;
   private final WriteRouter backfillWrites;
+  private final WriteRouter aliasWrites;
+  private final AliasFilters aliasFilters = new AliasFilters();
   private final WriteRouter decisionWrites;
   private final WriteForwarder forwarder;
   private final ReplicaSelector selector;
@@ -120,6 +122,7 @@ public final class RoutingCore {
     liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
     liveWrites.enableRelays(new RelayGroups(context, random));
     forwarder = new WriteForwarder(context);
+    aliasWrites = new WriteRouter(context, WriteRouter.ALIAS, encoder, config.maxLinger());
     backfillWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());
     decisionWrites = new WriteRouter(context, WriteRouter.DECISION, encoder, Duration.ZERO);
     selector = new ReplicaSelector(context, random, config.preferredNodeId(), config.zone());
@@ -214,6 +217,16 @@ public final class RoutingCore {
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     checkOpen();
     backfillWrites.write(events, options, scheduler.getNow(), RecordListener.NONE, callback);
+  }
+
+  /** Stores only what makes later copies of {@code events} duplicates. */
+  void writeAliases(
+      List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
+    aliasWrites.write(events, options, scheduler.getNow(), RecordListener.NONE, callback);
+  }
+
+  AliasFilters getAliasFilters() {
+    return aliasFilters;
   }
 
   /** Sends another client's write once to its target node. The response has the write's id. */

@@ -26,11 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class WriteRouter {
   // A partition moves one batch in each round trip, so the size limits the rate of a busy key.
   static final Profile LIVE =
-      new Profile(false, false, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
+      new Profile(false, false, false, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
+  static final Profile ALIAS =
+      new Profile(false, false, true, 1 << 20, 1 << 20, 1 << 20, 250 * MILLISECOND);
   static final Profile DECISION =
-      new Profile(false, true, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
+      new Profile(false, true, false, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
   static final Profile BACKFILL =
-      new Profile(true, false, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
+      new Profile(true, false, false, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
 
   // Concurrent decisions have no order, so none waits for another's batch, up to this many.
   private static final int MAX_DECISION_WRITERS_PER_PARTITION = 32;
@@ -61,6 +63,7 @@ final class WriteRouter {
   record Profile(
       boolean isBackfill,
       boolean isDecision,
+      boolean isAliasOnly,
       int minBatchBytes,
       int maxBatchBytes,
       int targetNodeBytes,

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceWatermarks {
   private static final int MAX_RECEIPTS = 128;
+  private static final int ANY_PARTITION = -1;
 
   private final Map<SourceId, Map<SourcePart, List<Receipt>>> partsBySource = new LinkedHashMap<>();
 
@@ -159,9 +160,13 @@ public final class SourceWatermarks {
           || view.features().stream().noneMatch(feature -> feature.streamId() == stream.id())) {
         continue;
       }
+      // An unacknowledged event may be encoded without an added key, and then holds another
+      // partition.
+      StreamSchema.KeyBinding key = stream.findKey(view.entityId());
+      int heldPartition = key != null && key.addedTime() != 0 ? ANY_PARTITION : partition;
       for (String source : stream.sources()) {
         SourceInstant instant =
-            findCoveredInstant(new SourceId(stream.id(), source), partition, proofNanos);
+            findCoveredInstant(new SourceId(stream.id(), source), heldPartition, proofNanos);
         SourceInstant previous = oldestSource == null ? instant : oldestSource.instant();
         oldestSource =
             new OldestSource(
@@ -200,7 +205,11 @@ public final class SourceWatermarks {
       List<Receipt> receipts, int partition, long proofNanos) {
     for (int index = receipts.size() - 1; index >= 0; index--) {
       if (receipts.get(index).receivedNanos() < proofNanos) {
-        return receipts.get(index).claim().instants().getValue(partition);
+        PartitionedWatermark<SourceInstant> instants = receipts.get(index).claim().instants();
+        return partition == ANY_PARTITION
+            ? instants.lowerValues().values().stream()
+                .reduce(instants.commonValue(), SourceInstant::limitTo)
+            : instants.getValue(partition);
       }
     }
     return SourceInstant.NONE;

@@ -64,19 +64,20 @@ final class WriteAppender {
       if (write.deferred.get(i)) {
         continue;
       }
-      StoredCopy copy =
-          write.duplicates.checkRecord(
-              i,
-              recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime),
-              sourceTime,
-              write.request);
+      StoredCopy recentCopy = recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime);
+      if (recentCopy == null && write.request.isAliasOnly()) {
+        recentCopy = new StoredCopy(false, sourceTime);
+      }
+      StoredCopy copy = write.duplicates.checkRecord(i, recentCopy, sourceTime, write.request);
       if (copy != null) {
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
         }
         if (isLive && !copy.hasExactLiveCopy()) {
           RecordKind kind =
-              RecordKind.selectAliasKind(copy.isConflict(), recentIds.isInResendWindow(sourceTime));
+              RecordKind.selectAliasKind(
+                  copy.isConflict(),
+                  write.request.isAliasOnly() || recentIds.isInResendWindow(sourceTime));
           recentIds.addAlias(cursor.getTimeMillis(), sourceTime, kind);
           entry.addAlias(cursor, kind);
         }

@@ -5,6 +5,7 @@ import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.history.SegmentScanner;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -221,8 +222,7 @@ final class ChunkReader implements Closeable {
         || offset < pass.getQuery().minOffset()
         || offset > pass.getQuery().maxOffset()
         || !chunk.overlapsRanks(rank, rank)
-        || Objects.requireNonNull(input.schema().legacyOrder()).isEvent(record.getKind(), time)
-            == (pass.getQuery().kind() == ScanQuery.Kind.ALIASES)) {
+        || !hasSelectedKind(pass, input.schema(), record)) {
       return;
     }
     long sourceTime = record.getSourceTimeMillis();
@@ -254,5 +254,18 @@ final class ChunkReader implements Closeable {
     encodedRecord.truncate(0);
     recordWriter.writeRecord(input.schema().id(), pass.getQuery().entityId(), key, encodedRecord);
     return encodedRecord.toByteArray();
+  }
+
+  private static boolean hasSelectedKind(ScanPass pass, StreamSchema stream, FieldValues record) {
+    if (pass.getQuery().kind() != ScanQuery.Kind.ALIASES) {
+      return Objects.requireNonNull(stream.legacyOrder())
+          .isEvent(record.getKind(), record.getTimeMillis());
+    }
+    // Any other alias matches its event by time, so only its resend window matters.
+    long windowEndTime = record.getSourceTimeMillis() + RecordTimes.RESEND_WINDOW_MILLIS;
+    return record.getKind().matchesOnlyItsTime()
+        || (record.isAlias()
+            && stream.keys().stream()
+                .anyMatch(key -> key.isRekeying() && key.addedTime() <= windowEndTime));
   }
 }

@@ -18,14 +18,20 @@ import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.freshness.SourceClaim;
+import io.freshpipe.core.freshness.SourceInstant;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourcePart;
+import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
@@ -42,7 +48,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules of a rekey that random faults rarely reach. */
 class RekeyTest {
@@ -150,7 +155,23 @@ class RekeyTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a rekey copies no aliases", withExceptions = AssertionError.class)
+  void earlierDuplicateThatIsResentBeforeTheCopyCountsOnce() {
+    writeEvent(createEvent(1, 0));
+    writeEvent(createEvent(1, 500));
+    test.timeline.runFor(130 * SECOND);
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+
+    writeEvent(createEvent(1, 500));
+    test.timeline.runFor(130 * SECOND);
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntilReady("ips", 1);
+    writeEvent(createEvent(1, 0));
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
   void lateResendOfAnEarlierDuplicateCountsOnce() {
     writeEvent(createEvent(1, 0));
     writeEvent(createEvent(1, 500));
@@ -160,6 +181,28 @@ class RekeyTest {
     writeEvent(createEvent(1, 500));
 
     assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void sourceThatIsBehindInAnotherPartitionHoldsAnAddedKey() {
+    test.applyPipeline(1, NEW_KEY.replace("keys: {ip: ip}", "keys: {ip: ip}, sources: [east]"));
+    Catalog catalog = test.cluster.getNewestMetadata().catalog();
+    SourceInstant heldInstant = new SourceInstant(1, 1, 1);
+    SourceWatermarks watermarks = new SourceWatermarks();
+
+    watermarks.addClaim(
+        new SourceClaim(
+            new SourceWatermarks.SourceId(1, "east"),
+            SourcePart.WHOLE,
+            SourceProgress.NO_EVENT_TIMES,
+            new PartitionedWatermark<>(new SourceInstant(9, 9, 9), Map.of(1, heldInstant))),
+        0);
+
+    assertThat(
+            watermarks
+                .findOldestSource(catalog.findView("ips", 1).definition(), catalog, 0, 1)
+                .instant())
+        .isEqualTo(heldInstant);
   }
 
   @Test

@@ -42,6 +42,7 @@ public sealed interface Request {
    * @param isDecision whether decisions wait for the records, which are then never paced
    * @param minBacklogCount 0 unless the records are a backlog. The leader then takes a prefix of at
    *     least this many within {@link #MAX_BACKLOG_WAIT_NANOS}, and defers the rest
+   * @param isAliasOnly whether the records are known duplicates, which are stored as aliases
    */
   record Write(
       long requestId,
@@ -56,7 +57,8 @@ public sealed interface Request {
       int targetNodeId,
       int batchId,
       boolean isDecision,
-      int minBacklogCount)
+      int minBacklogCount,
+      boolean isAliasOnly)
       implements Request {
     public static final long MAX_BACKLOG_WAIT_NANOS = 100_000_000;
 
@@ -84,7 +86,8 @@ public sealed interface Request {
           targetNodeId,
           RecordBatch.NO_BATCH_ID,
           false,
-          0);
+          0,
+          false);
     }
 
     public Write(
@@ -152,7 +155,8 @@ public sealed interface Request {
           newTargetNodeId,
           batchId,
           isDecision,
-          minBacklogCount);
+          minBacklogCount,
+          isAliasOnly);
     }
   }
 

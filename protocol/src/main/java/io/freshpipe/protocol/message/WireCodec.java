@@ -67,6 +67,7 @@ public final class WireCodec {
   private static final int WRITE_BATCH_ID_TAG = 5;
   private static final int WRITE_DECISION_TAG = 6;
   private static final int WRITE_BACKLOG_TAG = 7;
+  private static final int WRITE_ALIAS_ONLY_TAG = 8;
   private static final int READ_EVENT_TAG = 4;
   private static final int CONTEXT_GROUP_TAG = 3;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
@@ -129,6 +130,9 @@ public final class WireCodec {
       }
       if (write.minBacklogCount() > 0) {
         writer.writeField(WRITE_BACKLOG_TAG, () -> writer.writeVarLong(write.minBacklogCount()));
+      }
+      if (write.isAliasOnly()) {
+        writer.writeField(WRITE_ALIAS_ONLY_TAG, () -> {});
       }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
@@ -218,7 +222,8 @@ public final class WireCodec {
               seekField.test(WRITE_TARGET_NODE_TAG) ? reader.readVarInt() : NodeAddress.NO_NODE,
               seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID,
               seekField.test(WRITE_DECISION_TAG),
-              seekField.test(WRITE_BACKLOG_TAG) ? reader.readVarInt() : 0);
+              seekField.test(WRITE_BACKLOG_TAG) ? reader.readVarInt() : 0,
+              seekField.test(WRITE_ALIAS_ONLY_TAG));
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(

@@ -55,7 +55,7 @@ public record ScanQuery(
     EXPLANATION(5),
     /** Like {@link #FIRST_KEY_EVENTS}, but the row of an imported event has the time 0. */
     REKEYED_EVENTS(6),
-    /** The selected duplicates that are stored as aliases. */
+    /** The selected aliases that a rekey must copy. */
     ALIASES(7);
 
     private final int code;
