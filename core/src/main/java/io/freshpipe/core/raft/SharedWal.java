@@ -44,7 +44,10 @@ public final class SharedWal {
   private static final int TARGET_BATCH_BYTES = 4 << 20;
   private static final long MIN_REWRITE_DISTANCE_BYTES = 64L << 20;
   private static final long MAX_REWRITE_DISTANCE_BYTES = 1L << 30;
-  private static final long REWRITE_DISTANCE_PER_TAIL_BYTE = 256;
+  private static final long MIN_REWRITE_DISTANCE_PER_TAIL_BYTE = 256;
+
+  /** Groups with equal rates become due together, so each call copies only about this much. */
+  private static final int REWRITE_STEP_BYTES = 256 << 10;
 
   private final WalMultiplexer device;
   private final Executor eventLoop;
@@ -162,7 +165,11 @@ public final class SharedWal {
   public void releaseOldFiles() {
     long oldestNeededFile = Long.MAX_VALUE;
     long purgedBytes = device.continuePurge(clock.getMonotonicNanos());
-    long rewriteLimitBytes = submittedBytes + TARGET_BATCH_BYTES;
+    long rewrittenBytes = 0;
+    // A group with over half of the mean rate is sealed before it is due, whatever the group count.
+    long distancePerTailByte =
+        Math.max(
+            MIN_REWRITE_DISTANCE_PER_TAIL_BYTE, 2L * device.updateGroupCount(this, pins.size()));
     for (Pin pin : pins.values()) {
       RaftLog log = pin.storage.getLog();
       long tailBytes =
@@ -170,11 +177,12 @@ public final class SharedWal {
       long distanceBytes =
           Math.min(
               MAX_REWRITE_DISTANCE_BYTES,
-              MIN_REWRITE_DISTANCE_BYTES + REWRITE_DISTANCE_PER_TAIL_BYTE * tailBytes);
+              MIN_REWRITE_DISTANCE_BYTES + distancePerTailByte * tailBytes);
       if ((device.getSubmittedBytes() - pin.rewrittenAtBytes > distanceBytes
               || pin.rewrittenAtBytes < purgedBytes)
-          && submittedBytes < rewriteLimitBytes) {
+          && rewrittenBytes < REWRITE_STEP_BYTES) {
         rewriteGroup(pin.storage);
+        rewrittenBytes += tailBytes;
       }
       oldestNeededFile = Math.min(oldestNeededFile, pin.fileNumber);
     }

@@ -28,6 +28,7 @@ public final class WalMultiplexer {
 
   private final WalDevice device;
   private final Map<SharedWal, Long> oldestNeededFiles = new LinkedHashMap<>();
+  private final Map<SharedWal, Integer> groupCounts = new LinkedHashMap<>();
   private final AtomicLong submittedBytes = new AtomicLong();
   private long releasedBeforeFile;
   private long nextPurgeNanos = Long.MIN_VALUE;
@@ -67,6 +68,12 @@ public final class WalMultiplexer {
   /** Returns the bytes of all loops' batches, the recovered ones included. */
   long getSubmittedBytes() {
     return submittedBytes.get();
+  }
+
+  /** Records the number of groups in {@code wal}, and returns that of all loops. */
+  synchronized int updateGroupCount(SharedWal wal, int groupCount) {
+    groupCounts.put(wal, groupCount);
+    return groupCounts.values().stream().mapToInt(Integer::intValue).sum();
   }
 
   void requestPurge() {

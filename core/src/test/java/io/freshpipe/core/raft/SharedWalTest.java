@@ -11,6 +11,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SharedWalTest {
@@ -129,6 +131,43 @@ class SharedWalTest {
     assertThat(recoverGroups())
         .extracting(group -> group.getLog().getLastIndex())
         .containsExactly(2L, 99L);
+  }
+
+  @Test
+  void copiesNoneOfManyGroupsThatGrowAtEqualRates() {
+    List<GroupStorage> groups =
+        IntStream.range(0, 1000).mapToObj(id -> wal.createGroup(id, FOUNDING)).toList();
+    for (int index = 2; index < 14; index++) {
+      LogEntry entry = createEntry(index, 2, 8 << 10);
+      groups.forEach(group -> group.appendEntry(entry));
+
+      assertThat(measureRewrittenBytes()).isZero();
+    }
+  }
+
+  @Test
+  void copiesGroupsThatBecomeDueTogetherInSmallSteps() {
+    for (int id = 1; id <= 100; id++) {
+      wal.createGroup(id, FOUNDING).appendEntry(createEntry(2, 2, 32 << 10));
+    }
+    GroupStorage busy = wal.createGroup(0, FOUNDING);
+    for (int index = 2; index < 80; index++) {
+      busy.appendEntry(createEntry(index, 2, 1 << 20));
+      busy.compactThrough(index, new byte[0]);
+    }
+
+    long[] stepBytes = LongStream.generate(this::measureRewrittenBytes).limit(20).toArray();
+
+    assertThat(LongStream.of(stepBytes).max().orElseThrow()).isLessThan(300 << 10);
+    assertThat(LongStream.of(stepBytes).sum()).isBetween(3200L << 10, 3300L << 10);
+  }
+
+  private long measureRewrittenBytes() {
+    wal.flush();
+    device.syncAll();
+    device.files.clear();
+    wal.releaseOldFiles();
+    return wal.getPendingBytes();
   }
 
   @Test
