@@ -28,21 +28,24 @@ public final class HeapSizer implements Runnable {
   private static final double MIN_HEAP_PER_LIVE_BYTE = 1.5;
 
   /** A cycle starts near the limit, and allocation continues during it. */
-  private static final double LIMIT_PER_INITIAL_BYTE = 0.8;
+  private static final double LIMIT_PER_TOUCHED_BYTE = 0.8;
 
-  private static final long MAX_TOUCHED_AHEAD_BYTES = 256 << 20;
+  /** A busy node allocates faster than pages can be touched, so the margin grows with the heap. */
+  private static final double TOUCHED_PER_COMMITTED_BYTE = 1.5;
 
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
   private final @Nullable HeapFile heapFile;
+  private final long initialLimitBytes;
   private long limitBytes;
 
   /** Starts with the larger of {@code minLimitBytes} and most of the initial heap size. */
   public HeapSizer(long minLimitBytes) {
     long initialBytes = Long.parseLong(options.getVMOption("InitialHeapSize").getValue());
-    limitBytes = Math.max(minLimitBytes, (long) (initialBytes * LIMIT_PER_INITIAL_BYTE));
+    initialLimitBytes = Math.max(minLimitBytes, (long) (initialBytes * LIMIT_PER_TOUCHED_BYTE));
+    limitBytes = initialLimitBytes;
     try {
       heapFile = HeapFile.tryOpenFile(initialBytes);
     } catch (IOException exception) {
@@ -74,17 +77,21 @@ public final class HeapSizer implements Runnable {
                         .sum())
             .orElse(0L);
     limitBytes = Math.min(computeLimit(limitBytes, liveBytes), Runtime.getRuntime().maxMemory());
-    options.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
+    long softLimitBytes = limitBytes;
     if (heapFile != null) {
-      touchNextPages(heapFile);
+      // The heap would fill a higher limit at once, and every allocation would wait for new pages.
+      long touchedLimitBytes = (long) (touchNextPages(heapFile) * LIMIT_PER_TOUCHED_BYTE);
+      softLimitBytes = Math.min(limitBytes, Math.max(initialLimitBytes, touchedLimitBytes));
     }
+    options.setVMOption("SoftMaxHeapSize", Long.toString(softLimitBytes));
   }
 
-  private static void touchNextPages(HeapFile heapFile) {
-    long committedBytes = Runtime.getRuntime().totalMemory();
-    long aheadBytes = Math.min(committedBytes / 4, MAX_TOUCHED_AHEAD_BYTES);
+  /** Returns the size up to which the heap now has no untouched page. It may exceed the maximum. */
+  private static long touchNextPages(HeapFile heapFile) {
+    long byteCount = (long) (Runtime.getRuntime().totalMemory() * TOUCHED_PER_COMMITTED_BYTE);
     try {
-      heapFile.touchPages(Math.min(committedBytes + aheadBytes, Runtime.getRuntime().maxMemory()));
+      heapFile.touchPages(Math.min(byteCount, Runtime.getRuntime().maxMemory()));
+      return byteCount;
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot map the heap's backing file", exception);
     }

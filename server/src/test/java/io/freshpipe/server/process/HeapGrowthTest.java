@@ -36,7 +36,7 @@ class HeapGrowthTest {
     int maxCommittedMib = sizesMib.get(2);
     assertThat(allocatedMib)
         .isBetween(
-            Math.min(maxHeapMib, minCommittedMib * 5 / 4), Math.ceilDiv(maxCommittedMib * 5, 4));
+            Math.min(maxHeapMib, minCommittedMib * 3 / 2), Math.ceilDiv(maxCommittedMib * 3, 2));
   }
 
   private static String runCommand(String... command) throws IOException {
