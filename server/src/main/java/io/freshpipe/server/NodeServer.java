@@ -100,6 +100,7 @@ public final class NodeServer {
   private final Node node;
   private final GracefulShutdown shutdown;
   private volatile @Nullable ClusterMetadata publishedMetadata;
+  private volatile @Nullable FreshpipeClient mainClient;
   private volatile @Nullable TopicReaders topicReaders;
 
   /** Recovers the node from its data directory, and starts to serve. */
@@ -187,6 +188,7 @@ public final class NodeServer {
             workers::yieldToLiveLookups));
     GatewayClients clients = createClients(loops, isPeerBlocked);
     FreshpipeClient client = clients.getMainClient();
+    mainClient = client;
     ClientListener.bindListener(
         loops.createClientLoops(),
         getListenAddress(endpoint.getClientPort()),
@@ -261,7 +263,15 @@ public final class NodeServer {
 
   /** Runs after each duty cycle of the control loop. */
   private void publishMetadata() {
+    ClusterMetadata previous = publishedMetadata;
     publishedMetadata = node.getMetadata();
+    if (mainClient != null
+        && previous != null
+        && publishedMetadata != null
+        && previous.getPartitionCount() != publishedMetadata.getPartitionCount()) {
+      // The routes that list partitions use this client's table.
+      var _ = mainClient.refreshRouting();
+    }
     if (topicReaders != null && publishedMetadata != null) {
       topicReaders.updateReaders(publishedMetadata);
     }

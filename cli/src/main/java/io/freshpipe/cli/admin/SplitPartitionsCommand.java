@@ -59,8 +59,8 @@ public final class SplitPartitionsCommand implements Callable<Integer> {
                 2.0 * split.path("finished_count").asInt() / targetCount,
                 () ->
                     split.path("phase").asString()
-                        + " "
-                        + split.path("wait_reason").stringValue(""));
+                        + ": "
+                        + split.path("wait_reason").stringValue("finishing"));
             return false;
           });
     }

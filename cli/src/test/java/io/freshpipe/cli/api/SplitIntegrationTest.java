@@ -37,6 +37,9 @@ class SplitIntegrationTest {
         Thread.sleep(50);
       }
       assertThat(split.get().parseJson().path("partition_count").asInt()).isEqualTo(12);
+      assertThat(
+              fixture.callRoute(2, "GET", "/v1/status", "").json().path("partition_count").asInt())
+          .isEqualTo(12);
       fixture.getCluster().killAllNodes();
       fixture.startNodes();
 

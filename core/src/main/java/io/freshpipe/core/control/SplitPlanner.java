@@ -138,6 +138,10 @@ final class SplitPlanner {
                       && replica.childState() == NodeReport.ChildState.READY)) {
         return "node " + nodeId + " still has the copies of an earlier attempt";
       }
+      if (report.replicas().stream()
+          .anyMatch(replica -> replica.partition() < split.parentCount() && !replica.serving())) {
+        return "node " + nodeId + " has replicas that do not serve yet";
+      }
       long missingBytes =
           report.replicas().stream().mapToLong(NodeReport.Replica::historyBytes).sum() / 2
               - DiskSpace.computeSpareBytes(report);

@@ -228,7 +228,7 @@ final class ReplicaSet {
       boolean isUnused =
           isMetadataCurrent && replica.getGroup().getGroupId() >= split.getLogCount();
       if (point.isCopying()
-          ? isUnused || point.splitId() < split.id()
+          ? isUnused || split.isSuperseded(point.splitId())
           : isUnused && split.id() > 0 && point.equals(SplitPoint.NONE)) {
         deleteGroup(replica.getGroup());
       }

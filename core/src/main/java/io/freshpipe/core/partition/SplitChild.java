@@ -38,6 +38,7 @@ public final class SplitChild {
   private boolean isLoading;
   private long nextCopyNanos;
   private long previousEndOffset;
+  private SplitLinks.@Nullable ParentLog previousParentLog;
 
   SplitChild(PartitionLog log, PartitionHost host) {
     this.log = log;
@@ -105,6 +106,8 @@ public final class SplitChild {
   void onTick() {
     SplitLinks.ParentLog parentLog = findParentLog();
     setLoading(parentLog != null && isCopying() && log.getLastOffset() > 0 && !log.hasRowsAndIds());
+    SplitLinks.ParentLog earlierLog = previousParentLog;
+    previousParentLog = parentLog;
     if (parentLog == null) {
       return;
     }
@@ -114,7 +117,18 @@ public final class SplitChild {
     if (!parentLog.hasSwitched(lastPoint.partitionCount())) {
       parentProofs.addClaim(parentLog.watermark().proofNanos(), parentLog.watermark().offset());
     }
-    if (lastPoint.isCopying() && group.canPropose() && isCopyDue() && canAppend()) {
+    if (!lastPoint.isCopying() || !group.canPropose()) {
+      return;
+    }
+    if (earlierLog != null
+        && log.getLastOffset() > 0
+        && log.getLastOffset() >= earlierLog.snapshotOffset()
+        && log.getLastOffset() < parentLog.snapshotOffset()
+        && log.getLastOffset() < earlierLog.watermark().offset()
+        && canAppend()) {
+      // The parent has had to compact these entries, and a skip would load the rows again.
+      copyParent(earlierLog, lastPoint);
+    } else if (isCopyDue() && canAppend()) {
       setLoading(isLoading || (log.getLastOffset() == 0 && parentLog.watermark().offset() > 0));
       copyParent(parentLog, lastPoint);
     }

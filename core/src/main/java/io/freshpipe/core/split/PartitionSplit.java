@@ -3,6 +3,8 @@ package io.freshpipe.core.split;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The metadata's state of {@code split-partitions}. Each partition {@code p} below {@code
@@ -14,9 +16,16 @@ import io.freshpipe.protocol.message.MetadataVersions;
  * @param id the metadata version that last began to copy, or 0
  * @param historyId that version's history id
  * @param copiedCount that version's {@code parentCount}
+ * @param switchedIds the ids of the completed splits
  */
 public record PartitionSplit(
-    Phase phase, int initialCount, int parentCount, long id, HistoryId historyId, int copiedCount) {
+    Phase phase,
+    int initialCount,
+    int parentCount,
+    long id,
+    HistoryId historyId,
+    int copiedCount,
+    List<Long> switchedIds) {
   private static final long TERMS_PER_ATTEMPT = 1 << 20;
 
   /** The steps of a split, in order. It ends in {@code IDLE}. */
@@ -32,22 +41,43 @@ public record PartitionSplit(
 
   /** Returns the state of a cluster that has never been split. */
   public static PartitionSplit createInitial(int partitionCount) {
-    return new PartitionSplit(Phase.IDLE, partitionCount, partitionCount, 0, HistoryId.INITIAL, 0);
+    return new PartitionSplit(
+        Phase.IDLE, partitionCount, partitionCount, 0, HistoryId.INITIAL, 0, List.of());
   }
 
   public PartitionSplit withPhase(Phase newPhase) {
-    return new PartitionSplit(newPhase, initialCount, parentCount, id, historyId, copiedCount);
+    return new PartitionSplit(
+        newPhase, initialCount, parentCount, id, historyId, copiedCount, switchedIds);
   }
 
   public PartitionSplit startCopying(long metadataVersion, HistoryId currentHistoryId) {
     return new PartitionSplit(
-        Phase.COPYING, initialCount, parentCount, metadataVersion, currentHistoryId, parentCount);
+        Phase.COPYING,
+        initialCount,
+        parentCount,
+        metadataVersion,
+        currentHistoryId,
+        parentCount,
+        switchedIds);
   }
 
   /** Completes a split that is switching, and abandons any other. */
   public PartitionSplit endSplit() {
     return new PartitionSplit(
-        Phase.IDLE, initialCount, getPartitionCount(), id, historyId, copiedCount);
+        Phase.IDLE,
+        initialCount,
+        getPartitionCount(),
+        id,
+        historyId,
+        copiedCount,
+        phase == Phase.SWITCHING
+            ? Stream.concat(switchedIds.stream(), Stream.of(id)).toList()
+            : switchedIds);
+  }
+
+  /** Returns whether a later attempt has replaced the children of {@code splitId}. */
+  public boolean isSuperseded(long splitId) {
+    return splitId < id && !switchedIds.contains(splitId);
   }
 
   public boolean hasChildren() {

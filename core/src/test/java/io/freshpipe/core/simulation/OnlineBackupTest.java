@@ -152,6 +152,7 @@ class OnlineBackupTest {
       original.test.waitUntil(() -> cluster.getNewestMetadata().getSplit().phase() == phase);
       ids.add(store.tryBackup(cluster, List.of(), 8));
     }
+    assertThat(repository.readRestorePoint("latest").logs()).hasSize(4);
     // The parents replace their objects by ones without the children's keys.
     original.runSeconds(220);
     ids.add("latest");

@@ -23,6 +23,7 @@ import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.PartitionSplit.Phase;
 import io.freshpipe.protocol.PartitionKeys;
@@ -276,6 +277,28 @@ class PartitionSplitTest {
     assertThat(nodes.runCommand(1, new AdminCommand.SplitPartitions(2)).status())
         .isEqualTo(AdminResult.Status.OK);
     assertThat(getSplit().phase()).isEqualTo(Phase.IDLE);
+  }
+
+  @Test
+  void laterSplitKeepsAChildThatHasMissedItsSwitch() {
+    createStream("");
+    nodes.runCommand(1, new AdminCommand.SplitPartitions(0));
+    nodes.waitUntil(() -> getSplit().phase() == Phase.SWITCHING);
+    SimulatedMachine machine = nodes.cluster.getMachines().getLast();
+    SimulatedDisk oldDisk = machine.getDisk().copy();
+    nodes.waitUntil(() -> getSplit().phase() == Phase.IDLE);
+    splitPartitions();
+
+    machine.killProcess();
+    machine.replaceDisk(oldDisk);
+    machine.startProcess();
+    RaftGroup child = NodeInspector.findGroup(machine.getProcess().getNode(), 1);
+    nodes.timeline.runFor(10 * SECOND);
+
+    assertThat(NodeInspector.findGroup(machine.getProcess().getNode(), 1))
+        .isNotNull()
+        .isSameAs(child);
+    assertThat(machine.getProcess().getNode().findUnreadyReason()).isNull();
   }
 
   @Test

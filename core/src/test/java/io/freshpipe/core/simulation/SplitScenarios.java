@@ -116,7 +116,7 @@ final class SplitScenarios {
     isStopped = true;
     context.endAllFaults();
     context.requireProgress("the commands end", () -> pendingCommandCount == 0);
-    if (getSplit().parentCount() == getSplit().initialCount()) {
+    if (getSplit().phase() == Phase.IDLE && getSplit().parentCount() == getSplit().initialCount()) {
       requestSplit();
     }
     context.requireProgress(
