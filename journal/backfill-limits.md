@@ -77,3 +77,20 @@ What remains is sealing, 28%; the fold, 20%; ids, 11%; and the WAL, 7%. Each run
 | That, and one replica folds for all. | The only one that may reach the target | A merge into rows that are being served. |
 
 Beside the nominal load on a busy machine, `bench --backfill-rate max` imported 9,900 events a second, and raised context age p99.9 from 86 to 128 ms, in one run of each.
+
+## Windows, batches and a fixed cap
+
+**None of these was kept.** On warm nodes with four CPUs, a row takes 27 µs without the compilers: 7.8 for sealing, 5.5 for the fold, 3 for ids, and the rest
+in parts of under 1.5. Six cores could then import 220,000 rows/s, and the target allows 12 µs. On a new cluster, the compilers add 23 s to the first 2 million rows.
+
+Each row is one run of the `bulk` or `bulk-live` drill, with the nodes on six CPUs.
+
+| change | rows/s | context age p99.9 without; with the import | read p99 with it |
+| --- | --- | --- | --- |
+| 4 MiB in flight for each node instead of 1, and batches from 96 KiB | 115,000, on 5.1 cores | no load | |
+| Batches stay at 32 KiB, and permits come 2 ms in advance instead of 10 | 61,000 | 52; 99 ms | 9 ms |
+| Batches of 8 KiB | 50,000 | 55; 88 ms | 17 ms |
+| Batches of 8 KiB, and at most 0.2 cores a node | 18,000 | 52; 61 ms | 21 ms |
+
+So CPU time limits an idle cluster, and not the window. Only the cap stayed within 1.25 times. It cost two thirds of the rate, and still left 4 decisions late
+and the read p99 at eight times its 2.5 ms.

@@ -41,5 +41,4 @@ One million imported payments of `kestrel.yaml`, with all three views. Each figu
 | The command on C2 | 30 | 83, of which lists took 11, commits 21 and the JIT compiler 10 |
 | Lists stored as JSON text, and no compression in the job's file | 32 | 86, on twice the CPUs: threads spun for 14 while another ran their `COMMIT` |
 
-With one DuckDB thread during the scans, one run on a quiet machine reached 61,000 rows/s, against a target of 200,000. The scans' 30 µs alone would fill six cores at
-that rate. Next steps are the block fold for arrival order, and pages in columns, so that the command decodes no values. The effect on live traffic is not measured.
+With one DuckDB thread during the scans, one run on a quiet machine reached 61,000 rows/s, against a target of 200,000. [Later work](training-set-rate.md) replaced the job's tables.
