@@ -22,6 +22,8 @@ Profiles of 2.1 million imported payments on four CPUs, one run each, in µs for
 
 Scans now also queue while the next entity's keys are listed. That was not measured by itself.
 
+The `training` drill passed again: 1 million rows, 6 faults, and 2,999,857 equal results.
+
 ## What failed
 
 - **Eight DuckDB threads** exceeded its 2 GB with 4.2 million rows. Six finished, at 97,000 rows/s with the nodes on the same six CPUs. The limit is four again.
