@@ -42,3 +42,8 @@ One million imported payments of `kestrel.yaml`, with all three views. Each figu
 | Lists stored as JSON text, and no compression in the job's file | 32 | 86, on twice the CPUs: threads spun for 14 while another ran their `COMMIT` |
 
 With one DuckDB thread during the scans, one run on a quiet machine reached 61,000 rows/s, against a target of 200,000. [Later work](training-set-rate.md) replaced the job's tables.
+
+## An event with two first keys
+
+An independent tester (a model) found that an event got two rows if a resend added its first key, since each copy is judged by its own null fields. No node has both
+copies, so the command drops a row whose values are all in the same event's row under another entity. Conflicting copies stay, since an import needs both.

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The table {@code events} of a job. It has the scanned record's {@code entity} and {@code key},
@@ -73,8 +75,9 @@ final class EventTable {
     return List.copyOf(columns.values());
   }
 
-  /** Stores each selected event once. */
-  void fetchEvents(EventSelection selection) throws InterruptedException, ExecutionException {
+  /** Stores the selected events, and returns a FROM clause that has each once. */
+  String fetchEvents(EventSelection selection)
+      throws InterruptedException, ExecutionException, SQLException {
     for (StreamSchema.KeyBinding key : stream.keys()) {
       ScanQuery query =
           new ScanQuery(
@@ -86,6 +89,31 @@ final class EventTable {
       }
     }
     job.awaitAllScans();
+    return excludePartialCopies();
+  }
+
+  /** An event has a second row if a resend added a key that precedes its first key. */
+  private String excludePartialCopies() throws SQLException {
+    String candidates = "(FROM events WHERE entity <> " + stream.keys().getFirst().entityId() + ")";
+    if (job.getDatabase().countRows(candidates) == 0) {
+      return NAME;
+    }
+    String hasAllValues =
+        IntStream.range(0, stream.fields().size())
+            .mapToObj(
+                " AND (copy.field_%1$d IS NULL OR copy.field_%1$d = events.field_%1$d)"::formatted)
+            .collect(Collectors.joining());
+    job.getDatabase()
+        .executeSql(
+            """
+        CREATE OR REPLACE TABLE partial_copies AS
+        SELECT copy.row_id FROM %s copy JOIN events
+        ON copy.id = events.id AND copy.time // 1000 = events.time // 1000
+        WHERE (copy.time = events.time OR copy.time %% 1000 = 0 OR events.time %% 1000 = 0)
+          AND copy.entity <> events.entity %s
+        """
+                .formatted(candidates, hasAllValues));
+    return "events ANTI JOIN partial_copies USING (row_id)";
   }
 
   /** Stores the selected events of some keys; see {@link KeyedScans#submitScans}. */

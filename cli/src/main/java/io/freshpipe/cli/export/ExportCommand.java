@@ -53,8 +53,9 @@ public final class ExportCommand implements Callable<Integer> {
       try (ScanJob job = new ScanJob(client, output, description, progress)) {
         EventTable events = new EventTable(job, stream);
         EventSelection selection = exportOptions.createSelection(job, stream, 1);
+        String source = EventTable.NAME;
         if (entityKey == null) {
-          events.fetchEvents(selection);
+          source = events.fetchEvents(selection);
         } else {
           fetchKeyEvents(events, selection, stream, entityKey);
         }
@@ -62,7 +63,7 @@ public final class ExportCommand implements Callable<Integer> {
             output.writeRows(
                 job,
                 events.listColumns(stream.eventIdField(), stream.eventTimeField()),
-                EventTable.NAME,
+                source,
                 "events.time, events.log_offset");
         job.markComplete();
       }

@@ -203,8 +203,9 @@ public final class TrainingSetCommand implements Callable<Integer> {
     columns.forEach(column -> types.put(column.name(), column.sqlType()));
 
     EventSelection selection = exportOptions.createSelection(job, stream, sampleFraction);
+    String source = Labels.MATCHED_ROWS;
     if (labels == null) {
-      events.fetchEvents(selection);
+      source = events.fetchEvents(selection);
     } else {
       labels.fetchEvents(selection);
     }
@@ -217,7 +218,6 @@ public final class TrainingSetCommand implements Callable<Integer> {
     }
     job.awaitAllScans();
 
-    String source = labels == null ? EventTable.NAME : Labels.MATCHED_ROWS;
     String joins = contexts.stream().map(ContextTable::getJoinClause).collect(Collectors.joining());
     rowCount =
         output.writeRows(

@@ -328,6 +328,27 @@ class TrainingSetIntegrationTest {
   }
 
   @Test
+  void exportHasAnEventOnceAfterAResendAddedItsFirstKey() throws Exception {
+    String streams = PIPELINE.substring(0, PIPELINE.indexOf("views:"));
+    fixture.runSuccessfully(
+        "apply", fixture.writeFile("resent.yaml", streams.replace("payments", "resent")));
+    long time = System.currentTimeMillis();
+    for (String members :
+        List.of("'event_id': 'a'", "'event_id': 'a', 'card': 'c'", "'event_id': 'b'")) {
+      String event =
+          "{%s, 'event_time': %d, 'shop': 1}".formatted(members, time).replace('\'', '"');
+      fixture.callRoute(1, "POST", "/v1/streams/resent/events", event);
+    }
+    Path file = directory.resolve("resent.jsonl");
+
+    fixture.runSuccessfully("export", "resent", "--output", file.toString());
+
+    assertThat(readRows(file))
+        .map(row -> row.path("event_id").asString() + row.path("card"))
+        .containsExactlyInAnyOrder("a\"c\"", "bnull");
+  }
+
+  @Test
   void exportSelectsAKeyAndATimeRange() throws Exception {
     long time = eventsById.get("old-0").path("event_time").asLong();
     Path file = directory.resolve("key.jsonl");
