@@ -2,15 +2,21 @@ package io.freshpipe.client.routing;
 
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
+import io.freshpipe.protocol.message.AppendRound;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the batches of one class of writes into frames. A node gets at most one frame in each
  * linger. The frames that are due leave in one round, so that they share a wake-up.
+ *
+ * <p>A loaded node gets its frame just before its next {@link AppendRound}. An earlier batch would
+ * only wait there, and the partition's later records would then miss that round.
  */
 final class NodeQueues {
   // A longer linger is divided into rounds, so that a write to an idle node does not wait for it.
@@ -29,6 +35,10 @@ final class NodeQueues {
   // are rare, one also waits for the first answer to its predecessor, up to this many lingers.
   private static final long MIN_SELF_CLOCKED_LINGER_NANOS = 10 * MILLISECOND;
   private static final int UNANSWERED_LINGER_FACTOR = 3;
+
+  // Covers a late timer, and the variation of a frame's transit.
+  private static final long APPEND_MARGIN_NANOS = 1_500_000;
+  private static final long APPEND_ROUND_EXPIRY_NANOS = 100 * MILLISECOND;
 
   private final CoreContext context;
   private final int targetNodeBytes;
@@ -52,6 +62,13 @@ final class NodeQueues {
     private long inFlightBytes;
     private boolean isFrameUnanswered;
     private boolean isReady;
+    private boolean hasFilledWindow;
+    // When readyWriters last ceased to be empty.
+    private long readySince;
+    // A frame should leave a multiple of appendIntervalNanos after appendOrigin.
+    private long appendOrigin;
+    private long appendIntervalNanos;
+    private long appendRoundExpiresAt = Scheduler.DISTANT_PAST;
 
     private NodeQueue(int nodeId) {
       this.nodeId = nodeId;
@@ -64,6 +81,9 @@ final class NodeQueues {
     void addWriter(PartitionWriter writer) {
       if (!equals(writer.nodeQueue)) {
         writer.nodeQueue = this;
+        if (readyWriters.isEmpty()) {
+          readySince = context.scheduler().getNow();
+        }
         // A full node is not flushed, so its void entries would accumulate.
         if (inFlightBytes < targetNodeBytes || !readyWriters.contains(writer)) {
           readyWriters.add(writer);
@@ -78,6 +98,34 @@ final class NodeQueues {
       scheduleFlush();
     }
 
+    /** Takes the acknowledgment's {@code round} for a batch that was sent at {@code sentAt}. */
+    void recordAppendRound(long sentAt, @Nullable AppendRound round) {
+      if (round != null
+          && round.intervalNanos() >= computeMinLingerNanos()
+          && round.intervalNanos() <= maxLingerNanos) {
+        appendOrigin = sentAt + round.waitNanos() - APPEND_MARGIN_NANOS;
+        appendIntervalNanos = round.intervalNanos();
+        appendRoundExpiresAt = sentAt + APPEND_ROUND_EXPIRY_NANOS;
+      }
+    }
+
+    private boolean hasAppendRounds() {
+      // A backlog must not wait for a round each time that it has filled the window.
+      return !hasFilledWindow && context.scheduler().getNow() < appendRoundExpiresAt;
+    }
+
+    /** Returns the time for the frame of a batch that has been ready since {@code readyAt}. */
+    private long computeAlignedTime(long readyAt) {
+      long earliest =
+          Math.max(readyAt - APPEND_MARGIN_NANOS / 2, lastFlushedAt + appendIntervalNanos / 3);
+      return earliest + Math.floorMod(appendOrigin - earliest, appendIntervalNanos);
+    }
+
+    /** An aligned frame leaves early, rather than after the next round of frames. */
+    private boolean isDue(long now) {
+      return computeDueTime() <= (hasAppendRounds() ? now + ROUND_INTERVAL_NANOS : now);
+    }
+
     private void scheduleFlush() {
       if (!readyWriters.isEmpty() && inFlightBytes < targetNodeBytes) {
         if (!isReady) {
@@ -89,6 +137,9 @@ final class NodeQueues {
     }
 
     private long computeDueTime() {
+      if (hasAppendRounds()) {
+        return computeAlignedTime(readySince);
+      }
       boolean awaitsAnswer = isFrameUnanswered && lingerNanos >= MIN_SELF_CLOCKED_LINGER_NANOS;
       return lastFlushedAt + (awaitsAnswer ? UNANSWERED_LINGER_FACTOR : 1) * lingerNanos;
     }
@@ -105,6 +156,7 @@ final class NodeQueues {
           isFrameUnanswered |= byteCount > 0;
         }
       }
+      hasFilledWindow = inFlightBytes >= targetNodeBytes;
     }
   }
 
@@ -131,21 +183,40 @@ final class NodeQueues {
 
   private void runRound() {
     long now = context.scheduler().getNow();
-    long nodeCount = context.routing().getTable().nodes().size();
-    long lingerPerNode =
-        LINGER_PER_NODE_NANOS
-            * Math.min(nodeCount, FULL_LINGER_NODE_COUNT)
-            / FULL_LINGER_NODE_COUNT;
     long minInterval = smoothedRoundTripNanos / FRAMES_PER_ROUND_TRIP;
-    lingerNanos = Math.min(maxLingerNanos, Math.max(lingerPerNode * nodeCount, minInterval));
+    lingerNanos = Math.min(maxLingerNanos, Math.max(computeMinLingerNanos(), minInterval));
     nextRoundAt = now + Math.min(lingerNanos, Math.max(ROUND_INTERVAL_NANOS, minInterval));
+    for (NodeQueue queue : List.copyOf(readyQueues)) {
+      if (queue.isDue(now)) {
+        queue.flush(now);
+      }
+    }
+    alignNextRound(now);
     for (int count = readyQueues.size(); count > 0; count--) {
       NodeQueue queue = readyQueues.remove();
       queue.isReady = false;
-      if (queue.computeDueTime() <= now) {
-        queue.flush(now);
-      }
       queue.scheduleFlush();
     }
+  }
+
+  /** Sets the next round to the first aligned frame, unless another node needs one earlier. */
+  private void alignNextRound(long now) {
+    long firstDueTime = Long.MAX_VALUE;
+    for (NodeQueue queue : queuesByNode.values()) {
+      if (queue.hasAppendRounds()) {
+        firstDueTime = Math.min(firstDueTime, queue.computeAlignedTime(now + APPEND_MARGIN_NANOS));
+      } else if (queue.isReady || now - queue.lastFlushedAt < APPEND_ROUND_EXPIRY_NANOS) {
+        return;
+      }
+    }
+    nextRoundAt = firstDueTime == Long.MAX_VALUE ? nextRoundAt : firstDueTime;
+  }
+
+  private long computeMinLingerNanos() {
+    long nodeCount = context.routing().getTable().nodes().size();
+    return LINGER_PER_NODE_NANOS
+        * Math.min(nodeCount, FULL_LINGER_NODE_COUNT)
+        / FULL_LINGER_NODE_COUNT
+        * nodeCount;
   }
 }

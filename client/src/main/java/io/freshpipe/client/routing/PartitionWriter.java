@@ -319,6 +319,7 @@ final class PartitionWriter {
       return 0;
     }
     boolean isDirect = nodeId == targetId;
+    long sentAt = context.scheduler().getNow();
     if (isDirect) {
       sentBatch.pendingNodes.add(nodeId);
     }
@@ -334,7 +335,8 @@ final class PartitionWriter {
             sentBatch.pendingNodes.remove(nodeId);
           }
           queue.releaseBytes(sentBatch.bytes.length);
-          if (response instanceof Response.Written) {
+          if (response instanceof Response.Written written) {
+            queue.recordAppendRound(sentAt, written.appendRound());
             route.forwarderId = NodeAddress.NO_NODE;
             if (isDirect) {
               queue.acknowledgedAt = context.scheduler().getNow();

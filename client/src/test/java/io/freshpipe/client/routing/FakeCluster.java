@@ -5,6 +5,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.AppendRound;
 import io.freshpipe.protocol.message.ClockBaselines;
 import io.freshpipe.protocol.message.ClockReading;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -58,6 +59,8 @@ final class FakeCluster implements ClientTransport {
   Function<Request.Write, ErrorCode> writeValidator = write -> null;
   LongSupplier jitterNanos = () -> 0;
   int answerBytes = 2;
+  // If positive, a response waits for the next multiple of this time.
+  int appendIntervalNanos;
   boolean needsSecondClock = true;
   long now;
 
@@ -209,7 +212,7 @@ final class FakeCluster implements ClientTransport {
           }
           if (frame.getSize() > 0) {
             scheduleTask(
-                TRANSIT + node.delay + jitterNanos.getAsLong(),
+                TRANSIT + node.delay + computeAppendWait() + jitterNanos.getAsLong(),
                 () -> core.onFrame(connectionId, frame.toByteArray()));
           }
         });
@@ -336,7 +339,19 @@ final class FakeCluster implements ClientTransport {
       }
     }
     return new Response.Written(
-        write.requestId(), log.size(), getClusterTime(), duplicates, details, new BitSet());
+        write.requestId(),
+        log.size(),
+        getClusterTime(),
+        duplicates,
+        details,
+        new BitSet(),
+        appendIntervalNanos == 0
+            ? null
+            : new AppendRound(computeAppendWait(), appendIntervalNanos));
+  }
+
+  private int computeAppendWait() {
+    return appendIntervalNanos == 0 ? 0 : Math.floorMod(-now, appendIntervalNanos);
   }
 
   private Response createFailure(long requestId, ErrorCode code) {

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +130,43 @@ class WritePathTest {
     }
 
     assertThat(cluster.core.getMetrics(0).sentFrameCount()).isEqualTo(frameCount + 3);
+  }
+
+  @Test
+  void aLoadedNodeGetsOneFrameJustBeforeEachAppendRound() {
+    cluster.appendIntervalNanos = 12_000_000;
+    cluster.getNode(1).delay = 3 * MILLISECOND;
+    write(20, encode("connecting"));
+    write(20, encode("first"));
+    long frameCount = cluster.core.getMetrics(0).sentFrameCount();
+    LongSummaryStatistics latencies = new LongSummaryStatistics();
+
+    for (int i = 0; i < 120; i++) {
+      long submittedAt = cluster.now;
+      cluster.core.write(
+          List.of(encode("e" + i)),
+          WriteOptions.DEFAULT,
+          results -> latencies.accept(cluster.now - submittedAt));
+      cluster.runFor(1);
+    }
+    cluster.runFor(20);
+
+    assertThat(latencies.getCount()).isEqualTo(120);
+    // An interval, the margin, the node's delay and a round trip.
+    assertThat(latencies.getMax()).isLessThan(18 * MILLISECOND);
+    assertThat(cluster.core.getMetrics(0).sentFrameCount() - frameCount).isBetween(10L, 11L);
+  }
+
+  @Test
+  void writesDoNotWaitForAppendRoundsThatHaveEnded() {
+    cluster.appendIntervalNanos = 12_000_000;
+    write(20, encode("first"));
+    cluster.appendIntervalNanos = 0;
+    cluster.runFor(100);
+
+    for (int i = 0; i < 12; i++) {
+      assertThat(write(2, encode("e" + i)).status()).isEqualTo(WriteStatus.ACCEPTED);
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.protocol.message.AppendRound;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides when a shard flushes (journal/cost-of-a-flush.md).
  *
@@ -8,8 +11,9 @@ package io.freshpipe.core.node;
  * one flush on the leader and one on a follower (journal/hundred-machines.md).
  *
  * <p>Regular flushes set the watermarks' age. A staged write is not yet accepted, so it holds back
- * no watermark, and waits longer for a larger entry. A decision's write gets an <i>urgent</i>
- * flush.
+ * no watermark, and under load waits for the next <i>round</i>. All nodes start those at the same
+ * cluster time, so that one more flush answers all leaders (journal/append-rounds.md). A decision's
+ * write gets an <i>urgent</i> flush.
  */
 final class FlushPacer {
   private static final long MILLISECOND = 1_000_000;
@@ -25,13 +29,24 @@ final class FlushPacer {
   // these live records a second, its intervals rise to the loaded ones.
   private static final long LIGHT_RECORD_RATE = 10_000;
   private static final long LOADED_RECORD_RATE = 20_000;
-  private static final long LOADED_APPEND_INTERVAL_NANOS = 14 * MILLISECOND;
   private static final long LOADED_REGULAR_INTERVAL_NANOS = 5 * MILLISECOND;
   private static final long LOADED_URGENT_INTERVAL_NANOS = 2 * MILLISECOND;
+
+  // Each is a multiple of the shorter ones, so that nodes with different loads share rounds.
+  private static final int LONG_ROUND_NANOS = 12_000_000;
+  private static final int SHORT_ROUND_NANOS = LONG_ROUND_NANOS / 2;
+  private static final long LONG_ROUND_RECORD_RATE = 18_000;
+  private static final long SHORT_ROUND_RECORD_RATE = 14_000;
+
+  /** After this part of a round, the other leaders have synced and sent their entries. */
+  private static final long REPLY_DELAY_NANOS = 3 * MILLISECOND;
 
   private static final long MAX_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
   private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
+  private long clusterOffsetNanos;
+  // 0 if every flush appends.
+  private int roundNanos;
   private long appendAllowedNanos;
   private long regularAllowedNanos;
   private long urgentAllowedNanos;
@@ -46,6 +61,19 @@ final class FlushPacer {
   void setNodeCount(int nodeCount) {
     frameIntervalNanos =
         Math.min(MAX_FRAME_INTERVAL_NANOS, (nodeCount - 1) * FRAME_INTERVAL_NANOS_PER_OTHER_NODE);
+  }
+
+  /** Takes cluster time minus the monotonic time. */
+  void setClusterOffsetMillis(long offsetMillis) {
+    clusterOffsetNanos = Math.floorMod(offsetMillis, LONG_ROUND_NANOS / MILLISECOND) * MILLISECOND;
+  }
+
+  /** Returns the first round after {@code nanos}, or null if every flush appends. */
+  @Nullable AppendRound findAppendRound(long nanos) {
+    return roundNanos == 0
+        ? null
+        : new AppendRound(
+            roundNanos - Math.floorMod(nanos + clusterOffsetNanos, roundNanos), roundNanos);
   }
 
   void requestUrgentFlush() {
@@ -86,8 +114,14 @@ final class FlushPacer {
     long minNanos = computeFrameIntervalNanos(frameCount);
     regularAllowedNanos =
         flushStartNanos + Math.max(minNanos, (long) (load * LOADED_REGULAR_INTERVAL_NANOS));
+    roundNanos = selectRoundNanos(nodeRecordsPerSecond);
+    AppendRound round = findAppendRound(flushStartNanos);
     if (appendsAllWrites) {
-      appendAllowedNanos = flushStartNanos + (long) (load * LOADED_APPEND_INTERVAL_NANOS);
+      appendAllowedNanos = flushStartNanos + (round == null ? 0 : round.waitNanos());
+    }
+    // Urgent flushes are frequent, and a node with many peers cannot afford two in each round.
+    if (round != null && !isUrgent && 2 * minNanos <= roundNanos) {
+      alignNextFlush(minNanos);
     }
     if (isUrgent) {
       urgentAllowedNanos =
@@ -107,6 +141,24 @@ final class FlushPacer {
   /** Returns the least time from one round of {@code frameCount} frames to the next. */
   long computeFrameIntervalNanos(int frameCount) {
     return Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * frameIntervalNanos);
+  }
+
+  private static int selectRoundNanos(long recordsPerSecond) {
+    if (recordsPerSecond < SHORT_ROUND_RECORD_RATE) {
+      return 0;
+    }
+    return recordsPerSecond < LONG_ROUND_RECORD_RATE ? SHORT_ROUND_NANOS : LONG_ROUND_NANOS;
+  }
+
+  /** Moves the next regular flush to the replies of this round, or to the start of the next. */
+  private void alignNextFlush(long minIntervalNanos) {
+    long earliestNanos = flushStartNanos + minIntervalNanos;
+    if (appendsAllWrites) {
+      regularAllowedNanos = Math.max(earliestNanos, flushStartNanos + REPLY_DELAY_NANOS);
+    }
+    if (regularAllowedNanos + Math.max(MILLISECOND, minIntervalNanos) > appendAllowedNanos) {
+      regularAllowedNanos = Math.max(earliestNanos, appendAllowedNanos);
+    }
   }
 
   private long getStartDeadlineNanos() {

@@ -37,6 +37,7 @@ import io.freshpipe.core.transport.PeerMetadataVersions;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.AppendRound;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
@@ -166,6 +167,11 @@ final class ShardContext implements PartitionHost, ServingHost {
   @Override
   public void scheduleAppend(Runnable append) {
     replication.scheduleAppend(append);
+  }
+
+  @Override
+  public @Nullable AppendRound findAppendRound(long nanos) {
+    return replication.getPacer().findAppendRound(nanos);
   }
 
   @Override

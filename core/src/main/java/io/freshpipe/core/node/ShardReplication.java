@@ -157,14 +157,18 @@ final class ShardReplication implements RaftHost {
     if (!pacer.canStartFlush(nowNanos) || !hasUnflushedWork()) {
       return;
     }
-    if (pacer.startFlush(nowNanos)) {
+    pacer.setClusterOffsetMillis(network.getClusterClock().getOffsetMillis());
+    boolean appendsAllWrites = pacer.startFlush(nowNanos);
+    if (appendsAllWrites) {
       runAppends(stagedAppends);
     }
     runAppends(urgentAppends);
     urgentPeerIds.forEach(peerId -> network.beginMessage(peerId, PeerChannel.URGENT_FLUSH));
     urgentPeerIds.clear();
     unflushedGroups.forEach(RaftGroup::requestSync);
-    wal.flush();
+    if (appendsAllWrites || !wal.hasOnlyCommits()) {
+      wal.flush();
+    }
   }
 
   private static void runAppends(Queue<Runnable> appends) {

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.record.RecordBatch;
 import java.util.AbstractList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.RandomAccess;
@@ -58,7 +59,28 @@ public final class BatchSnapshot extends AbstractList<RecordBatch> implements Ra
   /** Decodes each batch only when it is reached. */
   @Override
   public Iterator<RecordBatch> iterator() {
-    return decodeBatches(entries).iterator();
+    return new Iterator<>() {
+      private int entryIndex;
+      private @Nullable RecordBatch nextBatch;
+
+      @Override
+      public boolean hasNext() {
+        while (nextBatch == null && entryIndex < entries.size()) {
+          nextBatch = decodeBatch(entries.get(entryIndex++));
+        }
+        return nextBatch != null;
+      }
+
+      @Override
+      public RecordBatch next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        RecordBatch batch = Objects.requireNonNull(nextBatch);
+        nextBatch = null;
+        return batch;
+      }
+    };
   }
 
   @Override

@@ -32,7 +32,7 @@ final class CommitQueue {
         guard.failWrite(
             write, ErrorCode.UNAVAILABLE, "a stream was dropped before the write committed");
       } else {
-        write.sendAcknowledgment();
+        write.sendAcknowledgment(host);
       }
     }
   }

@@ -6,6 +6,7 @@ import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.split.SplitLinks;
 import io.freshpipe.core.transport.ClusterClock;
+import io.freshpipe.protocol.message.AppendRound;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public interface PartitionHost extends StageHost {
 
   /** Runs {@code append} at the start of a flush, whose WAL batch takes its entries. */
   void scheduleAppend(Runnable append);
+
+  /** Returns the first round of appends after {@code nanos}, or null if every flush appends. */
+  @Nullable AppendRound findAppendRound(long nanos);
 
   /** Runs {@code append} in an urgent flush, which asks {@code followerIds} for one too. */
   void scheduleUrgentAppend(Runnable append, List<Integer> followerIds);

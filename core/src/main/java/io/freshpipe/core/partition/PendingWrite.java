@@ -74,7 +74,9 @@ final class PendingWrite {
     }
   }
 
-  void sendAcknowledgment() {
+  void sendAcknowledgment(PartitionHost host) {
+    boolean awaitsRounds =
+        !request.backfill() && !request.isDecision() && request.minBacklogCount() == 0;
     reply.accept(
         new Response.Written(
             request.requestId(),
@@ -82,6 +84,7 @@ final class PendingWrite {
             sourceTime,
             duplicates.getIndexes(),
             duplicates.getDetails(),
-            deferred));
+            deferred,
+            awaitsRounds ? host.findAppendRound(arrivalNanos) : null));
   }
 }

@@ -104,8 +104,7 @@ public final class GroupStorage {
   void storeCommitIndex(long commitIndex) {
     if (commitIndex > storedCommitIndex) {
       storedCommitIndex = commitIndex;
-      wal.writeCommit(this);
-      wal.runWhenDurable(() -> durableCommitIndex = commitIndex);
+      wal.writeCommit(this, () -> durableCommitIndex = commitIndex);
     }
   }
 

@@ -59,6 +59,7 @@ public final class SharedWal {
   private List<Pin> batchPins = new ArrayList<>();
   private long submittedBytes;
   private long durableBytes;
+  private boolean hasOnlyCommits;
 
   /** The oldest file that a group needs. */
   private static final class Pin {
@@ -129,7 +130,13 @@ public final class SharedWal {
 
   /** Runs {@code callback} once everything written so far is durable. */
   public void runWhenDurable(Runnable callback) {
+    hasOnlyCommits = false;
     batchCallbacks.add(callback);
+  }
+
+  /** Returns whether the current batch has only commit indexes, for which no message waits. */
+  public boolean hasOnlyCommits() {
+    return hasOnlyCommits;
   }
 
   public boolean hasUnflushedWork() {
@@ -234,7 +241,14 @@ public final class SharedWal {
     batch.writeVarLong(votedFor);
   }
 
-  void writeCommit(GroupStorage storage) {
+  void writeCommit(GroupStorage storage, Runnable onDurable) {
+    boolean hadOtherWork = hasUnflushedWork() && !hasOnlyCommits;
+    writeCommit(storage);
+    runWhenDurable(onDurable);
+    hasOnlyCommits = !hadOtherWork;
+  }
+
+  private void writeCommit(GroupStorage storage) {
     beginRecord(COMMIT, storage.getGroupId());
     batch.writeVarLong(storage.getStoredCommitIndex());
   }
@@ -277,6 +291,7 @@ public final class SharedWal {
   }
 
   private void beginBatch() {
+    hasOnlyCommits = false;
     if (batch.getSize() == 0) {
       batch.writeByte(FORMAT_VERSION);
     }

@@ -66,6 +66,11 @@ public final class ClusterClock {
     return getMonotonicMillis() + offsetMillis;
   }
 
+  /** Returns cluster time minus the monotonic time. */
+  public long getOffsetMillis() {
+    return offsetMillis;
+  }
+
   /** Returns the time while it is trusted. Unlike the other methods, it is thread-safe. */
   public OptionalLong findTrustedTimeMillis() {
     return isTrusted ? OptionalLong.of(getTimeMillis()) : OptionalLong.empty();

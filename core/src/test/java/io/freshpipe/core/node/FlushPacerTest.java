@@ -2,6 +2,10 @@ package io.freshpipe.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.message.AppendRound;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class FlushPacerTest {
@@ -43,9 +47,10 @@ class FlushPacerTest {
     pacer.setNodeCount(3);
 
     assertThat(measureFlushInterval(2, 9_000)).isEqualTo(measureFlushInterval(2, 0));
-    assertThat(measureFlushInterval(2, LOADED_RATE))
-        .isEqualTo(5 * MILLISECOND)
-        .isEqualTo(measureFlushInterval(2, 5_000_000));
+    for (long rate : List.of(LOADED_RATE, 5_000_000L)) {
+      assertThat(LongStream.range(0, 6).map(_ -> measureFlushInterval(2, rate)).max())
+          .hasValue(5 * MILLISECOND);
+    }
   }
 
   @Test
@@ -72,10 +77,41 @@ class FlushPacerTest {
   }
 
   @Test
-  void loadedNodeAppendsOtherWritesInEveryThirdFlush() {
+  void loadedNodeAppendsAtMultiplesOfClusterTimeAndRepliesSoonAfter() {
+    pacer.setNodeCount(3);
+    pacer.setClusterOffsetMillis(1_200_000_000_005L);
+    List<Long> flushMillis = new ArrayList<>();
+    List<Long> appendMillis = new ArrayList<>();
+
     for (int i = 0; i < 9; i++) {
-      assertThat(pacer.startFlush(pacer.getDeadlineNanos(true))).isEqualTo(i % 3 == 0);
+      long startNanos = pacer.getDeadlineNanos(true);
+      (pacer.startFlush(startNanos) ? appendMillis : flushMillis).add(startNanos / MILLISECOND);
       pacer.finishFlush(2, LOADED_RATE);
+    }
+
+    assertThat(appendMillis).containsExactly(0L, 7L, 19L, 31L);
+    assertThat(flushMillis).containsExactly(3L, 10L, 15L, 22L, 27L);
+    assertThat(pacer.findAppendRound(17 * MILLISECOND))
+        .isEqualTo(new AppendRound(2_000_000, 12_000_000));
+  }
+
+  @Test
+  void lightlyLoadedNodeAppendsInEveryFlush() {
+    for (int i = 0; i < 9; i++) {
+      assertThat(pacer.startFlush(pacer.getDeadlineNanos(true))).isTrue();
+      pacer.finishFlush(2, 9_000);
+    }
+
+    assertThat(pacer.findAppendRound(0)).isNull();
+  }
+
+  @Test
+  void roundsKeepTheIntervalOfManyFrames() {
+    for (int frameCount = 1; frameCount < 10; frameCount++) {
+      for (int i = 0; i < 9; i++) {
+        assertThat(measureFlushInterval(frameCount, LOADED_RATE))
+            .isBetween(pacer.computeFrameIntervalNanos(frameCount), 10 * MILLISECOND);
+      }
     }
   }
 

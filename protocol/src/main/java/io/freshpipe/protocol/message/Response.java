@@ -54,8 +54,18 @@ public sealed interface Response {
       long sourceTime,
       BitSet duplicates,
       List<Duplicate> duplicateDetails,
-      BitSet deferred)
+      BitSet deferred,
+      @Nullable AppendRound appendRound)
       implements Response {
+    public Written(
+        long requestId,
+        long lastOffset,
+        long sourceTime,
+        BitSet duplicates,
+        List<Duplicate> duplicateDetails,
+        BitSet deferred) {
+      this(requestId, lastOffset, sourceTime, duplicates, duplicateDetails, deferred, null);
+    }
 
     public Written(long requestId, long lastOffset, long sourceTime, BitSet duplicates) {
       this(requestId, lastOffset, sourceTime, duplicates, List.of(), new BitSet());

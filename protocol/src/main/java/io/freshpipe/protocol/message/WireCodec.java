@@ -59,6 +59,7 @@ public final class WireCodec {
   private static final int CONTEXT_CLOCK_LIMITS_TAG = 2;
   private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
   private static final int WRITTEN_DEFERRED_TAG = 2;
+  private static final int WRITTEN_APPEND_ROUND_TAG = 3;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
   private static final int WRITE_DROPS_FIELDS_TAG = 1;
   private static final int WRITE_ALLOWS_DEFERRAL_TAG = 2;
@@ -290,6 +291,10 @@ public final class WireCodec {
         writer.writeField(
             WRITTEN_DEFERRED_TAG, () -> writer.writeBytes(written.deferred().toByteArray()));
       }
+      AppendRound round = written.appendRound();
+      if (round != null) {
+        writer.writeField(WRITTEN_APPEND_ROUND_TAG, () -> round.writeTo(writer));
+      }
     } else if (response instanceof Response.Failure failure
         && failure.code() != failure.code().getGeneralError()) {
       writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
@@ -402,7 +407,8 @@ public final class WireCodec {
                   : List.of(),
               reader.seekField(WRITTEN_DEFERRED_TAG)
                   ? BitSet.valueOf(reader.readBytes())
-                  : new BitSet());
+                  : new BitSet(),
+              reader.seekField(WRITTEN_APPEND_ROUND_TAG) ? AppendRound.readFrom(reader) : null);
       case FAILURE -> readFailure(requestId, reader);
       case SEQUENCE_POSITION ->
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());

@@ -30,6 +30,17 @@ class WireCodecTest {
   }
 
   @Test
+  void appendRoundIsOptionalFieldThreeOfAnAcknowledgment() {
+    ByteWriter writer = new ByteWriter();
+
+    WireCodec.writeResponse(
+        new Response.Written(1, 2, 3, new BitSet(), List.of(), new BitSet(), new AppendRound(4, 5)),
+        writer);
+
+    assertThat(writer.toByteArray()).endsWith(2, 3, 0, 3, 2, 4, 5);
+  }
+
+  @Test
   void requestsRoundTripAndTruncationIsDetected() {
     List.<Request>of(
             new Request.GetRouting(1, -1),
@@ -85,6 +96,8 @@ class WireCodecTest {
             new Response.Written(1, 2, 3, new BitSet(), List.of(), BitSet.valueOf(new long[] {6})),
             new Response.Context(1, 2, 3, 4, 5, 6, Stage.INDEX, "stream/source", new byte[] {9}),
             new Response.Written(1, 2, 3, new BitSet(), List.of(), new BitSet()),
+            new Response.Written(
+                1, 2, 3, new BitSet(), List.of(), new BitSet(), new AppendRound(4, 5)),
             new Response.ReplicaStatus(
                 1, 2, 3, "starting", List.of(new Response.StageWatermark(4, 5, -1))),
             new Response.Failure(1, ErrorCode.BEHIND, 2, 3, "message"))
