@@ -44,6 +44,7 @@ final class Decision {
   private final Session session;
   private Consumer<DecisionContext> callback;
   private final long startedAt;
+  private final int rank;
   private long deadline;
   private final Scheduler.Timer advanceTimer;
   private final Runnable refreshWaiter = this::resumeAfterRefresh;
@@ -74,6 +75,7 @@ final class Decision {
     this.options = options;
     this.session = session;
     this.callback = callback;
+ rank = selector.drawDecisionRank();
     startedAt = context.scheduler().getNow();
     deadline = startedAt + options.timeout().toNanos();
     advanceTimer = context.scheduler().createTimeout(this::deliverOrSendReads);
@@ -251,6 +253,7 @@ final class Decision {
             options,
             session,
             lastReadByKey.get(key),
+ rank,
             this::requestAdvance);
     if (write != null) {
       write.addRead(pendingRead, view.entity(), storedKey, deadline);

@@ -48,6 +48,7 @@ final class PendingRead {
   static final long OVERDUE_DELAY_NANOS = 15 * MILLISECOND;
   private static final long MIN_BACKOFF_NANOS = 5 * MILLISECOND;
   private static final long MAX_BACKOFF_NANOS = 50 * MILLISECOND;
+  private static final long MAX_SHED_BACKOFF_NANOS = 500 * MILLISECOND;
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
   private static final int MAX_LATEST_WAIT_MILLIS = 500;
   private static final int MAX_EXPIRED_ANSWER_COUNT = 3;
@@ -62,6 +63,7 @@ final class PendingRead {
   private final KeyRead read;
   private final ReadOptions options;
   private final Runnable changeListener;
+  private final int rank;
   private final int entityId;
   private final byte[] key;
   private final int sessionPartitionCount;
@@ -86,6 +88,7 @@ final class PendingRead {
   private @Nullable PositionRead positionRead;
   private boolean hasNullGroup;
   private boolean isRowTooLarge;
+  private boolean wasShed;
   private boolean hasEnded;
   private ReadCause failureCause = ReadCause.UNAVAILABLE;
   private long previousReadOffset;
@@ -107,10 +110,12 @@ final class PendingRead {
       ReadOptions options,
       Session session,
       @Nullable PendingRead previousRead,
+ int rank,
       Runnable changeListener) {
     this.context = context;
     this.selector = selector;
     this.read = read;
+ this.rank = rank;
     this.arguments = arguments;
     initialArguments = arguments;
     this.entityId = entityId;
@@ -282,17 +287,30 @@ final class PendingRead {
       nextAttemptAt =
           now < getOverdueAt()
               ? getOverdueAt()
-              : now + Math.min(MAX_BACKOFF_NANOS, (now - firstAttemptAt) / 2);
+              : now + recordOverdueAttempts(now);
       return List.of();
     }
     return candidates;
   }
 
-  /** Returns whether a node that is not known to be silent may still answer the read. */
+  /**
+   * Returns the delay until the next hedge. It grows fast for a read that was shed, since an
+   * overload leaves thousands of those waiting.
+   */
+  private long recordOverdueAttempts(long now) {
+    boolean isShed = wasShed;
+    for (Map.Entry<Integer, ReadAttempt> attempt : pendingAttempts.entrySet()) {
+      isShed |= !isLatest && !attempt.getValue().hasUnverifiedAnswer() && selector.tryRecordShedRead(attempt.getKey(), attempt.getValue().getSentAt(), now);
+    }
+    long waitedNanos = now - firstAttemptAt;
+    return isShed ? Math.min(MAX_SHED_BACKOFF_NANOS, 8 * waitedNanos + MIN_BACKOFF_NANOS) : Math.min(MAX_BACKOFF_NANOS, waitedNanos / 2);
+  }
+
+  /** Returns whether a node that is not known to be silent may still answer the read, or one was overloaded. */
   private boolean isHedge(long now) {
-    return !pendingAttempts.isEmpty()
+    return wasShed || (!pendingAttempts.isEmpty()
         && pendingAttempts.keySet().stream()
-            .anyMatch(nodeId -> context.pool().getEndpoint(nodeId).assessPenalty(now) == 0);
+            .anyMatch(nodeId -> context.pool().getEndpoint(nodeId).assessPenalty(now) == 0));
   }
 
   private long getOverdueAt() {
@@ -396,7 +414,7 @@ final class PendingRead {
         readsLatest || isFallback,
         waitMillis,
         values,
-        eventRecord == null ? null : new ReadEvent(eventRecord.getBytes(), position));
+        eventRecord == null ? null : new ReadEvent(eventRecord.getBytes(), position), rank);
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
@@ -479,7 +497,7 @@ final class PendingRead {
     respondedNodes.add(nodeId);
     selector.recordResponse(nodeId);
     if (!isLatest && bestAnswer != null && bestAnswer.sentAt() >= sentAt) {
-      selector.recordSlowNode(nodeId, attempt.getRoundTripNanos(), now);
+      selector.recordSlowNode(nodeId, sentAt, attempt.getRoundTripNanos(), now);
     }
     if (triedNodes.contains(nodeId)) {
       nextAttemptAt = now;
@@ -487,7 +505,7 @@ final class PendingRead {
     if (response instanceof Response.Context answer) {
       context.routing().observeVersion(nodeId, answer.metadataVersion());
       if (!isLatest) {
-        selector.recordNodeRoundTrip(nodeId, attempt.getRoundTripNanos(), now);
+        selector.recordNodeRoundTrip(nodeId, sentAt, attempt.getRoundTripNanos(), now);
       }
       onAnswer(nodeId, sentArguments, answer, attempt, now);
     } else {
@@ -574,7 +592,7 @@ final class PendingRead {
     }
     secondAnswerDeadline = 0;
     if (bestAnswer == null) {
-      recordFirstAnswer(answer.sentAt(), now);
+      recordFirstAnswer(nodeId, answer.sentAt(), now);
       if (isLimitedByReplica
           && nodeBound > ReplicaSelector.LAG_THRESHOLD_NANOS
           && hasFresherReplica(nodeBound, now)
@@ -605,10 +623,10 @@ final class PendingRead {
             == context.routing().getFingerprint(view.definition(), partitionCount);
   }
 
-  private void recordFirstAnswer(long sentAt, long now) {
+  private void recordFirstAnswer(int answeringId, long sentAt, long now) {
     graceEndsAt = now + GRACE_PERIOD_NANOS + 2 * selector.getHedgeDelay(isLatest);
     selector.recordRoundTrip(isLatest, now - sentAt);
-    if (now - firstAttemptAt < OVERDUE_DELAY_NANOS) {
+    if (now - firstAttemptAt < OVERDUE_DELAY_NANOS && !selector.isShedding(answeringId, now)) {
       selector.getHedgeBudget().recordFastAnswer();
     }
     if (sentAt > firstAttemptAt) {
@@ -623,6 +641,7 @@ final class PendingRead {
   }
 
   private void onFailure(int nodeId, ErrorCode code, long now) {
+    wasShed = code == ErrorCode.THROTTLED;
     switch (code) {
       case FORBIDDEN -> failureCause = ReadCause.FORBIDDEN;
       case INVALID_REQUEST -> failureCause = ReadCause.INVALID_REQUEST;
@@ -630,6 +649,9 @@ final class PendingRead {
         failureCause =
             code == ErrorCode.UNKNOWN_VIEW ? ReadCause.UNKNOWN_VIEW : ReadCause.VIEW_NOT_READY;
         graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD_NANOS);
+      }
+      case THROTTLED -> {
+        // No penalty: the node answers the reads of lower ranks, and their delay shows its load.
       }
       case NULL_GROUP -> hasNullGroup = true;
       case ROW_TOO_LARGE -> isRowTooLarge = true;

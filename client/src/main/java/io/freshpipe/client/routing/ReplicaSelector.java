@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.protocol.message.Request;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.client.routing.Scheduler.SECOND;
 
@@ -28,6 +29,16 @@ final class ReplicaSelector {
   private static final long REPLICA_LAG_LIFETIME_NANOS = 2 * SECOND;
   private static final long FAILURE_PENALTY_NANOS = 10 * SECOND;
 
+  /** Shorter reorderings also arise among the shards of a node with spare capacity. */
+  private static final long MAX_REORDERING_NANOS = 50 * MILLISECOND;
+
+  private static final long MAX_SHEDDING_LEVEL = 1 << 20;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  private static final long SHEDDING_STEP = MAX_SHEDDING_LEVEL / 8;
+
+  /** Coprime to the rank count. */
+  private static final int RANK_STEP = 13;
+
   private final CoreContext context;
   private final RandomGenerator random;
   private final int preferredNodeId;
@@ -36,6 +47,7 @@ final class ReplicaSelector {
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final RoundTrips sessionRoundTrips = new RoundTrips(MILLISECOND);
   private final RoundTrips latestRoundTrips = new RoundTrips(10 * MILLISECOND);
+  private int lastRank;
 
   private record Observation(long nanos, long expiresAt) {
     static final Observation NONE = new Observation(0, 0);
@@ -45,21 +57,23 @@ final class ReplicaSelector {
     }
   }
 
-  /**
-   * A node's average queueing delay. It decays while unobserved, so that the node is tried again.
-   */
-  private static final class LatencyAverage {
-    static final long DECAY_NANOS = 10 * SECOND;
-    long nanos;
+  /** A moving average that decays while unobserved, so that its node is tried again. */
+  private static final class DecayingAverage {
+    final long decayNanos;
+    long value;
     long updatedAt;
 
-    long getExcessNanos(long now) {
-      return nanos * Math.max(0, DECAY_NANOS - (now - updatedAt)) / DECAY_NANOS;
+    DecayingAverage(long decayNanos) {
+      this.decayNanos = decayNanos;
     }
 
-    void addSample(long sampleNanos, long now) {
-      long average = getExcessNanos(now);
-      nanos = average + (sampleNanos - average) / 64;
+    long getValue(long now) {
+      return value * Math.max(0, decayNanos - (now - updatedAt)) / decayNanos;
+    }
+
+    void addSample(long sample, long now) {
+      long average = getValue(now);
+      value = average + (sample - average) / 64;
       updatedAt = now;
     }
   }
@@ -72,11 +86,28 @@ final class ReplicaSelector {
     // The send time of the oldest overtaken read since the node last answered one.
     long unansweredSince = Long.MAX_VALUE;
     Observation latency = Observation.NONE;
-    final LatencyAverage roundTrip = new LatencyAverage();
+    // The excess over the median of all nodes.
+    final DecayingAverage roundTrip = new DecayingAverage(10 * SECOND);
+    // Rises toward MAX_SHEDDING_LEVEL with each overdue read that the node let later ones pass.
+    final DecayingAverage sheddingLevel = new DecayingAverage(2 * SECOND);
+    long newestAnsweredSentAt = Scheduler.DISTANT_PAST;
+    // Its value at sampledAt, and the one at least MAX_REORDERING_NANOS earlier.
+    long sampledSentAt = Scheduler.DISTANT_PAST;
+    long passedSentAt = Scheduler.DISTANT_PAST;
+    long sampledAt;
     Observation lag = Observation.NONE;
 
     NodeHealth(long rank) {
       this.rank = rank;
+    }
+
+    void recordAnswer(long sentAt, long now) {
+      newestAnsweredSentAt = Math.max(newestAnsweredSentAt, sentAt);
+      if (now - sampledAt > MAX_REORDERING_NANOS) {
+        passedSentAt = sampledSentAt;
+        sampledSentAt = newestAnsweredSentAt;
+        sampledAt = now;
+      }
     }
   }
 
@@ -94,6 +125,12 @@ final class ReplicaSelector {
 
   long getOverdueDelay(boolean isLatest) {
     return (isLatest ? latestRoundTrips : sessionRoundTrips).getOverdueDelay();
+  }
+
+  /** Cycles through the ranks, so that an overload affects all clients and keys alike. */
+  int drawDecisionRank() {
+    lastRank = (lastRank + RANK_STEP) % Request.Read.RANK_COUNT;
+    return lastRank;
   }
 
   HedgeBudget getHedgeBudget() {
@@ -129,20 +166,43 @@ final class ReplicaSelector {
 
   /**
    * Orders nodes by preference: the preferred node, then the client's zone, then the least loaded,
-   * then by how many keys each can serve.
+   * then by how many keys each can serve. Nodes that shed reads come last, and in random order, since all
+   * clients would otherwise overload the same one.
    */
   Comparator<Integer> createOrder(
       Map<Integer, Integer> keyCountByNode, ClockReadings readings, long now) {
-    return Comparator.comparing((Integer nodeId) -> nodeId != preferredNodeId)
+    return Comparator.comparingLong((Integer nodeId) -> drawSheddingScore(getHealth(nodeId), readings.getSentAt(), now))
+        .thenComparing(nodeId -> nodeId != preferredNodeId)
         .thenComparing(nodeId -> zone != null && !zone.equals(context.routing().findZone(nodeId)))
         // Small differences are ignored, so that clients do not all move to one node.
         .thenComparingLong(
             nodeId ->
-                Math.max(0, getHealth(nodeId).roundTrip.getExcessNanos(now))
+                Math.max(0, getHealth(nodeId).roundTrip.getValue(now))
                     / Math.max(LOAD_STEP_NANOS, sessionRoundTrips.getMedian() / 2))
         .thenComparingInt(nodeId -> -keyCountByNode.getOrDefault(nodeId, 0))
         .thenComparing(nodeId -> !readings.hasRecentContact(nodeId))
         .thenComparingLong(nodeId -> getHealth(nodeId).rank);
+  }
+
+  /** Returns a pseudorandom fraction of the node's shedding level, in steps. */
+  private static long drawSheddingScore(NodeHealth health, long seed, long now) {
+    long randomByte = (seed * ((health.rank ^ GOLDEN_RATIO) | 1)) >>> 56;
+    return health.sheddingLevel.getValue(now) * randomByte / 256 / SHEDDING_STEP;
+  }
+
+  /**
+   * Records an overdue read. Returns whether {@code nodeId} sheds reads, and has answered a later one.
+   */
+  boolean tryRecordShedRead(int nodeId, long sentAt, long now) {
+    NodeHealth health = getHealth(nodeId);
+    if (health.passedSentAt > sentAt) {
+      health.sheddingLevel.addSample(MAX_SHEDDING_LEVEL, now);
+    }
+    return health.newestAnsweredSentAt > sentAt && health.sheddingLevel.getValue(now) > SHEDDING_STEP;
+  }
+
+  boolean isShedding(int nodeId, long now) {
+    return getHealth(nodeId).sheddingLevel.getValue(now) > MAX_SHEDDING_LEVEL / 2;
   }
 
   /** Records the round trip of a key's first answer. Slower answers say nothing about the norm. */
@@ -151,11 +211,11 @@ final class ReplicaSelector {
   }
 
   /** Records that a node took at least {@code nanos}, and that another node was faster. */
-  void recordSlowNode(int nodeId, long nanos, long now) {
+  void recordSlowNode(int nodeId, long sentAt, long nanos, long now) {
     NodeHealth health = getHealth(nodeId);
     long penalty = computeLatencyPenalty(nanos);
     // A shorter wait is jitter, which counts only in the average.
-    if (nanos > sessionRoundTrips.getOverdueDelay() && penalty >= health.latency.getNanosAt(now)) {
+    if (nanos > sessionRoundTrips.getOverdueDelay() && !tryRecordShedRead(nodeId, sentAt, now) && penalty >= health.latency.getNanosAt(now)) {
       health.latency = new Observation(penalty, now + LATENCY_LIFETIME_NANOS);
     }
   }
@@ -164,16 +224,17 @@ final class ReplicaSelector {
    * Records that another node answered a read first, which {@code nodeId} got at {@code sentAt}.
    */
   void recordOvertakenRead(int nodeId, long sentAt, long now) {
-    recordSlowNode(nodeId, now - sentAt, now);
+    recordSlowNode(nodeId, sentAt, now - sentAt, now);
     NodeHealth health = getHealth(nodeId);
     health.unansweredSince = Math.min(health.unansweredSince, sentAt);
   }
 
   /** Records the round trip of any session read, whose excess over the median shows the load. */
-  void recordNodeRoundTrip(int nodeId, long nanos, long now) {
+  void recordNodeRoundTrip(int nodeId, long sentAt, long nanos, long now) {
+ NodeHealth health = getHealth(nodeId);
+ health.recordAnswer(sentAt, now);
     sessionRoundTrips.recordAttempt(nanos);
-    getHealth(nodeId)
-        .roundTrip
+    health.roundTrip
         .addSample(Math.min(LATE_MARGIN_NANOS, nanos - sessionRoundTrips.getMedian()), now);
   }
 

@@ -1,5 +1,7 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.protocol.message.Request;
+import java.util.stream.Collectors;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,6 +101,30 @@ class HedgeBudgetTest {
       // A connection and two round trips at most, with no hedge delay.
       assertThat(cluster.now - startNanos).isLessThanOrEqualTo(3 * MILLISECOND);
     }
+  }
+
+  @Test
+  void nodesThatShedReadsShareTheDecisionsEvenly() {
+    // Every second decision is passed by later ones. The client prefers node 1.
+    for (int i = 0; i < 1500; i++) {
+      sendDecisions(1, 0, 0);
+      sendDecisions(1, 300, 300);
+    }
+    assertThat(cluster.nodes.stream().map(node -> node.reads.size() / KEY_COUNT))
+        .allMatch(decisionCount -> decisionCount > 700);
+    assertThat(cluster.core.getMetrics(0).refusedHedgeCount()).isLessThan(4 * 1500 * KEY_COUNT);
+  }
+
+  @Test
+  void readsOfADecisionShareARankAndDecisionsTakeAllRanks() {
+    sendDecisions(100, 0, 0);
+    cluster.runFor(100);
+    cluster.getNode(1).reads.clear();
+    sendDecisions(Request.Read.RANK_COUNT, 0, 0);
+    cluster.runFor(10);
+    assertThat(cluster.getNode(1).reads.stream().collect(Collectors.groupingBy(Request.Read::rank)).values())
+        .hasSize(Request.Read.RANK_COUNT)
+        .allMatch(reads -> reads.size() == KEY_COUNT);
   }
 
   /** Sends one decision each millisecond, while every node delays its answers at random. */

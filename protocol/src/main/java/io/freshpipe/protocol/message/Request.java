@@ -167,6 +167,7 @@ public sealed interface Request {
    *
    * @param version a view version, or {@code Catalog.ACTIVE_VERSION}
    * @param waitMillis how long the replica may wait before it fails with {@code BEHIND}
+   * @param rank below {@link #RANK_COUNT}, and equal for all reads of a decision. An overloaded node serves the lowest first
    */
   record Read(
       long requestId,
@@ -178,8 +179,13 @@ public sealed interface Request {
       boolean latest,
       int waitMillis,
       ReadArguments arguments,
-      @Nullable ReadEvent event)
+      @Nullable ReadEvent event, int rank)
       implements Request {
+    public static final int RANK_COUNT = 32;
+
+    public Read(long requestId, int partition, String view, int version, byte[] key, long minOffset, boolean latest, int waitMillis, ReadArguments arguments, @Nullable ReadEvent event) {
+      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, arguments, event, 0);
+    }
 
     public Read(
         long requestId,
@@ -220,7 +226,7 @@ public sealed interface Request {
           false,
           waitMillis,
           arguments,
-          event);
+          event, rank);
     }
 
     public Read withArguments(ReadArguments newArguments) {
@@ -234,7 +240,7 @@ public sealed interface Request {
           latest,
           waitMillis,
           newArguments,
-          event);
+          event, rank);
     }
   }
 

@@ -70,6 +70,7 @@ public final class WireCodec {
   private static final int WRITE_BACKLOG_TAG = 7;
   private static final int WRITE_ALIAS_ONLY_TAG = 8;
   private static final int READ_EVENT_TAG = 4;
+  private static final int READ_RANK_TAG = 5;
   private static final int CONTEXT_GROUP_TAG = 3;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
 
@@ -100,6 +101,7 @@ public final class WireCodec {
       if (event != null) {
         writer.writeField(READ_EVENT_TAG, () -> event.writeTo(writer));
       }
+ if (read.rank() != 0) { writer.writeField(READ_RANK_TAG, () -> writer.writeVarLong(read.rank())); }
     } else if (request instanceof Request.ReadClock) {
       writeHeader(READ_CLOCK, request.requestId(), writer);
     } else if (request instanceof Request.Write write) {
@@ -204,7 +206,7 @@ public final class WireCodec {
             reader.readBoolean(),
             reader.readVarInt(),
             arguments,
-            reader.seekField(READ_EVENT_TAG) ? ReadEvent.readFrom(reader) : null);
+            reader.seekField(READ_EVENT_TAG) ? ReadEvent.readFrom(reader) : null, reader.seekField(READ_RANK_TAG) ? reader.readVarInt() : 0);
       }
       case READ_CLOCK -> new Request.ReadClock(requestId);
       case WRITE ->

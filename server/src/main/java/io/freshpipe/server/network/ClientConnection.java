@@ -66,7 +66,7 @@ final class ClientConnection extends FrameHandler {
   private boolean flushScheduled;
   private int outstandingCount;
   private int unsentFrameCount;
-  // A read overtakes other connections' queued requests, but not these.
+  // A read before an event overtakes other connections' queued requests, but not these.
   private int queuedFrameCount;
   private boolean hasExceededUnsentLimit;
 
@@ -185,7 +185,7 @@ final class ClientConnection extends FrameHandler {
     requestAccount.addBytes(byteCount);
     Runnable submission = () -> submitRequest(request, byteCount);
     if (request instanceof Request.ReadClock
-        || (request instanceof Request.Read && queuedFrameCount == 0)) {
+        || (request instanceof Request.Read read && (queuedFrameCount == 0 || !read.isBeforeEvent()))) {
       loop.runCallback(submission);
     } else {
       if (queuedRequests.isEmpty()) {

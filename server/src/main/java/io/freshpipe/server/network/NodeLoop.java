@@ -1,5 +1,10 @@
 package io.freshpipe.server.network;
 
+import java.util.function.BiConsumer;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.core.runtime.NodeClock;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
@@ -12,9 +17,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives a shard on its event loop. Reads run at once. Other callbacks and the duty cycle run in
- * the order in which they became due, in short slices between polls of the sockets. Connections are
- * flushed before and after each slice, so that one frame carries all that it produced.
+ * Drives a shard on its event loop. Callbacks and the duty cycle run in the order in which they
+ * became due, in short slices between polls of the sockets. Reads run at once, up to a budget of
+ * time between two slices, and otherwise wait in the {@link ReadBacklog}. Connections are flushed
+ * before and after each slice, so that one frame carries all that it produced.
  */
 public final class NodeLoop implements Executor {
   private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -23,6 +29,12 @@ public final class NodeLoop implements Executor {
 
   /** A slice grows with the wait of its first work, so that a saturated loop polls less often. */
   private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** When other work is this late, reads get as much time as it. Their ratio is inverse to that. */
+  private static final double EQUAL_SHARE_LATENESS_NANOS = 50e6;
+
+  private static final double MIN_READ_RATIO = 0.5;
+  private static final double MAX_READ_RATIO = 4;
 
   private final EventLoop eventLoop;
   private final NodeClock clock;
@@ -33,6 +45,8 @@ public final class NodeLoop implements Executor {
   private final Runnable timerTask = this::onTimer;
   private final Queue<Runnable> flushActions = new ArrayDeque<>();
 
+  private final ReadBacklog readBacklog = new ReadBacklog();
+  private long readBudgetNanos;
   private @Nullable LongSupplier dutyCycle;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos;
@@ -82,6 +96,19 @@ public final class NodeLoop implements Executor {
     }
   }
 
+  /** Passes a read to {@code handler} when it has its turn. Only the event loop may call this. */
+  void submitRead(
+      Request.Read read, Consumer<Response> reply, BiConsumer<Request, Consumer<Response>> handler) {
+    Runnable answer = () -> handler.accept(read, reply);
+    long nowNanos = clock.getMonotonicNanos();
+    if (readBudgetNanos > 0 && readBacklog.isEmpty()) {
+      runRead(answer, nowNanos);
+    } else {
+      readBacklog.addRead(read.rank(), answer, () -> reply.accept(createRefusal(read)), nowNanos);
+    }
+    requestSlice();
+  }
+
   /** Calls into the node after the queued callbacks. Only the event loop may call this. */
   void enqueueCallback(Runnable callback) {
     queuedCallbacks.add(new QueuedCallback(callback, clock.getMonotonicNanos()));
@@ -100,6 +127,33 @@ public final class NodeLoop implements Executor {
       action.run();
     } catch (Throwable failure) {
       onFailure.accept(failure);
+    }
+  }
+
+  private static Response createRefusal(Request.Read read) {
+    return new Response.Failure(
+        read.requestId(),
+        ErrorCode.THROTTLED,
+        NodeAddress.NO_NODE,
+        0,
+        "reads exceed the capacity of the node's event loop");
+  }
+
+  /** Returns the time at which the read ended. */
+  private long runRead(Runnable action, long startNanos) {
+    runGuarded(action);
+    long endNanos = clock.getMonotonicNanos();
+    readBudgetNanos -= endNanos - startNanos;
+    cycleDeadlineNanos = Math.min(cycleDeadlineNanos, endNanos);
+    return endNanos;
+  }
+
+  private void runQueuedReads() {
+    if (!readBacklog.isEmpty()) {
+      long nowNanos = clock.getMonotonicNanos();
+      while (readBudgetNanos > 0 && !readBacklog.isEmpty()) {
+        nowNanos = runRead(readBacklog.takeNextAction(nowNanos), nowNanos);
+      }
     }
   }
 
@@ -126,20 +180,21 @@ public final class NodeLoop implements Executor {
   }
 
   private void runSlice() {
+    runQueuedReads();
     runFlushActions();
     if (dutyCycle != null) {
       runDueWork(dutyCycle);
       runFlushActions();
-      scheduleTimer(getNextDeadlineNanos());
+      scheduleTimer(readBacklog.isEmpty() ? getNextDeadlineNanos() : Long.MIN_VALUE);
     }
     isSliceRequested = false;
   }
 
   private void runDueWork(LongSupplier cycle) {
     long nowNanos = clock.getMonotonicNanos();
-    long endNanos =
-        nowNanos
-            + Math.clamp((nowNanos - getNextDeadlineNanos()) / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+    long startNanos = nowNanos;
+    long latenessNanos = nowNanos - Math.min(nowNanos, getNextDeadlineNanos());
+    long endNanos = nowNanos + Math.clamp(latenessNanos / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
     for (;
         getNextDeadlineNanos() <= nowNanos && nowNanos < endNanos;
         nowNanos = clock.getMonotonicNanos()) {
@@ -151,6 +206,9 @@ public final class NodeLoop implements Executor {
         cycleDeadlineNanos = cycle.getAsLong();
       }
     }
+    double readRatio =
+        Math.clamp(EQUAL_SHARE_LATENESS_NANOS / latenessNanos, MIN_READ_RATIO, MAX_READ_RATIO);
+    readBudgetNanos = (long) (readRatio * Math.max(MAX_SLICE_NANOS, nowNanos - startNanos));
   }
 
   private long getNextDeadlineNanos() {

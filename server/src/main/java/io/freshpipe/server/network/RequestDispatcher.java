@@ -67,8 +67,9 @@ final class RequestDispatcher implements BiConsumer<Request, Consumer<Response>>
     private void serveCalls(List<Call> batch) {
       List<Call> queuedCalls = new ArrayList<>();
       for (Call call : batch) {
-        if (call.request() instanceof Request.ReadClock
-            || (call.request() instanceof Request.Read read && !read.isBeforeEvent())) {
+        if (call.request() instanceof Request.Read read && !read.isBeforeEvent()) {
+          shardLoop.submitRead(read, createReply(call), handler);
+        } else if (call.request() instanceof Request.ReadClock) {
           shardLoop.runCallback(() -> serveCall(call));
         } else {
           queuedCalls.add(call);
@@ -80,8 +81,12 @@ final class RequestDispatcher implements BiConsumer<Request, Consumer<Response>>
     }
 
     private void serveCall(Call call) {
-      handler.accept(call.request(), response -> addResult(new Result(response, call.reply())));
+      handler.accept(call.request(), createReply(call));
     }
+
+ private Consumer<Response> createReply(Call call) {
+ return response -> addResult(new Result(response, call.reply()));
+ }
 
     private void addResult(Result result) {
       if (results.isEmpty()) {

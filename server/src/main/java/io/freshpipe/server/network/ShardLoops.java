@@ -106,10 +106,12 @@ public final class ShardLoops {
     }
     Shard ownShard = node.getShards().getLast();
     return (request, reply) -> {
-      if (node.selectShard(request).equals(ownShard)) {
-        ownShard.onClientRequest(request, reply);
-      } else {
+      if (!node.selectShard(request).equals(ownShard)) {
         dispatcher.accept(request, reply);
+      } else if (request instanceof Request.Read read && !read.isBeforeEvent()) {
+        loops.getLast().submitRead(read, reply, ownShard::onClientRequest);
+      } else {
+        ownShard.onClientRequest(request, reply);
       }
     };
   }

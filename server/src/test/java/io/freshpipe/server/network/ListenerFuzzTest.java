@@ -84,7 +84,8 @@ class ListenerFuzzTest {
     try (Socket socket = openSocket(port)) {
       socket.getOutputStream().write(conversation);
       assertThat(Handshake.readReply(new ByteReader(readFrame(socket)))).isNull();
-      assertThat(WireCodec.readResponse(new ByteReader(readFrame(socket))).requestId()).isOne();
+      // The read overtakes the write.
+      assertThat(WireCodec.readResponse(new ByteReader(readFrame(socket))).requestId()).isEqualTo(2);
     }
   }
 

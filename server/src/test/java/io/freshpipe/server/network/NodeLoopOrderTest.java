@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.protocol.message.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.NodeClock;
@@ -91,6 +92,27 @@ class NodeLoopOrderTest {
     runLoop();
 
     assertThat(events).containsExactly("cycle", "cycle", "cycle", "write", "cycle", "flush");
+  }
+
+  @Test
+  void backlogOfReadsSharesTheLoopWithFrames() {
+    for (int i = 0; i < 12; i++) {
+      loop.submitRead(
+          new Request.Read(i, 0, "view", 1, new byte[1], 0, false, 0),
+          _ -> {},
+          (_, _) -> {
+            events.add("read");
+            clock.nowNanos += MILLISECOND;
+          });
+    }
+    enqueueFrame("first", MILLISECOND);
+    enqueueFrame("second", MILLISECOND);
+    runLoop();
+
+    events.removeAll(List.of("cycle", "flush"));
+    assertThat(events).hasSize(14);
+    assertThat(events.indexOf("first")).isEqualTo(4);
+    assertThat(events.indexOf("second")).isEqualTo(9);
   }
 
   private void enqueueFrame(String name, long durationNanos) {
