@@ -55,6 +55,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private boolean hasFailed;
   private long imageDeadlineNanos = Long.MIN_VALUE;
   private boolean hasDelayedRead;
+  private boolean wasActive;
   private double recentReadCount;
   private long sampledChainBytes;
   private long lastEvaluatedAt;
@@ -319,6 +320,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
     rows.discardExpiredOffsets(nowNanos);
     pastRows.evictUnusedRows(nowNanos);
     finishMergeIfDue(nowNanos);
+    wasActive |= isActive();
     updateLocator();
     if (nowNanos > cacheExpiryNanos) {
       cacheExpiryNanos = Long.MAX_VALUE;
@@ -327,13 +329,19 @@ public final class LiveRows implements RowStore, AutoCloseable {
     }
   }
 
+  double getRecentReadCount() {
+    return recentReadCount;
+  }
+
   private void updateLocator() {
+    // A promotion moves all of the view's reads to the new rows at once.
+    double expectedReadCount = wasActive ? recentReadCount : manager.getViewReadCount(this);
     RowBase base = getBase();
     if (!base.lacksLocator()) {
       // The task would keep an evicted image in memory.
       cancelLocatorTask();
     } else if (locatorTask == null
-        && (recentReadCount - PRIOR_READ_COUNT) * MAX_LOCATED_ROWS_PER_READ > base.getRowCount()
+        && (expectedReadCount - PRIOR_READ_COUNT) * MAX_LOCATED_ROWS_PER_READ > base.getRowCount()
         && manager.hasSpareMemory(RowLocator.computeSizeBytes(base.getRowCount()))) {
       locatorTask =
           manager

@@ -180,7 +180,7 @@ public final class RowBase implements AutoCloseable {
   }
 
   /** Returns whether a {@link LocateRowsTask} could speed up {@link #findRows}. */
-  boolean lacksLocator() {
+  public boolean lacksLocator() {
     return locator == null && image != null && sizeBytes > 0 && sizeBytes <= Integer.MAX_VALUE;
   }
 

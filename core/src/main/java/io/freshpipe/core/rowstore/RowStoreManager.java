@@ -1,5 +1,7 @@
 package io.freshpipe.core.rowstore;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
@@ -48,6 +50,7 @@ public final class RowStoreManager {
   // The stores that run a task, or needed one at their last turn.
   private final Set<LiveRows> plannedStores = new LinkedHashSet<>();
   private final ResidentBases residentBases;
+  private final Map<ViewPartition, LiveRows> mostReadStores = new HashMap<>();
   // Housekeeping fills these, so that the end of a task does not visit every store.
   private final Queue<LiveRows> mergeQueue = new ArrayDeque<>();
   private final Queue<RowLoader> preloadQueue = new ArrayDeque<>();
@@ -61,6 +64,12 @@ public final class RowStoreManager {
   private long mergedBytes;
   private long rebuildCount;
   private boolean isWarmingPostponed;
+
+  private record ViewPartition(String view, int partition) {
+    ViewPartition(LiveRows store) {
+      this(store.getProgram().getDefinition().name(), store.getBase().getDirectory().partition());
+    }
+  }
 
   /**
    * The sizes of a node's live rows, and counts since its start.
@@ -144,6 +153,9 @@ public final class RowStoreManager {
     List<LiveRows> visitedStores = stores.stream().limit(STORES_PER_HOUSEKEEPING).toList();
     for (LiveRows store : visitedStores) {
       stores.addLast(store);
+      if (store.getRecentReadCount() >= 1 && store.getRecentReadCount() > getViewReadCount(store)) {
+        mostReadStores.put(new ViewPartition(store), store);
+      }
       store.runHousekeeping(nowNanos);
       sampledChainBytes += store.sampleChainBytes();
       if (needsPlanning(store, nowNanos)) {
@@ -195,7 +207,14 @@ public final class RowStoreManager {
     return getNowNanos() + random.nextLong(minDelayNanos, maxDelayNanos);
   }
 
+  /** Returns the highest recent read count among the stores of the same view and partition. */
+  double getViewReadCount(LiveRows store) {
+    LiveRows mostRead = mostReadStores.get(new ViewPartition(store));
+    return mostRead == null ? 0 : mostRead.getRecentReadCount();
+  }
+
   void removeStore(LiveRows store) {
+    mostReadStores.remove(new ViewPartition(store), store);
     sampledChainBytes -= stores.remove(store) ? store.getSampledChainBytes() : 0;
     plannedStores.remove(store);
     mergeQueue.remove(store);

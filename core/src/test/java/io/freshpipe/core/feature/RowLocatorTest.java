@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.rowstore.LiveRows;
 import static io.freshpipe.core.feature.TestView.HOUR;
 import static io.freshpipe.core.feature.TestView.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +32,15 @@ class RowLocatorTest {
 
       assertThat(view.rows.getMemoryBytes()).isGreaterThan(unreadBytes + KEY_COUNT / 4 * 12L);
       assertAllKeys(view);
+
+      // An unread version of the view gets its locator before its promotion.
+      try (LiveRows nextVersion = view.rows.openSecondStore(false)) {
+        for (int i = 0; i < 3; i++) {
+          view.rows.runHousekeeping(1);
+        }
+        assertThat(nextVersion.getBase().isResident()).isTrue();
+        assertThat(nextVersion.getBase().lacksLocator()).isFalse();
+      }
     }
   }
 
