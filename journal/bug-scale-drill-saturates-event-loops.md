@@ -17,3 +17,18 @@ That fits [the clock check](bug-clock-check-delays-decisions.md), for which a re
 Cheaper ticks were not tried.
 
 **Test.** Only the drill, since the result depends on the machine's speed. `StallingNodesTest` is the expected failure for the clock check's delay.
+
+## With idle replicas
+
+The drill still failed at the nominal load. A profile showed two costs that grow with the partition count:
+
+| cost | share of the loop | change | share after it |
+| --- | --- | --- | --- |
+| In each tick with an ended task, a replay visited all 2,000 replicas in one step. | 20% | `BuildDispatcher` visits the event's replica, and all of them every 500 ms, 64 in a step. | 6% |
+| A write that took 100 ms probed both followers, which slowed all writes further. | 7% | No probe while the leader acknowledges other writes. | 1% |
+
+With these and [the reads' share of the loop](read-overload.md), three alternated runs at 2,000 partitions had 0, 1 and 0 of 27,103 decisions not fresh, against 9,545, 4,070 and 5,054.
+The changes were not timed separately. The drill then passed three of three runs, side by side on a 32-core machine.
+
+**Open.** The nodes still use five of their six cores. Context age p99.9 is 740 to 820 ms, and replays reach 0.6x. The remaining profile is flat: a record is nearly always an entry of its own.
+An idle loop with 2,000 replicas and three empty views took 0.016 core in one sample of 10 s, and the control loop 0.012 to 0.016.

@@ -75,7 +75,7 @@ final class Decision {
     this.options = options;
     this.session = session;
     this.callback = callback;
- rank = selector.drawDecisionRank();
+    rank = selector.drawDecisionRank();
     startedAt = context.scheduler().getNow();
     deadline = startedAt + options.timeout().toNanos();
     advanceTimer = context.scheduler().createTimeout(this::deliverOrSendReads);
@@ -253,7 +253,7 @@ final class Decision {
             options,
             session,
             lastReadByKey.get(key),
- rank,
+            rank,
             this::requestAdvance);
     if (write != null) {
       write.addRead(pendingRead, view.entity(), storedKey, deadline);

@@ -110,12 +110,12 @@ final class PendingRead {
       ReadOptions options,
       Session session,
       @Nullable PendingRead previousRead,
- int rank,
+      int rank,
       Runnable changeListener) {
     this.context = context;
     this.selector = selector;
     this.read = read;
- this.rank = rank;
+    this.rank = rank;
     this.arguments = arguments;
     initialArguments = arguments;
     this.entityId = entityId;
@@ -284,10 +284,7 @@ final class PendingRead {
       nextAttemptAt = now + backoff;
     } else if (isHedge(now) && !selector.getHedgeBudget().tryAcquire(now >= getOverdueAt())) {
       context.counters().refusedHedgeCount.increment();
-      nextAttemptAt =
-          now < getOverdueAt()
-              ? getOverdueAt()
-              : now + recordOverdueAttempts(now);
+      nextAttemptAt = now < getOverdueAt() ? getOverdueAt() : now + recordOverdueAttempts(now);
       return List.of();
     }
     return candidates;
@@ -300,17 +297,26 @@ final class PendingRead {
   private long recordOverdueAttempts(long now) {
     boolean isShed = wasShed;
     for (Map.Entry<Integer, ReadAttempt> attempt : pendingAttempts.entrySet()) {
-      isShed |= !isLatest && !attempt.getValue().hasUnverifiedAnswer() && selector.tryRecordShedRead(attempt.getKey(), attempt.getValue().getSentAt(), now);
+      isShed |=
+          !isLatest
+              && !attempt.getValue().hasUnverifiedAnswer()
+              && selector.tryRecordShedRead(attempt.getKey(), attempt.getValue().getSentAt(), now);
     }
     long waitedNanos = now - firstAttemptAt;
-    return isShed ? Math.min(MAX_SHED_BACKOFF_NANOS, 8 * waitedNanos + MIN_BACKOFF_NANOS) : Math.min(MAX_BACKOFF_NANOS, waitedNanos / 2);
+    return isShed
+        ? Math.min(MAX_SHED_BACKOFF_NANOS, 8 * waitedNanos + MIN_BACKOFF_NANOS)
+        : Math.min(MAX_BACKOFF_NANOS, waitedNanos / 2);
   }
 
-  /** Returns whether a node that is not known to be silent may still answer the read, or one was overloaded. */
+  /**
+   * Returns whether a node that is not known to be silent may still answer the read, or one was
+   * overloaded.
+   */
   private boolean isHedge(long now) {
-    return wasShed || (!pendingAttempts.isEmpty()
-        && pendingAttempts.keySet().stream()
-            .anyMatch(nodeId -> context.pool().getEndpoint(nodeId).assessPenalty(now) == 0));
+    return wasShed
+        || (!pendingAttempts.isEmpty()
+            && pendingAttempts.keySet().stream()
+                .anyMatch(nodeId -> context.pool().getEndpoint(nodeId).assessPenalty(now) == 0));
   }
 
   private long getOverdueAt() {
@@ -414,7 +420,8 @@ final class PendingRead {
         readsLatest || isFallback,
         waitMillis,
         values,
-        eventRecord == null ? null : new ReadEvent(eventRecord.getBytes(), position), rank);
+        eventRecord == null ? null : new ReadEvent(eventRecord.getBytes(), position),
+        rank);
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */

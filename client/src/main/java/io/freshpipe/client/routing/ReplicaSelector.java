@@ -1,9 +1,9 @@
 package io.freshpipe.client.routing;
 
-import io.freshpipe.protocol.message.Request;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.client.routing.Scheduler.SECOND;
 
+import io.freshpipe.protocol.message.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -166,12 +166,13 @@ final class ReplicaSelector {
 
   /**
    * Orders nodes by preference: the preferred node, then the client's zone, then the least loaded,
-   * then by how many keys each can serve. Nodes that shed reads come last, and in random order, since all
-   * clients would otherwise overload the same one.
+   * then by how many keys each can serve. Nodes that shed reads come last, and in random order,
+   * since all clients would otherwise overload the same one.
    */
   Comparator<Integer> createOrder(
       Map<Integer, Integer> keyCountByNode, ClockReadings readings, long now) {
-    return Comparator.comparingLong((Integer nodeId) -> drawSheddingScore(getHealth(nodeId), readings.getSentAt(), now))
+    return Comparator.comparingLong(
+            (Integer nodeId) -> drawSheddingScore(getHealth(nodeId), readings.getSentAt(), now))
         .thenComparing(nodeId -> nodeId != preferredNodeId)
         .thenComparing(nodeId -> zone != null && !zone.equals(context.routing().findZone(nodeId)))
         // Small differences are ignored, so that clients do not all move to one node.
@@ -191,14 +192,16 @@ final class ReplicaSelector {
   }
 
   /**
-   * Records an overdue read. Returns whether {@code nodeId} sheds reads, and has answered a later one.
+   * Records an overdue read. Returns whether {@code nodeId} sheds reads, and has answered a later
+   * one.
    */
   boolean tryRecordShedRead(int nodeId, long sentAt, long now) {
     NodeHealth health = getHealth(nodeId);
     if (health.passedSentAt > sentAt) {
       health.sheddingLevel.addSample(MAX_SHEDDING_LEVEL, now);
     }
-    return health.newestAnsweredSentAt > sentAt && health.sheddingLevel.getValue(now) > SHEDDING_STEP;
+    return health.newestAnsweredSentAt > sentAt
+        && health.sheddingLevel.getValue(now) > SHEDDING_STEP;
   }
 
   boolean isShedding(int nodeId, long now) {
@@ -215,7 +218,9 @@ final class ReplicaSelector {
     NodeHealth health = getHealth(nodeId);
     long penalty = computeLatencyPenalty(nanos);
     // A shorter wait is jitter, which counts only in the average.
-    if (nanos > sessionRoundTrips.getOverdueDelay() && !tryRecordShedRead(nodeId, sentAt, now) && penalty >= health.latency.getNanosAt(now)) {
+    if (nanos > sessionRoundTrips.getOverdueDelay()
+        && !tryRecordShedRead(nodeId, sentAt, now)
+        && penalty >= health.latency.getNanosAt(now)) {
       health.latency = new Observation(penalty, now + LATENCY_LIFETIME_NANOS);
     }
   }
@@ -231,11 +236,11 @@ final class ReplicaSelector {
 
   /** Records the round trip of any session read, whose excess over the median shows the load. */
   void recordNodeRoundTrip(int nodeId, long sentAt, long nanos, long now) {
- NodeHealth health = getHealth(nodeId);
- health.recordAnswer(sentAt, now);
+    NodeHealth health = getHealth(nodeId);
+    health.recordAnswer(sentAt, now);
     sessionRoundTrips.recordAttempt(nanos);
-    health.roundTrip
-        .addSample(Math.min(LATE_MARGIN_NANOS, nanos - sessionRoundTrips.getMedian()), now);
+    health.roundTrip.addSample(
+        Math.min(LATE_MARGIN_NANOS, nanos - sessionRoundTrips.getMedian()), now);
   }
 
   void recordResponse(int nodeId) {

@@ -1,7 +1,5 @@
 package io.freshpipe.client.routing;
 
-import io.freshpipe.protocol.message.Request;
-import java.util.stream.Collectors;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,9 +7,11 @@ import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.protocol.message.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -122,7 +122,10 @@ class HedgeBudgetTest {
     cluster.getNode(1).reads.clear();
     sendDecisions(Request.Read.RANK_COUNT, 0, 0);
     cluster.runFor(10);
-    assertThat(cluster.getNode(1).reads.stream().collect(Collectors.groupingBy(Request.Read::rank)).values())
+    assertThat(
+            cluster.getNode(1).reads.stream()
+                .collect(Collectors.groupingBy(Request.Read::rank))
+                .values())
         .hasSize(Request.Read.RANK_COUNT)
         .allMatch(reads -> reads.size() == KEY_COUNT);
   }

@@ -1,15 +1,15 @@
 package io.freshpipe.core.rowstore;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;

@@ -1,10 +1,10 @@
 package io.freshpipe.core.feature;
 
-import io.freshpipe.core.rowstore.LiveRows;
 import static io.freshpipe.core.feature.TestView.HOUR;
 import static io.freshpipe.core.feature.TestView.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.rowstore.LiveRows;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

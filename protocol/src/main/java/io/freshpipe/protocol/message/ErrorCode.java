@@ -18,7 +18,10 @@ public enum ErrorCode implements CodedEnum {
   BEHIND(3),
   /** A bounded queue or the disk is full. Nothing was appended; resend after a delay. */
   OVERLOADED(4),
-  /** Backfill, many late events or a read past capacity must wait. Nothing was appended; resend after a pause. */
+  /**
+   * Backfill, many late events or a read past capacity must wait. Nothing was appended; resend
+   * after a pause.
+   */
   THROTTLED(5),
   /** The node's catalog has no such view or version. */
   UNKNOWN_VIEW(6),

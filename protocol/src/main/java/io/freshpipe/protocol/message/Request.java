@@ -167,7 +167,8 @@ public sealed interface Request {
    *
    * @param version a view version, or {@code Catalog.ACTIVE_VERSION}
    * @param waitMillis how long the replica may wait before it fails with {@code BEHIND}
-   * @param rank below {@link #RANK_COUNT}, and equal for all reads of a decision. An overloaded node serves the lowest first
+   * @param rank below {@link #RANK_COUNT}, and equal for all reads of a decision. An overloaded
+   *     node serves the lowest first
    */
   record Read(
       long requestId,
@@ -179,12 +180,34 @@ public sealed interface Request {
       boolean latest,
       int waitMillis,
       ReadArguments arguments,
-      @Nullable ReadEvent event, int rank)
+      @Nullable ReadEvent event,
+      int rank)
       implements Request {
     public static final int RANK_COUNT = 32;
 
-    public Read(long requestId, int partition, String view, int version, byte[] key, long minOffset, boolean latest, int waitMillis, ReadArguments arguments, @Nullable ReadEvent event) {
-      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, arguments, event, 0);
+    public Read(
+        long requestId,
+        int partition,
+        String view,
+        int version,
+        byte[] key,
+        long minOffset,
+        boolean latest,
+        int waitMillis,
+        ReadArguments arguments,
+        @Nullable ReadEvent event) {
+      this(
+          requestId,
+          partition,
+          view,
+          version,
+          key,
+          minOffset,
+          latest,
+          waitMillis,
+          arguments,
+          event,
+          0);
     }
 
     public Read(
@@ -226,7 +249,8 @@ public sealed interface Request {
           false,
           waitMillis,
           arguments,
-          event, rank);
+          event,
+          rank);
     }
 
     public Read withArguments(ReadArguments newArguments) {
@@ -240,7 +264,8 @@ public sealed interface Request {
           latest,
           waitMillis,
           newArguments,
-          event, rank);
+          event,
+          rank);
     }
   }
 

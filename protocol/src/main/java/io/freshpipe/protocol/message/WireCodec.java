@@ -101,7 +101,9 @@ public final class WireCodec {
       if (event != null) {
         writer.writeField(READ_EVENT_TAG, () -> event.writeTo(writer));
       }
- if (read.rank() != 0) { writer.writeField(READ_RANK_TAG, () -> writer.writeVarLong(read.rank())); }
+      if (read.rank() != 0) {
+        writer.writeField(READ_RANK_TAG, () -> writer.writeVarLong(read.rank()));
+      }
     } else if (request instanceof Request.ReadClock) {
       writeHeader(READ_CLOCK, request.requestId(), writer);
     } else if (request instanceof Request.Write write) {
@@ -206,7 +208,8 @@ public final class WireCodec {
             reader.readBoolean(),
             reader.readVarInt(),
             arguments,
-            reader.seekField(READ_EVENT_TAG) ? ReadEvent.readFrom(reader) : null, reader.seekField(READ_RANK_TAG) ? reader.readVarInt() : 0);
+            reader.seekField(READ_EVENT_TAG) ? ReadEvent.readFrom(reader) : null,
+            reader.seekField(READ_RANK_TAG) ? reader.readVarInt() : 0);
       }
       case READ_CLOCK -> new Request.ReadClock(requestId);
       case WRITE ->

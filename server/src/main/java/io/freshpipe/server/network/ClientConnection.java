@@ -185,7 +185,8 @@ final class ClientConnection extends FrameHandler {
     requestAccount.addBytes(byteCount);
     Runnable submission = () -> submitRequest(request, byteCount);
     if (request instanceof Request.ReadClock
-        || (request instanceof Request.Read read && (queuedFrameCount == 0 || !read.isBeforeEvent()))) {
+        || (request instanceof Request.Read read
+            && (queuedFrameCount == 0 || !read.isBeforeEvent()))) {
       loop.runCallback(submission);
     } else {
       if (queuedRequests.isEmpty()) {

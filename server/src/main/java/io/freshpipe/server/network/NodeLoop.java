@@ -1,17 +1,17 @@
 package io.freshpipe.server.network;
 
-import java.util.function.BiConsumer;
-import io.freshpipe.protocol.message.Request;
-import io.freshpipe.protocol.message.Response;
+import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
-import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +98,9 @@ public final class NodeLoop implements Executor {
 
   /** Passes a read to {@code handler} when it has its turn. Only the event loop may call this. */
   void submitRead(
-      Request.Read read, Consumer<Response> reply, BiConsumer<Request, Consumer<Response>> handler) {
+      Request.Read read,
+      Consumer<Response> reply,
+      BiConsumer<Request, Consumer<Response>> handler) {
     Runnable answer = () -> handler.accept(read, reply);
     long nowNanos = clock.getMonotonicNanos();
     if (readBudgetNanos > 0 && readBacklog.isEmpty()) {

@@ -84,9 +84,9 @@ final class RequestDispatcher implements BiConsumer<Request, Consumer<Response>>
       handler.accept(call.request(), createReply(call));
     }
 
- private Consumer<Response> createReply(Call call) {
- return response -> addResult(new Result(response, call.reply()));
- }
+    private Consumer<Response> createReply(Call call) {
+      return response -> addResult(new Result(response, call.reply()));
+    }
 
     private void addResult(Result result) {
       if (results.isEmpty()) {

@@ -85,7 +85,8 @@ class ListenerFuzzTest {
       socket.getOutputStream().write(conversation);
       assertThat(Handshake.readReply(new ByteReader(readFrame(socket)))).isNull();
       // The read overtakes the write.
-      assertThat(WireCodec.readResponse(new ByteReader(readFrame(socket))).requestId()).isEqualTo(2);
+      assertThat(WireCodec.readResponse(new ByteReader(readFrame(socket))).requestId())
+          .isEqualTo(2);
     }
   }
 

@@ -1,9 +1,9 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.protocol.message.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.protocol.message.Request;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
