@@ -48,6 +48,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules of a rekey that random faults rarely reach. */
 class RekeyTest {
@@ -203,6 +204,38 @@ class RekeyTest {
                 .findOldestSource(catalog.findView("ips", 1).definition(), catalog, 0, 1)
                 .instant())
         .isEqualTo(heldInstant);
+  }
+
+  @Test
+  @ExpectedToFail(value = "live events precede the copies", withExceptions = AssertionError.class)
+  void copyWithAFastClockPrecedesALaterLiveEvent() {
+    assertThat(readAmountsAroundApply(createEvent(1, 60_000), createEvent(2, 2000)))
+        .isEqualTo(List.of(2L, 1L));
+  }
+
+  @Test
+  @ExpectedToFail(value = "live events precede the copies", withExceptions = AssertionError.class)
+  void copyPrecedesALaterLiveEventWithItsTime() {
+    assertThat(readAmountsAroundApply(createEvent(1, 0), createEvent(2, 0)))
+        .isEqualTo(List.of(2L, 1L));
+  }
+
+  @Test
+  @ExpectedToFail(value = "live events precede the copies", withExceptions = AssertionError.class)
+  void conflictingResendDoesNotReplaceTheCopy() {
+    Map<String, Object> resend = new HashMap<>(createEvent(1, 0));
+    resend.put("amount", 900);
+    assertThat(readAmountsAroundApply(createEvent(1, 0), resend)).isEqualTo(List.of(1L));
+  }
+
+  private Object readAmountsAroundApply(Map<String, ?> earlier, Map<String, ?> later) {
+    writeEvent(earlier);
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    test.timeline.runFor(3 * SECOND);
+    writeEvent(later);
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    return readAmounts();
   }
 
   @Test
