@@ -1,12 +1,29 @@
 # Erasing a key
 
-**Not built.** This is the design that the object store leaves room for.
+**Problem.** A key is in WALs, segments, bases, index copies and objects, also inside other entities' records and rows. Reads must be empty at once, later events must count, and 10,000 erasures a day must share their cost.
 
-Ready: a rewrite on the leader replaces an object (`Segment.isUploadDue`), followers then replace stubs, and the old object is collected; `SharedWal.requestPurge` clears the WAL; tails go once sealed; the collector ignores unknown directories. No landed format needs a change.
+An erasure is a catalog entry, and whether it covers a record is a pure function of the two (`RecordEraser`). Appends, seals, rewrites, projections and scans all use that function.
+The catalog's propagation rule already keeps a node that lacks a command from proving a later bound.
 
-1. An erasure is (entity, keyed hash, time, surrogate) with a sequence number, in a store in the metadata group's log (like TopicStore), and under `erasures/` in the object store, which `restore` applies whatever the backup's age.
-2. The key's partition commits a marker record. The fold clears the row there, on index nodes too, so reads are empty on return.
-3. Leaders check records older than the erasure's time against the hashes of ALL their key fields: drop for the own entity, surrogate for others. Duplicate lookups compare fields, so substitute before them.
-4. A batch raises an erasure number in the catalog. SectionSummary needs that number (segment version 4), and RetentionRule.requiresRewrite compares it. A young object with another leader's boundaries needs the exact-range rewrite of SegmentUploads.findRepairInputs. Entity 0 needs a byte search.
-5. Other entities' rows hold the key (`last`, `last_n`, `top_k`, fingerprints): rebuild those groups once a batch, as PrematureFeatures does. Until then their distinct counts would count a resent surrogate twice.
-6. `--wait`: each replica reports its applied number after segments, bases and the WAL purge.
+## Reads before the batch
+
+| option | verdict |
+| --- | --- |
+| A marker record that clears the row (the first design) | `group_by` gives a key any number of rows, and the folds of history reorder records. Every fold would change. |
+| Later events under another row key | Replicas learn the catalog at different offsets, so they would disagree, unless the record has that key for ever. |
+| Refold the key in the base | All replicas would leave the live path together, every 9 s. |
+| **Fold the key's later records for each read** | No state and no format. An index node asks its feeder. Other reads pay one SHA-256 while an erasure is pending. |
+
+## A batch
+
+1. It starts once no leader can append without its erasures.
+2. Each segment records the last erasure that it has applied, and is rewritten if that is too low. A leader also reads the footers of objects with other boundaries, and replaces those.
+3. Each group is replaced as in a regrouping. A new group folds only rewritten segments, so an old disk cannot bring the key back.
+4. Every replica and index copy reports that its WAL, replaced segments and old bases are gone, and each leader that the objects are.
+
+Ids are cluster times, not counts: a restored cluster may meet a segment that the original rewrote later, and a count would make it skip new erasures.
+A restored cluster's metadata leader imports `erasures/`. Doing that in `restore` would give nodes different metadata if an erasure came between their commands.
+
+## Open costs
+
+Not measured: a batch at full scale, which is one replay plus a rewrite of all history, and a catalog with 350,000 erasures. Each node writes its whole metadata for every change, by estimate 16 MB then.

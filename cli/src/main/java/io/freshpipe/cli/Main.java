@@ -5,6 +5,7 @@ import io.freshpipe.cli.admin.ApplyCommand;
 import io.freshpipe.cli.admin.BackupCommand;
 import io.freshpipe.cli.admin.DrainCommand;
 import io.freshpipe.cli.admin.DropCommand;
+import io.freshpipe.cli.admin.EraseCommand;
 import io.freshpipe.cli.admin.FinalizeUpgradeCommand;
 import io.freshpipe.cli.admin.GetCommand;
 import io.freshpipe.cli.admin.PipelineCommand;
@@ -81,6 +82,7 @@ public final class Main {
           SplitPartitionsCommand.class,
           FinalizeUpgradeCommand.class,
           BackupCommand.class,
+          EraseCommand.class,
           RestoreCommand.class,
           CompletionCommand.class);
 

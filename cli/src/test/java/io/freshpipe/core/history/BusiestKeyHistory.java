@@ -71,7 +71,7 @@ final class BusiestKeyHistory {
         if (encoder.isBlockFull()) {
           encoder.encodeBlock();
         }
-        encoder.addRecord(records);
+        encoder.addRecord(records, records);
       }
       SectionSummary section = null;
       while (section == null) {

@@ -56,6 +56,21 @@ public sealed interface AdminCommand {
   /** Removes a stream that no view uses, and its events. */
   record DropStream(String stream) implements AdminCommand {}
 
+  /**
+   * Erases a key. Only the outcome is stored, which does not have the key.
+   *
+   * @param isUrgent whether its batch starts without delay
+   * @param secret a random number, used if the catalog has no secret
+   * @param surrogate a random number
+   */
+  record Erase(String entity, String key, boolean isUrgent, long secret, long surrogate)
+      implements AdminCommand {
+    @Override
+    public String toString() {
+      return "Erase[entity=" + entity + "]";
+    }
+  }
+
   /** Ends an upgrade by raising the feature level. Earlier releases can then no longer join. */
   record FinalizeUpgrade() implements AdminCommand {}
 

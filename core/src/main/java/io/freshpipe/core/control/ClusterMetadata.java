@@ -171,7 +171,7 @@ public record ClusterMetadata(
         founding.nodes,
         founding.metadataPlacement,
         founding.partitions,
-        catalog,
+        catalog.withErasureProgress(catalog.getErasureProgress().withImportPending(true)),
         replayedEventCounts,
         List.of(),
         featureLevel,

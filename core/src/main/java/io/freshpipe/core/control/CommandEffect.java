@@ -106,6 +106,8 @@ record CommandEffect(
       case AdminCommand.SplitPartitions split ->
           SplitPlanner.requestSplit(split.partitionCount(), metadata);
       case AdminCommand.CancelSplit _ -> SplitPlanner.cancelSplit(metadata);
+      case AdminCommand.Erase erase ->
+          ErasureCommand.computeEffect(erase, metadata.catalog(), timeMillis);
       case Drain drain -> drainNode(drain.nodeId(), metadata);
     };
   }
@@ -368,7 +370,7 @@ record CommandEffect(
         List.of(node.withState(NodeState.DRAINING)));
   }
 
-  private static CommandEffect changeCatalog(String message, Catalog catalog) {
+  static CommandEffect changeCatalog(String message, Catalog catalog) {
     return new CommandEffect(AdminResult.of(Status.OK, message), catalog, List.of());
   }
 

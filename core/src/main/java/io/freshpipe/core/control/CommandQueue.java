@@ -284,6 +284,7 @@ final class CommandQueue {
     return switch (command) {
       case AdminCommand.Apply apply -> !apply.dryRun();
       case AdminCommand.ViewCommand _, AdminCommand.DropView _, AdminCommand.DropStream _ -> true;
+      case AdminCommand.Erase _ -> true;
       case AdminCommand.Drain _,
           AdminCommand.SplitPartitions _,
           AdminCommand.CancelSplit _,
@@ -300,6 +301,9 @@ final class CommandQueue {
   private @Nullable CommandEffect evaluateCommand(
       PendingCommand pending, ClusterMetadata metadata, long timeMillis) {
     AdminCommand command = pending.request.command();
+    if (command instanceof AdminCommand.Erase && timeMillis == 0) {
+      return null;
+    }
     if (!(command instanceof AdminCommand.Apply || command instanceof AdminCommand.Promote)) {
       return CommandEffect.evaluateCommand(command, metadata, timeMillis);
     }

@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
+import io.freshpipe.core.runtime.ObjectStore;
 import org.jspecify.annotations.Nullable;
 
 /** What a node provides to its {@link ControlPlane}, on the event loop. */
@@ -21,6 +22,10 @@ public interface ControlHost {
   }
 
   LocalHistory getLocalHistory();
+
+  default @Nullable ObjectStore findObjectStore() {
+    return null;
+  }
 
   /** Returns this node's replica of the metadata group, or null if it hosts none. */
   @Nullable RaftGroup getMetadataGroup();

@@ -430,6 +430,7 @@ public final class ControlPlane {
               zoneOutages,
               addresses,
               executor,
+              host.findObjectStore(),
               replacementDelayNanos,
               nowNanos);
     }

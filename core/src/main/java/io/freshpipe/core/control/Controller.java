@@ -11,6 +11,7 @@ import io.freshpipe.core.control.ControlMessage.VersionAck;
 import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
@@ -45,6 +46,7 @@ final class Controller {
   private final ReadinessTracker readiness;
 
   private final Regrouper regrouper;
+  private final ErasureImporter erasureImporter;
   private final RekeyCoordinator rekeys;
   private final TopologyManager topology;
   private final RetentionHorizons horizons = new RetentionHorizons();
@@ -72,6 +74,7 @@ final class Controller {
       ZoneOutageTracker zoneOutages,
       AddressPublisher addresses,
       TaskExecutor executor,
+      @Nullable ObjectStore objectStore,
       long replacementDelayNanos,
       long nowNanos) {
     this.term = term;
@@ -92,6 +95,7 @@ final class Controller {
     readiness = new ReadinessTracker(tracker, progress, () -> ++round);
     regrouper = new Regrouper(tracker, readiness, () -> ++round);
     rekeys = new RekeyCoordinator(tracker);
+    erasureImporter = new ErasureImporter(executor, objectStore);
     statuses = new StatusService(channel, executor, tracker, progress);
 
     topology =
@@ -192,6 +196,9 @@ final class Controller {
 
   private @Nullable MetadataDelta createDelta(
       ClusterMetadata metadata, RaftGroup group, long timeMillis, long nowNanos) {
+    if (metadata.catalog().getErasureProgress().isImportPending()) {
+      return erasureImporter.createDelta(metadata, timeMillis, nowNanos);
+    }
     MetadataDelta delta = history.createOpeningDelta(metadata);
     if (delta == null && nowNanos >= historyDeadlineNanos) {
       historyDeadlineNanos = nowNanos + metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS;
@@ -225,6 +232,9 @@ final class Controller {
       Catalog catalog = horizons.raiseHorizons(metadata.catalog(), timeMillis, nowNanos);
       if (catalog == null) {
         catalog = rekeys.advanceRekeys(metadata, timeMillis, nowNanos);
+      }
+      if (catalog == null) {
+        catalog = new ErasurePlanner(metadata, tracker).advanceErasures(timeMillis);
       }
       if (catalog == null) {
         catalog = regrouper.advanceRegrouping(metadata, timeMillis, nowNanos);

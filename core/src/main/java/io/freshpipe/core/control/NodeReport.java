@@ -28,6 +28,9 @@ public record NodeReport(
    *     every event of this replica
    * @param isWaitingForSpace whether history has not fitted on its disk for the replacement delay
    * @param childState null unless the replica is a child of a split
+   * @param rewrittenErasureId the running batch of erasures, once the segments have applied it; or
+   *     0
+   * @param purgedErasureId the same, once no file or object has its keys
    */
   public record Replica(
       int partition,
@@ -46,7 +49,9 @@ public record NodeReport(
       List<Integer> laggingGroupIds,
       List<Integer> fullHistoryViewIds,
       boolean isWaitingForSpace,
-      @Nullable ChildState childState) {
+      @Nullable ChildState childState,
+      long rewrittenErasureId,
+      long purgedErasureId) {
     /** Describes an index copy, which has no history. */
     public Replica(
         int partition,
@@ -75,7 +80,9 @@ public record NodeReport(
           List.of(),
           List.of(),
           false,
-          null);
+          null,
+          0,
+          0);
     }
   }
 

@@ -91,7 +91,8 @@ public final class PrematureFeatures {
         catalog.nextStreamId(),
         groups,
         catalog.droppedVersions(),
-        catalog.regrouping());
+        catalog.regrouping(),
+        catalog.erasures());
   }
 
   private static ViewDefinition lowerTimes(

@@ -115,6 +115,9 @@ final class SplitPlanner {
     if (CatalogMigration.isPending(metadata.catalog())) {
       return "the catalog is being migrated";
     }
+    if (metadata.catalog().getErasureProgress().isBatchRunning()) {
+      return "a batch of erasures is running";
+    }
     if (metadata.catalog().isRekeying()) {
       return "a stream is gaining a key";
     }

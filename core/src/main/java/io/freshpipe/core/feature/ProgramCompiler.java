@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.ViewScopes;
@@ -51,7 +52,10 @@ public final class ProgramCompiler {
 
   /** Compiles whatever the slices have not. */
   ViewProgram finishProgram() {
-    return new ViewProgram(definition, new ViewPlanner(definition, this));
+    return new ViewProgram(
+        definition,
+        new ViewPlanner(definition, this),
+        new RecordEraser(catalog, catalog.getErasureProgress().getAppliedId(definition.id())));
   }
 
   CompiledExpression compileExpression(int streamId, String sql) {

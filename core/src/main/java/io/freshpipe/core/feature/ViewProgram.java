@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.core.expression.SqlStrings;
 import io.freshpipe.protocol.ByteWriter;
@@ -51,6 +52,7 @@ public final class ViewProgram {
 
   private final ViewDefinition definition;
   private final long maxRecordCost;
+  private final RecordEraser eraser;
   // Holds as many workspaces as threads have used the program at once.
   // It has no lock, since the event loop must not wait for a descheduled worker.
   private final Deque<RowWorkspace> idleWorkspaces = new ConcurrentLinkedDeque<>();
@@ -61,7 +63,8 @@ public final class ViewProgram {
 
   private volatile boolean hasOversizedRow;
 
-  ViewProgram(ViewDefinition definition, ViewPlanner planner) {
+  ViewProgram(ViewDefinition definition, ViewPlanner planner, RecordEraser eraser) {
+    this.eraser = eraser.maxId() == 0 ? RecordEraser.NONE : eraser;
     this.definition = definition;
     streams = planner.createStreamPlans();
     sections = List.copyOf(planner.sections);
@@ -86,6 +89,11 @@ public final class ViewProgram {
 
   public ViewDefinition getDefinition() {
     return definition;
+  }
+
+  /** Returns the erasures that the rows reflect. The log's entries may still have their keys. */
+  public RecordEraser getEraser() {
+    return eraser;
   }
 
   public LegacyOrder getLegacyOrder(int streamId) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -35,8 +36,11 @@ final class BlockBuilder {
     keys = columns[SegmentFormat.KEY_COLUMN].strings;
   }
 
-  /** Adds a record. If {@code retainedFields} is given, all other fields become null. */
-  void addRecord(SortedRecords record, @Nullable BitSet retainedFields) {
+  /**
+   * Adds a record with the values of {@code fields}. If {@code retainedFields} is given, all other
+   * fields become null.
+   */
+  void addRecord(SortedRecords record, FieldValues fields, @Nullable BitSet retainedFields) {
     long time = record.getTimeMillis();
     long offset = record.getOffset();
     if (recordCount == 0) {
@@ -64,7 +68,7 @@ final class BlockBuilder {
             keyHash,
             EventFilter.hashBytes(idArray, idStart, idLength),
             EventFilter.truncateToSecond(time));
-    addFields(record, retainedFields);
+    addFields(record, fields, retainedFields);
     rawBytes += idLength + (long) RAW_BYTES_PER_VALUE * columns.length;
     runLength++;
     recordCount++;
@@ -141,7 +145,8 @@ final class BlockBuilder {
     runLength = 0;
   }
 
-  private void addFields(SortedRecords record, @Nullable BitSet retainedFields) {
+  private void addFields(
+      SortedRecords record, FieldValues fields, @Nullable BitSet retainedFields) {
     int fieldCount = record.getFieldCount();
     ensureColumnCount(SegmentFormat.FIRST_FIELD_COLUMN + fieldCount);
     for (int field = 0; field < fieldCount; field++) {
@@ -152,14 +157,14 @@ final class BlockBuilder {
       ColumnBuilder column = columns[SegmentFormat.FIRST_FIELD_COLUMN + field];
       column.padWithNulls(recordCount);
       switch (tag) {
-        case ValueTag.STRING -> addStringField(record, field, column);
-        case ValueTag.LONG, ValueTag.DOUBLE -> column.addValue(tag, record.getLong(field));
+        case ValueTag.STRING -> addStringField(fields, field, column);
+        case ValueTag.LONG, ValueTag.DOUBLE -> column.addValue(tag, fields.getLong(field));
         default -> column.addValue(tag, 0);
       }
     }
   }
 
-  private void addStringField(SortedRecords record, int field, ColumnBuilder column) {
+  private void addStringField(FieldValues record, int field, ColumnBuilder column) {
     byte[] array = record.getStringArray(field);
     int start = record.getStringStart(field);
     int length = record.getStringLength(field);

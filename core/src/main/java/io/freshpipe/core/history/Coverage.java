@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ final class Coverage {
   private final @Nullable RangeTree tree;
   // In offset order. The last one extends to Long.MAX_VALUE.
   private final List<Gap> gaps;
+  private final Map<Long, Long> unerasedOffsetsByErasureId = new ConcurrentHashMap<>(0);
 
   /** Missing offsets, with an upper bound of their event times. */
   private record Gap(OffsetRange offsets, long maxEventTime) {}
@@ -52,6 +55,20 @@ final class Coverage {
     List<SegmentRange> ranges = new ArrayList<>();
     searchDescending(bounds -> bounds.overlaps(offsets)).forEachRemaining(ranges::add);
     return ranges.reversed();
+  }
+
+  /** Returns the last offset whose segment lacks an erasure through {@code erasureId}, or 0. */
+  long findLastUnerasedOffset(long erasureId) {
+    return erasureId == 0
+        ? 0
+        : unerasedOffsetsByErasureId.computeIfAbsent(
+            erasureId,
+            _ ->
+                findRanges(OffsetRange.ALL).stream()
+                    .filter(range -> range.getSegment().getSummary().erasureId() < erasureId)
+                    .mapToLong(SegmentRange::getLastOffset)
+                    .max()
+                    .orElse(0));
   }
 
   boolean usesSegment(Segment segment) {

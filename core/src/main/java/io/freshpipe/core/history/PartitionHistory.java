@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -155,6 +156,10 @@ public final class PartitionHistory {
   public void onTick(HistoryContext context) {
     sealedOffset = context.sealedOffset();
     segments.setTimeMillis(context.logTimeMillis());
+    segments
+        .getDirectory()
+        .setEraser(
+            new RecordEraser(context.catalog(), context.catalog().getErasureProgress().batchId()));
     if (closed) {
       return;
     }
@@ -192,6 +197,19 @@ public final class PartitionHistory {
   /** Returns whether a segment has held an event of the stream from before {@code timeMillis}. */
   public boolean hasEventBefore(int streamId, long timeMillis) {
     return segments.getOldestEventTimes().hasEventBefore(streamId, timeMillis);
+  }
+
+  /**
+   * Returns whether the segments after {@code offset} have applied all erasures through {@code
+   * erasureId}.
+   */
+  public boolean isErasedAfter(long offset, long erasureId) {
+    return segments.getCoverage().findLastUnerasedOffset(erasureId) <= offset;
+  }
+
+  /** Returns whether a replaced or damaged file may still have an erased key. */
+  public boolean hasUnerasedUnusedFiles() {
+    return maintenance.isDeleting() || segments.hasUnerasedUnusedFiles();
   }
 
   /** Pins the segments that the preceding call of {@link #covers} checked. */

@@ -48,8 +48,8 @@ final class RewritePlanner {
   }
 
   /**
-   * Returns the oldest range that has expired records or foreign keys, or needs an upgrade, and
-   * whose output fits, or an empty list.
+   * Returns the oldest range that has expired records or foreign keys, or needs an upgrade or an
+   * erasure, and whose output fits, or an empty list.
    */
   List<SegmentRange> planRetention(long freeBytes) {
     for (SegmentRange range : ranges) {
@@ -62,7 +62,8 @@ final class RewritePlanner {
         isOutputEmpty &= section.maxTime() < rule.cutoffTime() && !rule.keepsExpiredRecords();
       }
       boolean fits = isOutputEmpty || range.getSegment().getContentBytes() * 2 < freeBytes;
-      if (isDue && fits && !isRecent(range, logTimeMillis)) {
+      if (fits
+          && (range.getSegment().needsErasure() || (isDue && !isRecent(range, logTimeMillis)))) {
         return List.of(range);
       }
     }

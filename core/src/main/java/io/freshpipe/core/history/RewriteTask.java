@@ -65,6 +65,11 @@ final class RewriteTask implements SlicedTask<Segment> {
         if (inputs.size() == 1) {
           writer.keepRetentionState(inputs.getFirst().getSegment().getSummary());
         }
+        writer.raiseErasureId(
+            inputs.stream()
+                .mapToLong(range -> range.getSegment().getSummary().erasureId())
+                .min()
+                .orElseThrow());
         long maxPrefixTime = inputs.getLast().getSegment().getSummary().maxPrefixTime();
         return writer.publishSegment(maxSourceTime, maxLiveSourceTime, maxPrefixTime);
       }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.record.FieldValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,9 +50,10 @@ final class SectionEncoder {
   }
 
   /** Adds a record. Of one that has expired, it stores only the retained fields. */
-  void addRecord(SortedRecords record) {
+  void addRecord(SortedRecords record, FieldValues fields) {
     long time = record.getTimeMillis();
-    block.addRecord(record, time < retention.cutoffTime() ? retention.retainedFields() : null);
+    block.addRecord(
+        record, fields, time < retention.cutoffTime() ? retention.retainedFields() : null);
     recordCount++;
     minTime = Math.min(minTime, time);
     maxTime = Math.max(maxTime, time);

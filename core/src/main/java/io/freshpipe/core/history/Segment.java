@@ -190,4 +190,8 @@ final class Segment {
   boolean isPinned() {
     return pinCount.get() > 0;
   }
+
+  boolean needsErasure() {
+    return getSummary().erasureId() < directory.getEraser().maxId();
+  }
 }

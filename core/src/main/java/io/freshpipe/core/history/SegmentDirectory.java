@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ObjectStore;
@@ -24,6 +25,7 @@ final class SegmentDirectory {
   // Keeps the last slice of a cancelled task from recreating a deleted partition.
   private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
   private boolean deleted;
+  private volatile RecordEraser eraser = RecordEraser.NONE;
 
   SegmentDirectory(FileStore files, int partition) {
     this(files, partition, null, null);
@@ -78,6 +80,15 @@ final class SegmentDirectory {
               + " are in an object store, but this node's configuration has no object_store");
     }
     return storage.store();
+  }
+
+  /** Returns the erasures that every new segment applies. */
+  RecordEraser getEraser() {
+    return eraser;
+  }
+
+  void setEraser(RecordEraser newEraser) {
+    eraser = newEraser;
   }
 
   DamagedObjects getDamagedObjects() {

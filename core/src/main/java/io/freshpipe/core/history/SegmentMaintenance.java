@@ -84,6 +84,10 @@ final class SegmentMaintenance {
     uploadsRewrites = uploads;
   }
 
+  boolean isDeleting() {
+    return deleting;
+  }
+
   private boolean isDiskShort() {
     return runtime.files().getFreeBytes() < resources.getMinFreeBytes();
   }

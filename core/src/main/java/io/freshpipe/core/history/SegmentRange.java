@@ -95,4 +95,8 @@ public final class SegmentRange {
   public boolean coversWholeSegment() {
     return offsets.equals(segment.getName().getOffsets());
   }
+
+  public boolean needsObjectStore() {
+    return segment.isStub();
+  }
 }

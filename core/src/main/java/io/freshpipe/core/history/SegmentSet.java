@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's current segments, and the superseded ones that await deletion. Event loop only. */
@@ -132,6 +133,14 @@ final class SegmentSet {
       }
     }
     return null;
+  }
+
+  /** Returns whether a file that supplies no offsets may lack an erasure. */
+  boolean hasUnerasedUnusedFiles() {
+    return !damaged.isEmpty()
+        || Stream.concat(
+                superseded.stream(), retainedBySnapshot.values().stream().flatMap(List::stream))
+            .anyMatch(segment -> !segment.isIntact() || segment.needsErasure());
   }
 
   void retryDeletion(Segment segment) {

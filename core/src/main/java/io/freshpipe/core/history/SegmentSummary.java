@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param stub null unless the file is a stub. Positions are those in the whole segment.
  * @param partitionCount the segment has exactly its partition's keys under this count; 0 for the
  *     count before the first split
+ * @param erasureId all erasures through this id have been applied to the records
  */
 record SegmentSummary(
     long firstOffset,
@@ -27,8 +28,10 @@ record SegmentSummary(
     long maxPrefixTime,
     List<SectionSummary> sections,
     @Nullable Stub stub,
-    int partitionCount) {
+    int partitionCount,
+    long erasureId) {
   private static final int PARTITION_COUNT_TAG = 1;
+  private static final int ERASURE_ID_TAG = 2;
 
   SegmentSummary(
       long firstOffset,
@@ -45,6 +48,7 @@ record SegmentSummary(
         maxPrefixTime,
         sections,
         null,
+        0,
         0);
   }
 
@@ -76,7 +80,8 @@ record SegmentSummary(
         maxPrefixTime,
         sections.stream().map(mapper).toList(),
         stub,
-        partitionCount);
+        partitionCount,
+        erasureId);
   }
 
   SegmentSummary withStub(@Nullable Stub newStub) {
@@ -88,7 +93,8 @@ record SegmentSummary(
         maxPrefixTime,
         sections,
         newStub,
-        partitionCount);
+        partitionCount,
+        erasureId);
   }
 
   SegmentSummary withPartitionCount(int newCount) {
@@ -100,12 +106,29 @@ record SegmentSummary(
         maxPrefixTime,
         sections,
         stub,
-        newCount);
+        newCount,
+        erasureId);
+  }
+
+  SegmentSummary withErasureId(long newId) {
+    return new SegmentSummary(
+        firstOffset,
+        lastOffset,
+        maxSourceTime,
+        maxLiveSourceTime,
+        maxPrefixTime,
+        sections,
+        stub,
+        partitionCount,
+        newId);
   }
 
   void writeOptionalFields(ByteWriter writer) {
     if (partitionCount > 0) {
       writer.writeField(PARTITION_COUNT_TAG, () -> writer.writeVarLong(partitionCount));
+    }
+    if (erasureId > 0) {
+      writer.writeField(ERASURE_ID_TAG, () -> writer.writeVarLong(erasureId));
     }
   }
 
@@ -117,10 +140,12 @@ record SegmentSummary(
     while (reader.hasRemaining()) {
       int tag = reader.readVarInt();
       ByteReader field = new ByteReader(reader.readBytes());
-      if (tag != PARTITION_COUNT_TAG) {
-        throw new MalformedDataException("the summary has the unknown field " + tag);
-      }
-      summary = summary.withPartitionCount(field.readVarInt());
+      summary =
+          switch (tag) {
+            case PARTITION_COUNT_TAG -> summary.withPartitionCount(field.readVarInt());
+            case ERASURE_ID_TAG -> summary.withErasureId(field.readVarLong());
+            default -> throw new MalformedDataException("the summary has the unknown field " + tag);
+          };
     }
     return summary;
   }

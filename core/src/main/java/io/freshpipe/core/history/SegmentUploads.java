@@ -6,9 +6,11 @@ import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -25,6 +27,7 @@ public final class SegmentUploads {
   private final TaskGroup tasks;
   private final HistoryResources resources;
   private final Set<StoredObject> unequalObjects = new HashSet<>();
+  private final Map<StoredObject, Long> erasureIds = new HashMap<>();
   private long searchEndOffset = Long.MAX_VALUE;
   private Coverage searchedCoverage = Coverage.EMPTY;
 
@@ -37,10 +40,12 @@ public final class SegmentUploads {
   /**
    * Starts the next upload, or returns false if none is due.
    *
+   * @param erasureId objects that lack this erasure are replaced
    * @param createKey takes the last offset, and returns a new key
    */
   public boolean tryStartUpload(
       ObjectManifest manifest,
+      long erasureId,
       LongFunction<ObjectKey> createKey,
       Consumer<StoredObject> onVerified,
       Consumer<Exception> onFailure) {
@@ -55,6 +60,8 @@ public final class SegmentUploads {
                     createKey.apply(segment.getName().lastOffset()),
                     null),
                 object -> {
+                  erasureIds.keySet().removeIf(known -> !manifest.containsObject(known));
+                  erasureIds.put(object, segment.getSummary().erasureId());
                   segment.setUploadDue(false);
                   onVerified.accept(object);
                 },
@@ -68,6 +75,18 @@ public final class SegmentUploads {
       return true;
     }
     List<SegmentRange> inputs = findRepairInputs(manifest);
+    StoredObject unerased = findUnerasedObject(manifest, erasureId);
+    // The rewrites of local segments replace most objects, but not those with another leader's
+    // boundaries.
+    if (inputs.isEmpty()
+        && unerased != null
+        && segments.getCoverage().findLastUnerasedOffset(erasureId) == 0) {
+      if (!erasureIds.containsKey(unerased)) {
+        readErasureId(unerased, onVerified, onFailure);
+        return true;
+      }
+      inputs = findLocalRanges(unerased);
+    }
     if (!inputs.isEmpty()) {
       tasks.submitTask(
           resources.getRewriteExecutor(),
@@ -121,6 +140,40 @@ public final class SegmentUploads {
     return false;
   }
 
+  /** Returns an object that is not known to have applied {@code erasureId}, or null. */
+  public @Nullable StoredObject findUnerasedObject(ObjectManifest manifest, long erasureId) {
+    return erasureId == 0
+        ? null
+        : manifest.objects().stream()
+            .filter(object -> erasureIds.getOrDefault(object, 0L) < erasureId)
+            .findFirst()
+            .orElse(null);
+  }
+
+  private void readErasureId(
+      StoredObject object, Consumer<StoredObject> onRead, Consumer<Exception> onFailure) {
+    ObjectReader reader = new ObjectReader(segments.getDirectory(), object);
+    tasks.<SegmentFooter>submitTask(
+        resources.getUploadExecutor(),
+        WorkClass.STORE_TRANSFER,
+        () ->
+            SegmentFooter.read(
+                reader, new SegmentName(object.firstOffset(), object.lastOffset(), 0)),
+        footer -> {
+          erasureIds.put(object, footer.summary().erasureId());
+          onRead.accept(object);
+        },
+        onFailure);
+  }
+
+  private List<SegmentRange> findLocalRanges(StoredObject object) {
+    OffsetRange offsets = new OffsetRange(object.firstOffset() - 1, object.lastOffset());
+    return segments.getCoverage().covers(offsets)
+        ? new HistorySnapshot(segments.getCoverage())
+            .getRanges(offsets.afterOffset(), offsets.throughOffset())
+        : List.of();
+  }
+
   private @Nullable Segment findNextSegment(ObjectManifest manifest) {
     Coverage coverage = segments.refreshCoverage();
     List<SegmentRange> next =
@@ -164,11 +217,8 @@ public final class SegmentUploads {
   /** Returns the local records of a damaged object, or an empty list. */
   private List<SegmentRange> findRepairInputs(ObjectManifest manifest) {
     for (StoredObject object : segments.getDirectory().getDamagedObjects().listObjects(manifest)) {
-      OffsetRange offsets = new OffsetRange(object.firstOffset() - 1, object.lastOffset());
-      if (segments.getCoverage().covers(offsets)) {
-        List<SegmentRange> ranges =
-            new HistorySnapshot(segments.getCoverage())
-                .getRanges(offsets.afterOffset(), offsets.throughOffset());
+      List<SegmentRange> ranges = findLocalRanges(object);
+      if (!ranges.isEmpty()) {
         if (ranges.stream()
             .noneMatch(
                 range ->

@@ -1,11 +1,16 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.erasure.InvalidRecordEraser;
+import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +22,8 @@ final class SegmentWriter implements Closeable {
   private final SegmentName name;
   private final SegmentOutput output;
   private final PartitionKeys keys;
+  private final RecordEraser eraser;
+  private long erasureId;
   private final PageEncoder pageEncoder = new PageEncoder();
   private final List<SectionSummary> sections = new ArrayList<>();
   private final List<ColumnBuilder> columnPool = new ArrayList<>();
@@ -31,6 +38,8 @@ final class SegmentWriter implements Closeable {
       SegmentDirectory directory, SegmentName name, boolean isReplacement, PartitionKeys keys)
       throws IOException {
     this.keys = keys;
+    eraser = directory.getEraser();
+    erasureId = eraser.maxId();
     this.directory = directory;
     this.name = name;
     output = new SegmentOutput(directory.createFile(directory.getPath(name), isReplacement));
@@ -48,6 +57,7 @@ final class SegmentWriter implements Closeable {
     pending =
         new PendingSection(
             encoder,
+            createErasure(sectionId),
             new MergingCursor(inputs),
             keys.equals(PartitionKeys.ALL)
                 ? isIncluded
@@ -58,6 +68,34 @@ final class SegmentWriter implements Closeable {
                             record.getKeyArray(),
                             record.getKeyStart(),
                             record.getKeyLength())));
+  }
+
+  private Function<SortedRecords, @Nullable FieldValues> createErasure(long sectionId) {
+    int streamId = SegmentFormat.getStreamId(sectionId);
+    int entityId = SegmentFormat.getEntityId(sectionId);
+    if (eraser.maxId() == 0) {
+      return record -> record;
+    }
+    // Without the stream's keys, the erasures could not be applied.
+    if (eraser.catalog().isStreamDropped(streamId)) {
+      return _ -> null;
+    }
+    if (entityId == RejectedFormat.ENTITY_ID) {
+      return new InvalidRecordEraser(eraser.catalog().getErasures())::eraseRecord;
+    }
+    return record ->
+        eraser.eraseStoredRecord(
+            streamId,
+            entityId,
+            record.getKeyArray(),
+            record.getKeyStart(),
+            record.getKeyLength(),
+            record);
+  }
+
+  /** Records the erasures that all inputs have applied. */
+  void raiseErasureId(long inputId) {
+    erasureId = Math.max(erasureId, inputId);
   }
 
   /** Does one step. Returns false if none remains, so that a section may start or the file end. */
@@ -99,7 +137,8 @@ final class SegmentWriter implements Closeable {
                 maxLiveSourceTime,
                 maxPrefixTime,
                 List.copyOf(sections))
-            .withPartitionCount(keys.partitionCount());
+            .withPartitionCount(keys.partitionCount())
+            .withErasureId(erasureId);
     directory.publishFile(output.finishFile(summary, pageEncoder));
     return new Segment(directory, name, output.getPosition(), summary);
   }
@@ -112,14 +151,19 @@ final class SegmentWriter implements Closeable {
 
   private final class PendingSection {
     private final SectionEncoder encoder;
+    private final Function<SortedRecords, @Nullable FieldValues> erasure;
     private final MergingCursor records;
     private final Predicate<SortedRecords> isIncluded;
     private boolean exhausted;
 
     PendingSection(
-        SectionEncoder encoder, MergingCursor records, Predicate<SortedRecords> isIncluded) {
+        SectionEncoder encoder,
+        Function<SortedRecords, @Nullable FieldValues> erasure,
+        MergingCursor records,
+        Predicate<SortedRecords> isIncluded) {
       this.encoder = encoder;
       this.records = records;
+      this.erasure = erasure;
       this.isIncluded = isIncluded;
     }
 
@@ -144,8 +188,9 @@ final class SegmentWriter implements Closeable {
           exhausted = true;
           return;
         }
-        if (isIncluded.test(record)) {
-          encoder.addRecord(record);
+        FieldValues fields = isIncluded.test(record) ? erasure.apply(record) : null;
+        if (fields != null) {
+          encoder.addRecord(record, fields);
         }
       }
     }

@@ -3,6 +3,7 @@ package io.freshpipe.core.indexnode;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.serving.ErasedRowSource;
 import io.freshpipe.core.serving.IndexBatch;
 import java.util.List;
 
@@ -60,6 +61,14 @@ public sealed interface FeedMessage {
   /** Asks for a {@link BaseStatus}. It is repeated until the version is on the live path. */
   record BaseRequest(int partition, int viewId, boolean hasLoadFailed, boolean isWaitingForSpace)
       implements Upstream {}
+
+  /** Asks for an {@link ErasedRow}. */
+  record ErasedRowRequest(int partition, long requestId, ErasedRowSource.Query query)
+      implements Upstream {}
+
+  /** The answer to an {@link ErasedRowRequest}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record ErasedRow(int partition, long requestId, byte[] state) implements Downstream {}
 
   /** The answer to a {@link BaseRequest}. */
   record BaseStatus(int partition, int viewId, BaseOffer offer) implements Downstream {}

@@ -17,6 +17,7 @@ import io.freshpipe.core.indexnode.FeedMessage.ProofRequest;
 import io.freshpipe.core.indexnode.FeedMessage.Restart;
 import io.freshpipe.core.indexnode.FeedMessage.Subscribe;
 import io.freshpipe.core.indexnode.FeedMessage.ViewBehind;
+import io.freshpipe.core.serving.ErasedRowSource;
 import io.freshpipe.core.serving.IndexBatch;
 import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.protocol.ByteReader;
@@ -36,6 +37,8 @@ public final class FeedMessageCodec {
   private static final int BASE_REQUEST = 4;
   private static final int BASE_STATUS = 5;
   private static final int DELIVERY = 6;
+  private static final int ERASED_ROW_REQUEST = 7;
+  private static final int ERASED_ROW = 8;
 
   private static final int BATCH = 1;
   private static final int CATCH_UP = 2;
@@ -58,6 +61,20 @@ public final class FeedMessageCodec {
         output.writeList(
             progress.acknowledgments(),
             each -> writeFields(output, each.partition(), each.committedIndex()));
+      }
+      case FeedMessage.ErasedRowRequest(
+              int partition,
+              long requestId,
+              ErasedRowSource.Query query) -> {
+        writeFields(output, ERASED_ROW_REQUEST, partition, requestId, query.groupId());
+        output.writeBytes(query.key());
+        output.writeBytes(query.rowKey());
+        writeFields(output, query.erasureTime(), query.offset());
+        output.writeSignedVarLong(query.evictionTime());
+      }
+      case FeedMessage.ErasedRow row -> {
+        writeFields(output, ERASED_ROW, row.partition(), row.requestId());
+        output.writeBytes(row.state());
       }
       case ProofRequest request -> writeFields(output, PROOF_REQUEST, request.partition());
       case BaseRequest request -> {
@@ -94,6 +111,19 @@ public final class FeedMessageCodec {
           new Progress(
               input.readVarLong(),
               input.readList(() -> new Acknowledgment(input.readVarInt(), input.readVarLong())));
+      case ERASED_ROW_REQUEST ->
+          new FeedMessage.ErasedRowRequest(
+              input.readVarInt(),
+              input.readVarLong(),
+              new ErasedRowSource.Query(
+                  input.readVarInt(),
+                  input.readBytes(),
+                  input.readBytes(),
+                  input.readVarLong(),
+                  input.readVarLong(),
+                  input.readSignedVarLong()));
+      case ERASED_ROW ->
+          new FeedMessage.ErasedRow(input.readVarInt(), input.readVarLong(), input.readBytes());
       case PROOF_REQUEST -> new ProofRequest(input.readVarInt());
       case BASE_REQUEST ->
           new BaseRequest(

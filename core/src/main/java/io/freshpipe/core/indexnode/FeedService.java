@@ -3,6 +3,7 @@ package io.freshpipe.core.indexnode;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.runtime.ShardId;
+import io.freshpipe.core.view.ErasedRowFolder;
 import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.core.view.ViewPrograms;
@@ -26,6 +27,7 @@ public final class FeedService {
   private final ServingHost host;
   private final ViewPrograms programs;
   private final BaseExporter exporter;
+  private final ErasedRowFolder erasedRows;
   private final InactiveGroupBudget inactiveBudget;
   private final Map<Integer, Source> sources = new HashMap<>();
   private final Map<Integer, Subscriber> subscribers = new TreeMap<>();
@@ -35,6 +37,7 @@ public final class FeedService {
   public FeedService(ServingHost host, ViewManager views) {
     this.host = host;
     programs = views.getPrograms();
+    erasedRows = views.getErasedRows();
     exporter = new BaseExporter(views, host.getRuntime().files());
     inactiveBudget = new InactiveGroupBudget(host.getRuntime().clock());
   }
@@ -86,6 +89,19 @@ public final class FeedService {
         }
       }
       case FeedMessage.Progress progress -> onProgress(subscriber, stamp.senderShard(), progress);
+      case FeedMessage.ErasedRowRequest request -> {
+        Source source = sources.get(request.partition());
+        int senderId = stamp.senderId();
+        if (source != null) {
+          erasedRows.foldRow(
+              source.stages().log(),
+              request.query(),
+              state ->
+                  host.sendFeedMessage(
+                      senderId,
+                      new FeedMessage.ErasedRow(request.partition(), request.requestId(), state)));
+        }
+      }
       case FeedMessage.ProofRequest request -> {
         Source source = sources.get(request.partition());
         if (source != null) {

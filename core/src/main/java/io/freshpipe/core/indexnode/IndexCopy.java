@@ -6,20 +6,25 @@ import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.FeedMessage.Position;
 import io.freshpipe.core.partition.CatalogCheck;
+import io.freshpipe.core.serving.ErasedRowSource;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.IndexBatch;
 import io.freshpipe.core.serving.ReadHandler;
 import io.freshpipe.core.serving.ReadSource;
+import io.freshpipe.core.view.BasePurger;
 import io.freshpipe.core.view.ViewPrograms;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -32,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * uses no file of an earlier process. After a lost message or a change of feeder, it subscribes
  * again from the last batch that it received, so it applies each entry once.
  */
-public final class IndexCopy implements ReadSource {
+public final class IndexCopy implements ReadSource, ErasedRowSource {
+  private static final int MAX_ROW_REQUEST_COUNT = 1024;
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexCopy.class);
 
   private final ServingHost host;
@@ -44,6 +50,9 @@ public final class IndexCopy implements ReadSource {
   private final LongSupplier subscriptionIds;
   private final Map<Integer, ViewLoad> views = new TreeMap<>();
   private final LaggingGroups laggingGroups = new LaggingGroups();
+  private final SequencedMap<Long, Consumer<byte[]>> rowListenersByRequestId =
+      new LinkedHashMap<>();
+  private final BasePurger basePurger;
   private long inactiveLoadDeadlineNanos = Long.MAX_VALUE;
   private Position position = new Position(new IndexedWatermark(0, Watermark.INITIAL), 0);
   private Watermark logWatermark = Watermark.INITIAL;
@@ -60,12 +69,13 @@ public final class IndexCopy implements ReadSource {
       int partition,
       List<Integer> replicaIds,
       LongSupplier subscriptionIds,
-      Function<ReadSource, ReadHandler> readHandlerFactory) {
+      Function<IndexCopy, ReadHandler> readHandlerFactory) {
     this.host = host;
     this.programs = programs;
     this.partition = partition;
     index = new Index(position.mark(), host.getUpdatePool());
     feeder = new FeederSelector(replicaIds);
+    basePurger = new BasePurger(host, ViewLoad.createDirectory(host, partition));
     this.subscriptionIds = subscriptionIds;
     reads = readHandlerFactory.apply(this);
   }
@@ -98,6 +108,17 @@ public final class IndexCopy implements ReadSource {
   @Override
   public void requestProof() {
     host.sendFeedMessage(feeder.getFeederId(), new FeedMessage.ProofRequest(partition));
+  }
+
+  @Override
+  public void foldRow(Query query, Consumer<byte[]> onFolded) {
+    long requestId = host.getRuntime().random().nextLong(Long.MAX_VALUE);
+    rowListenersByRequestId.put(requestId, onFolded);
+    if (rowListenersByRequestId.size() > MAX_ROW_REQUEST_COUNT) {
+      rowListenersByRequestId.pollFirstEntry();
+    }
+    host.sendFeedMessage(
+        feeder.getFeederId(), new FeedMessage.ErasedRowRequest(partition, requestId, query));
   }
 
   @Override
@@ -154,7 +175,9 @@ public final class IndexCopy implements ReadSource {
             .toList(),
         List.of(),
         false,
-        null);
+        null,
+        0,
+        basePurger.pollPurgedId());
   }
 
   NodeReport.ViewPartition createViewReport(ViewLoad view) {
@@ -260,6 +283,12 @@ public final class IndexCopy implements ReadSource {
       return;
     }
     switch (message) {
+      case FeedMessage.ErasedRow row -> {
+        Consumer<byte[]> listener = rowListenersByRequestId.remove(row.requestId());
+        if (listener != null) {
+          listener.accept(row.state());
+        }
+      }
       case FeedMessage.BaseStatus status -> {
         ViewLoad view = views.get(status.viewId());
         if (view != null) {

@@ -7,7 +7,6 @@ import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.serving.ReadHandler;
-import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.view.ViewPrograms;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -36,7 +35,7 @@ public final class IndexService {
   private static final long FORMER_FEEDER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ServingHost host;
-  private final Function<ReadSource, ReadHandler> readHandlerFactory;
+  private final Function<IndexCopy, ReadHandler> readHandlerFactory;
   private final ViewPrograms programs;
   private final Map<Integer, IndexCopy> copies = new TreeMap<>();
   private final Map<Integer, Feed> feedsByNodeId = new TreeMap<>();
@@ -53,7 +52,7 @@ public final class IndexService {
 
   /** Deletes the bases of an earlier process, which blocks. */
   public IndexService(
-      ServingHost host, ViewPrograms programs, Function<ReadSource, ReadHandler> readHandlerFactory)
+      ServingHost host, ViewPrograms programs, Function<IndexCopy, ReadHandler> readHandlerFactory)
       throws IOException {
     this.host = host;
     this.readHandlerFactory = readHandlerFactory;

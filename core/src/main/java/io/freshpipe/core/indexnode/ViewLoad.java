@@ -11,6 +11,7 @@ import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.Index;
+import io.freshpipe.core.view.ViewHost;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -68,12 +69,15 @@ final class ViewLoad implements LiveRows.Owner {
     this.viewId = viewId;
     this.onLoaded = onLoaded;
     this.onLost = onLost;
-    directory =
-        new BaseDirectory(
-            host.getRuntime().files(),
-            ROOT_DIRECTORY + "/" + partition,
-            partition,
-            host.supplyStoredKeys(partition));
+    directory = createDirectory(host, partition);
+  }
+
+  static BaseDirectory createDirectory(ViewHost host, int partition) {
+    return new BaseDirectory(
+        host.getRuntime().files(),
+        ROOT_DIRECTORY + "/" + partition,
+        partition,
+        host.supplyStoredKeys(partition));
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Visits a program's input records in slices: for each key and stream, in offset order. */
-final class RecordScan implements Closeable {
+public final class RecordScan implements Closeable {
   private static final int RECORDS_PER_SLICE = 1024;
 
   private final List<SegmentRange> ranges;
@@ -27,12 +27,14 @@ final class RecordScan implements Closeable {
   private int sectionIndex;
   private @Nullable SegmentScanner scanner;
 
-  interface ScannerFactory {
+  /** Opens the scanners. */
+  public interface ScannerFactory {
     /** Returns null to skip the stream's records in {@code range}. */
     @Nullable SegmentScanner openScanner(SegmentRange range, int streamId);
   }
 
-  interface Visitor {
+  /** Receives the records. */
+  public interface Visitor {
     void visitRecord(
         int streamId,
         byte[] keyArray,
@@ -43,7 +45,7 @@ final class RecordScan implements Closeable {
         boolean isBackfill);
   }
 
-  RecordScan(
+  public RecordScan(
       ViewProgram program,
       BaseMigrationTask.Records records,
       long throughOffset,
@@ -59,12 +61,16 @@ final class RecordScan implements Closeable {
   }
 
   /** Returns true once all records have been visited. */
-  boolean runSlice() throws IOException {
+  public boolean runSlice() throws IOException {
     if (sectionIndex < ranges.size() * streamIds.length) {
       scanSection(
           ranges.get(sectionIndex / streamIds.length), streamIds[sectionIndex % streamIds.length]);
     } else if (batches.hasNext()) {
-      scanBatch(batches.next());
+      for (int count = 0; count < RECORDS_PER_SLICE && batches.hasNext(); ) {
+        RecordBatch batch = batches.next();
+        scanBatch(batch);
+        count += batch.recordCount();
+      }
     } else {
       return true;
     }

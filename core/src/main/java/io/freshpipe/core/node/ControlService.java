@@ -10,6 +10,8 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rekey.RekeyWorker;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.core.transport.PeerChannel;
 import java.time.Duration;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ControlService implements ControlHost {
   private final ShardSet shards;
   private final Executor eventLoop;
+  private final @Nullable ObjectStorage objectStorage;
   private final long memoryLimitBytes;
   private final LocalHistory localHistory;
   private final ControlPlane plane;
@@ -40,6 +43,7 @@ final class ControlService implements ControlHost {
     NodeSettings settings = services.getSettings();
     this.shards = shards;
     eventLoop = runtime.eventLoop();
+    objectStorage = runtime.objectStorage();
     memoryLimitBytes = settings.rowMemoryLimitBytes();
     localHistory = services.createLocalHistory();
     plane =
@@ -130,6 +134,11 @@ final class ControlService implements ControlHost {
   @Override
   public @Nullable RaftGroup getMetadataGroup() {
     return shards.getControlShard().getReplicaSet().findGroup(ClusterMetadata.METADATA_GROUP);
+  }
+
+  @Override
+  public @Nullable ObjectStore findObjectStore() {
+    return objectStorage == null ? null : objectStorage.store();
   }
 
   @Override

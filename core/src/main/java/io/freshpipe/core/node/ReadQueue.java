@@ -6,12 +6,15 @@ import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.core.serving.ErasedKeyRows;
+import io.freshpipe.core.serving.ErasedRowSource;
 import io.freshpipe.core.serving.EventArguments;
 import io.freshpipe.core.serving.ReadHandler;
 import io.freshpipe.core.serving.ReadPlan;
 import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -25,6 +28,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -47,6 +51,8 @@ final class ReadQueue implements ReadHandler {
 
   private final ShardContext context;
   private final ReadSource stages;
+  private final ErasedRowSource erasedRowSource;
+  private final IdentityHashMap<PendingRead, ErasedKeyRows> erasedRows = new IdentityHashMap<>(0);
   private final Set<PendingRead> waitingReads = new LinkedHashSet<>();
 
   // The unanswered reads that have exceeded the size of a small answer.
@@ -89,7 +95,8 @@ final class ReadQueue implements ReadHandler {
     }
   }
 
-  ReadQueue(ShardContext context, ReadSource stages) {
+  ReadQueue(ShardContext context, ReadSource stages, ErasedRowSource erasedRowSource) {
+    this.erasedRowSource = erasedRowSource;
     this.context = context;
     this.stages = stages;
   }
@@ -190,6 +197,7 @@ final class ReadQueue implements ReadHandler {
       for (PendingRead read : reads) {
         if (read.request().latest() && !hasUnprovenSourceClaim(read) && waitingReads.remove(read)) {
           largeReads.remove(read);
+          erasedRows.remove(read);
           PendingRead released =
               new PendingRead(
                   read.request().toSessionRead(offset),
@@ -435,7 +443,39 @@ final class ReadQueue implements ReadHandler {
                 : "a quorum's confirmation of the latest writes");
   }
 
+  /** Uses other rows for an erased key, until its groups are rebuilt. */
   private boolean tryAnswerFromRows(
+      PendingRead read, ReadPlan plan, RowStore[] groups, Watermark watermark, long nowNanos) {
+    Erasures erasures = context.getCatalog().getErasures();
+    if (erasures.progress().isImportPending()) {
+      fail(
+          read,
+          ErrorCode.UNAVAILABLE,
+          "the restored cluster has yet to read its erasures from the object store");
+      return true;
+    }
+    byte[] key = read.request().key();
+    long erasureTime =
+        ErasedKeyRows.findErasureTime(erasures, plan.getView().definition().entity(), key, groups);
+    if (erasureTime == ErasedKeyRows.NOT_ERASED) {
+      return tryEvaluateRows(read, plan, groups, watermark, nowNanos);
+    }
+    ErasedKeyRows rows = erasedRows.get(read);
+    if (rows == null || !rows.replacesRows(groups, erasureTime)) {
+      rows =
+          new ErasedKeyRows(
+              erasedRowSource,
+              groups,
+              key,
+              erasureTime,
+              watermark,
+              context.getRowStores().getMemory().getMaxRowBytes());
+      erasedRows.put(read, rows);
+    }
+    return tryEvaluateRows(read, plan, rows.getGroups(), rows.getWatermark(), nowNanos);
+  }
+
+  private boolean tryEvaluateRows(
       PendingRead read, ReadPlan plan, RowStore[] groups, Watermark watermark, long nowNanos) {
     ViewDefinition view = plan.getView().definition();
     ReadArguments arguments;
@@ -561,6 +601,9 @@ final class ReadQueue implements ReadHandler {
   private void sendResponse(PendingRead read, Response response) {
     if (!largeReads.isEmpty()) {
       largeReads.remove(read);
+    }
+    if (!erasedRows.isEmpty()) {
+      erasedRows.remove(read);
     }
     read.reply().accept(response);
   }

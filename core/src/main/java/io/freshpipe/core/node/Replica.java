@@ -20,6 +20,7 @@ import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.IndexBatch;
+import io.freshpipe.core.view.BasePurger;
 import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.catalog.FeatureGroup;
@@ -58,6 +59,7 @@ final class Replica implements PartitionLog.Downstream {
   private final Index index;
   private final PartitionStages stages;
   private final ReadQueue reads;
+  private final BasePurger basePurger;
   private final RateMeter readRate;
   private final RejectedRecordReader rejectedRecords;
   private final PositionFinder positions;
@@ -106,7 +108,13 @@ final class Replica implements PartitionLog.Downstream {
                 context.getProjectionWorkers(),
                 () -> scheduleDeferredGroups(context.getNowNanos())));
     readRate = new RateMeter(context.getNowNanos());
-    reads = new ReadQueue(context, stages);
+    reads =
+        new ReadQueue(
+            context,
+            stages,
+            (query, onFolded) -> views.getErasedRows().foldRow(stages.log(), query, onFolded));
+    basePurger =
+        new BasePurger(context, BaseDirectory.forReplica(context.getRuntime().files(), partition));
     rejectedRecords = new RejectedRecordReader(context, log);
     positions = new PositionFinder(context, log, reads, this::onPositionFound);
     views.addPartition(stages);
@@ -505,7 +513,9 @@ final class Replica implements PartitionLog.Downstream {
             .hasWaitedForSpace(
                 TimeUnit.MILLISECONDS.toNanos(
                     context.getServices().getSettings().replacementDelayMillis())),
-        findChildState());
+        findChildState(),
+        log.getRewrittenErasureId(),
+        Math.min(log.getPurgedErasureId(), basePurger.pollPurgedId()));
   }
 
   private boolean canExcludeEvents(Map<Integer, Long> startTimesByStreamId) {

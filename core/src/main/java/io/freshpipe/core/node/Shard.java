@@ -93,7 +93,7 @@ public final class Shard {
             settings.computeMaxFoldCount());
     feeds = new FeedService(context, views);
     indexes =
-        new IndexService(context, views.getPrograms(), source -> new ReadQueue(context, source));
+        new IndexService(context, views.getPrograms(), copy -> new ReadQueue(context, copy, copy));
     role = settings.self().role();
     replicaSet = new ReplicaSet(context, views, feeds, scheduler);
     admission =

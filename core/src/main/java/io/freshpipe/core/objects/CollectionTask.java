@@ -41,15 +41,20 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
   private final List<ObjectKey> obsoleteTails = new ArrayList<>();
   private Map<ObjectKey, Long> segmentSizes = Map.of();
   private boolean isManifestStored;
+  private final Set<ObjectKey> neededTails = new HashSet<>();
 
   /**
    * The outcome of a pass.
    *
    * @param unusedKeys the objects to delete once their delay has passed
    * @param lostObjects those of the own manifest that are absent or have another size
+   * @param neededTails those with records that no manifest has yet
    */
   public record Result(
-      Set<ObjectKey> unusedKeys, List<StoredObject> lostObjects, boolean isManifestStored) {}
+      Set<ObjectKey> unusedKeys,
+      List<StoredObject> lostObjects,
+      boolean isManifestStored,
+      Set<ObjectKey> neededTails) {}
 
   private interface Step {
     void run() throws IOException;
@@ -99,7 +104,8 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
     return new Result(
         unusedKeys,
         ownManifest.findLostObjects(ownKey.partition(), segmentSizes),
-        isManifestStored);
+        isManifestStored,
+        neededTails);
   }
 
   private void listSegments() throws IOException {
@@ -189,6 +195,7 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
     try {
       for (LogTail.Chunk chunk : LogTail.readIndex(store, key)) {
         if (chunk.length() > 0 && chunk.throughOffset() > readStoredOffset(chunk.partition())) {
+          neededTails.add(key);
           return;
         }
       }

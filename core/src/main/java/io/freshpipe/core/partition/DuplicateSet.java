@@ -23,11 +23,19 @@ final class DuplicateSet {
 
   /** Returns the stored copy of the next record, which arrives at {@code nowMillis}, or null. */
   @Nullable StoredCopy checkRecord(
-      int recordIndex, @Nullable StoredCopy recentCopy, long nowMillis, Write request) {
+      int recordIndex,
+      @Nullable StoredCopy recentCopy,
+      long nowMillis,
+      Write request,
+      boolean hasSurrogate) {
     StoredCopy copy =
         historyCopies.isEmpty()
             ? recentCopy
             : StoredCopy.selectClosest(historyCopies.get(recordIndex), recentCopy);
+    if (copy != null && hasSurrogate) {
+      // The copy has the key or the surrogate, so a difference of the fields means nothing.
+      copy = new StoredCopy(false, copy.maxSourceTime(), copy.hasExactLiveCopy(), copy.batchId());
+    }
     if (copy != null) {
       long ageMillis =
           copy.maxSourceTime() == RecordTimes.UNKNOWN_SOURCE_TIME
@@ -47,6 +55,11 @@ final class DuplicateSet {
       details.add(new Response.Duplicate(copy.isConflict(), ageMillis));
     }
     return copy;
+  }
+
+  void addErasedRecord(int recordIndex) {
+    indexes.set(recordIndex);
+    details.add(new Response.Duplicate(false, Long.MAX_VALUE));
   }
 
   BitSet getIndexes() {

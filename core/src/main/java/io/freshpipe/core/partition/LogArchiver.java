@@ -63,7 +63,8 @@ final class LogArchiver {
     boolean isDue =
         unsealedBytes >= tuning.sealBytes() - firstSealDiscountBytes
             || nowNanos >= sealDeadlineNanos
-            || isEarly;
+            || isEarly
+            || log.getWalPurger().isSealDue();
     if (sealingIndex != 0 || nowNanos < retryNanos || committedMark.index() <= sealedMark.index()) {
       return;
     }

@@ -17,6 +17,7 @@ import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.SplitPoint;
+import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -51,7 +52,7 @@ public final class PartitionLog implements RaftListener {
   private final SplitTracker splits;
   private final SplitParent splitParent;
   private final SplitChild splitChild;
-  private final DroppedStreamPurger purger;
+  private final WalPurger purger;
   private final @Nullable StoreMaintenance storeMaintenance;
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
@@ -127,7 +128,7 @@ public final class PartitionLog implements RaftListener {
     splits = new SplitTracker(group);
     splitParent = new SplitParent(this, host);
     splitChild = new SplitChild(this, host);
-    purger = new DroppedStreamPurger(this, host);
+    purger = new WalPurger(this, host);
     recentEntries = new RecentEntries(group);
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
@@ -580,6 +581,37 @@ public final class PartitionLog implements RaftListener {
     return isHistoryComplete && getSealedMark().index() <= group.getDurableCommitIndex()
         ? getSealedMark().getOffset()
         : 0;
+  }
+
+  /**
+   * Returns the last erasure of the running batch if all segments have applied it, and otherwise 0.
+   */
+  public long getRewrittenErasureId() {
+    ErasureProgress progress = host.getCatalog().getErasureProgress();
+    return progress.isBatchRunning()
+            && history.isLoaded()
+            && history.isErasedAfter(0, progress.batchId())
+        ? progress.batchId()
+        : 0;
+  }
+
+  /**
+   * Like {@link #getRewrittenErasureId}, but no replaced segment, WAL file or object may remain.
+   */
+  public long getPurgedErasureId() {
+    long id = getRewrittenErasureId();
+    return id != 0
+            && purger.hasPurgedErasure(id)
+            && !history.hasUnerasedUnusedFiles()
+            && (storeMaintenance == null
+                || !group.isLeader()
+                || storeMaintenance.hasPurgedObjects(id))
+        ? id
+        : 0;
+  }
+
+  WalPurger getWalPurger() {
+    return purger;
   }
 
   @Nullable RecentIds getRecentIds() {

@@ -12,6 +12,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.util.LinkedHashMap;
@@ -35,6 +36,12 @@ final class StoreMaintenance {
   /** Leaves a backup the time to pin a manifest before the next one replaces it. */
   private static final long MANIFEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * Replaces both the interval of collections and the delay of deletions at the end of an erasure.
+   */
+  private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final ObjectPurge purge = new ObjectPurge();
   private final PartitionLog log;
   private final RaftGroup group;
   private final PartitionHost host;
@@ -50,6 +57,7 @@ final class StoreMaintenance {
   private long retryNanos;
   private long nextManifestNanos;
   private long nextCollectionNanos;
+  private long nextPurgeNanos;
 
   /** {@code restartOffset} returns the offset after which a restart would read history. */
   StoreMaintenance(
@@ -68,6 +76,10 @@ final class StoreMaintenance {
 
   void close() {
     tails.removeLog(log);
+  }
+
+  boolean hasPurgedObjects(long erasureId) {
+    return purge.isFinished(erasureId);
   }
 
   StoreStatus describeLeader() {
@@ -126,7 +138,16 @@ final class StoreMaintenance {
   private void startLeaderStep(ObjectManifest manifest, StoredMetadata metadata, long nowNanos) {
     HistoryId historyId = metadata.history().getCurrentId();
     ObjectKey key = storedKey;
-    boolean isCollectionDue = nowNanos >= nextCollectionNanos;
+    ErasureProgress erasures = host.getCatalog().getErasureProgress();
+    long erasureId = erasures.isBatchRunning() ? erasures.batchId() : 0;
+    boolean isPurging =
+        erasures.isBatchRunning()
+            && erasures.rebuiltId() == erasureId
+            && !purge.isFinished(erasureId)
+            && manifest.getLastOffset() >= log.getWalPurger().getPurgeOffset()
+            && log.getHistory().getUploads().findUnerasedObject(manifest, erasureId) == null;
+    boolean isCollectionDue =
+        nowNanos >= nextCollectionNanos || (isPurging && nowNanos >= nextPurgeNanos);
     if (key == null
         || key.term() != group.getTerm()
         || !key.owner().equals(historyId)
@@ -143,13 +164,15 @@ final class StoreMaintenance {
               manifest.getLastOffset()));
     } else if (isCollectionDue) {
       nextCollectionNanos = nowNanos + storage.getCollectionIntervalNanos();
-      startCollection(key, metadata.history(), nowNanos);
+      nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
+      startCollection(key, metadata.history(), isPurging ? erasureId : 0, nowNanos);
     } else {
       isBusy =
           log.getHistory()
               .getUploads()
               .tryStartUpload(
                   manifest,
+                  erasureId,
                   lastOffset ->
                       createKey(ObjectKey.Kind.SEGMENTS, historyId, ++uploadCount, lastOffset),
                   object -> handleUpload(object, manifest, metadata),
@@ -214,10 +237,12 @@ final class StoreMaintenance {
         });
   }
 
-  private void startCollection(ObjectKey key, ClusterHistory history, long nowNanos) {
+  private void startCollection(
+      ObjectKey key, ClusterHistory history, long erasureId, long nowNanos) {
+    long delayNanos = erasureId == 0 ? storage.getDeletionDelayNanos() : PURGE_INTERVAL_NANOS;
     Set<ObjectKey> expiredKeys =
         unusedSinceNanos.entrySet().stream()
-            .filter(entry -> nowNanos - entry.getValue() >= storage.getDeletionDelayNanos())
+            .filter(entry -> nowNanos - entry.getValue() >= delayNanos)
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     submitTask(
@@ -231,6 +256,8 @@ final class StoreMaintenance {
           if (!result.isManifestStored()) {
             storedKey = null;
             tails.forgetUploads();
+          } else if (erasureId != 0) {
+            purge.recordCollection(erasureId, key.term(), result);
           }
         });
   }

@@ -1,6 +1,9 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.erasure.ErasedFields;
+import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
 import java.util.List;
@@ -54,6 +57,7 @@ final class WriteAppender {
   private void addRecords(PendingWrite write, OpenEntry entry) {
     RecentIds recentIds = Objects.requireNonNull(log.getRecentIds());
     boolean isLive = !write.request.backfill();
+    RecordEraser eraser = RecordEraser.forAllErasures(host.getCatalog());
     long sourceTime = entry.sourceTime;
     long nowMillis = host.getClusterClock().getTimeMillis();
     write.resetCursor(cursor);
@@ -64,11 +68,32 @@ final class WriteAppender {
       if (write.deferred.get(i)) {
         continue;
       }
+      FieldValues fields =
+          eraser.eraseRecord(
+              cursor.getStreamId(),
+              cursor.getEntityId(),
+              cursor.getArray(),
+              cursor.getKeyStart(),
+              cursor.getKeyLength(),
+              cursor,
+              sourceTime);
+      if (fields == null) {
+        write.duplicates.addErasedRecord(i);
+        continue;
+      }
+      RecordCursor record =
+          fields instanceof ErasedFields erased
+              ? erased.encodeRecord(
+                  cursor,
+                  Objects.requireNonNull(host.getCatalog().findStream(cursor.getStreamId())))
+              : cursor;
       StoredCopy recentCopy = recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime);
       if (recentCopy == null && write.request.isAliasOnly()) {
         recentCopy = new StoredCopy(false, sourceTime);
       }
-      StoredCopy copy = write.duplicates.checkRecord(i, recentCopy, sourceTime, write.request);
+      StoredCopy copy =
+          write.duplicates.checkRecord(
+              i, recentCopy, sourceTime, write.request, fields instanceof ErasedFields);
       if (copy != null) {
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
@@ -79,7 +104,7 @@ final class WriteAppender {
                   copy.isConflict(),
                   write.request.isAliasOnly() || recentIds.isInResendWindow(sourceTime));
           recentIds.addAlias(cursor.getTimeMillis(), sourceTime, kind);
-          entry.addAlias(cursor, kind);
+          entry.addAlias(record, kind);
         }
         continue;
       }
@@ -87,9 +112,9 @@ final class WriteAppender {
           cursor.getTimeMillis(), isLive, sourceTime, entry.computeBatchIdOrTag(write));
       if (isLive) {
         host.getIngestStatistics()
-            .addRecord(write.request.partition(), cursor, host.getCatalog(), nowMillis);
+            .addRecord(write.request.partition(), record, host.getCatalog(), nowMillis);
       }
-      entry.addRecord(cursor, write);
+      entry.addRecord(record, write);
     }
     entry.addWrite(write);
   }

@@ -104,7 +104,8 @@ public final class PipelineCompiler {
         original.nextStreamId(),
         groups,
         original.droppedVersions(),
-        original.regrouping());
+        original.regrouping(),
+        original.erasures());
   }
 
   private void applyStream(YamlValue value) {

@@ -50,20 +50,29 @@ public final class RegroupingPlanner {
         .toList();
   }
 
+  /** Returns the replacement of a {@code READY} group, whether or not it has unused features. */
+  public static Regrouping planReplacement(Catalog catalog, FeatureGroup group) {
+    return new RegroupingPlanner(catalog).createRegrouping(group);
+  }
+
   /** No other group is merged in, since two rows within the size limit can exceed it together. */
-  private Plan createPlan(FeatureGroup group) {
+  private Regrouping createRegrouping(FeatureGroup group) {
     ViewDefinition definition = group.definition();
-    long rangeMillis = computeRangeMillis(group);
     List<FeatureLocation> sources = listUsedLocations(group);
     ViewDefinition replacement =
         definition
             .withId(catalog.nextViewId())
             .withFeatures(sources.stream().map(this::getFeature).toList(), List.of());
+    return new Regrouping(replacement, sources, false);
+  }
+
+  private Plan createPlan(FeatureGroup group) {
+    Regrouping regrouping = createRegrouping(group);
     return new Plan(
-        definition.id(),
-        new Regrouping(replacement, sources, false),
-        Duration.ofMillis(rangeMillis / REPLAY_MULTIPLE)
-            .multipliedBy(sources.size())
+        group.definition().id(),
+        regrouping,
+        Duration.ofMillis(computeRangeMillis(group) / REPLAY_MULTIPLE)
+            .multipliedBy(regrouping.sources().size())
             .dividedBy(countUnusedFeatures(group)));
   }
 

@@ -5,6 +5,7 @@ import io.freshpipe.core.feature.RecordCostMeter;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.function.BooleanSupplier;
@@ -101,15 +102,27 @@ public final class ViewProjection {
     Projector projector = program.getThreadProjector();
     projector.setEvictionTime(evictionTime);
     long previousCount = projector.getFailedEventCount();
-    projector.projectEvent(
-        record.getStreamId(),
-        record.getArray(),
-        record.getKeyStart(),
-        record.getKeyLength(),
-        record,
-        offset,
-        backfill,
-        output);
+    FieldValues fields =
+        program
+            .getEraser()
+            .eraseStoredRecord(
+                record.getStreamId(),
+                entityId,
+                record.getArray(),
+                record.getKeyStart(),
+                record.getKeyLength(),
+                record);
+    if (fields != null) {
+      projector.projectEvent(
+          record.getStreamId(),
+          record.getArray(),
+          record.getKeyStart(),
+          record.getKeyLength(),
+          fields,
+          offset,
+          backfill,
+          output);
+    }
     failedEventCount += projector.getFailedEventCount() - previousCount;
     output.endRecord(offset);
     reportFirstFailure();

@@ -58,6 +58,7 @@ public final class SharedWal {
   private List<Runnable> batchCallbacks = new ArrayList<>();
   private List<Pin> batchPins = new ArrayList<>();
   private long submittedBytes;
+  private int purgeRequestCount;
   private long durableBytes;
   private boolean hasOnlyCommits;
 
@@ -198,7 +199,17 @@ public final class SharedWal {
 
   /** Has all current files deleted soon, with the compacted entries in them. */
   public void requestPurge() {
-    runWhenDurable(device::requestPurge);
+    purgeRequestCount++;
+    runWhenDurable(
+        () -> {
+          device.requestPurge();
+          purgeRequestCount--;
+        });
+  }
+
+  /** Returns whether a file from before the last {@link #requestPurge} is still in use. */
+  public boolean isPurging() {
+    return purgeRequestCount > 0 || device.isPurging();
   }
 
   /** Returns a batch of more than {@code byteCount} bytes that changes nothing. */

@@ -35,6 +35,8 @@ public final class WalMultiplexer {
   private boolean isPurgeRequested;
   private long paddingEndBytes;
   private long purgedBytes;
+  // The first file after the padding, or the highest value while that is unknown.
+  private long purgeEndFile;
 
   public WalMultiplexer(WalDevice device) {
     this.device = device;
@@ -61,8 +63,11 @@ public final class WalMultiplexer {
   }
 
   synchronized long appendBatch(byte[] batch, Runnable onDurable) {
-    submittedBytes.addAndGet(batch.length);
-    return device.appendBatch(batch, onDurable);
+    long fileNumber = device.appendBatch(batch, onDurable);
+    if (submittedBytes.getAndAdd(batch.length) >= paddingEndBytes) {
+      purgeEndFile = Math.min(purgeEndFile, fileNumber);
+    }
+    return fileNumber;
   }
 
   /** Returns the bytes of all loops' batches, the recovered ones included. */
@@ -76,7 +81,11 @@ public final class WalMultiplexer {
     return groupCounts.values().stream().mapToInt(Integer::intValue).sum();
   }
 
-  void requestPurge() {
+  synchronized boolean isPurging() {
+    return isPurgeRequested || releasedBeforeFile < purgeEndFile;
+  }
+
+  synchronized void requestPurge() {
     isPurgeRequested = true;
   }
 
@@ -88,6 +97,7 @@ public final class WalMultiplexer {
     if (isPurgeRequested && nowNanos >= nextPurgeNanos && !isLowOnSpace()) {
       nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
       isPurgeRequested = false;
+      purgeEndFile = Long.MAX_VALUE;
       paddingEndBytes = getSubmittedBytes() + device.stopRecycling();
     }
     long remainingBytes = paddingEndBytes - getSubmittedBytes();

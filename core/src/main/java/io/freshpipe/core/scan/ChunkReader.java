@@ -211,10 +211,17 @@ final class ChunkReader implements Closeable {
 
   private void addRecord(
       ScanPass.StreamInput input,
-      FieldValues record,
+      FieldValues stored,
       byte[] eventId,
       long offset,
       boolean isBackfill) {
+    FieldValues record =
+        pass.getEraser()
+            .eraseStoredRecord(
+                input.schema().id(), pass.getQuery().entityId(), key, 0, key.length, stored);
+    if (record == null) {
+      return;
+    }
     long time = record.getTimeMillis();
     Rank rank = createRank(pass, time, offset);
     if (time < input.startTime()

@@ -1,5 +1,6 @@
 package io.freshpipe.core.scan;
 
+import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.serving.EventArguments;
 import io.freshpipe.protocol.MalformedDataException;
@@ -41,10 +42,12 @@ final class ScanPass {
   private final boolean isImportPass;
   private final Map<Integer, StreamInput> inputsByStreamId = new HashMap<>();
   private final long endTime;
+  private final RecordEraser eraser;
   private final long rekeyedTime;
 
   ScanPass(ScanQuery query, ScanPosition position, Catalog catalog, List<ViewProgram> programs) {
     this.query = query;
+    eraser = RecordEraser.forAllErasures(catalog);
     isImportPass = position.isImportPass();
     rekeyedTime = computeRekeyedTime(query, catalog);
     if (isImportPass) {
@@ -75,6 +78,10 @@ final class ScanPass {
                 isSelected ? query.events() : EventSelection.NONE));
       }
     }
+  }
+
+  RecordEraser getEraser() {
+    return eraser;
   }
 
   ScanQuery getQuery() {

@@ -129,6 +129,7 @@ public final class ScanService {
     long sealedOffset = log.getSealedMark().getOffset();
     if (log.getMark().watermark().proofNanos() <= sinceNanos
         || CatalogMigration.isPending(host.getCatalog())
+        || host.getCatalog().getErasureProgress().isImportPending()
         || !log.getHistory().isLoaded()
         || !log.getHistory().covers(0, sealedOffset)) {
       return null;

@@ -36,10 +36,15 @@ final class BuildInput {
     return job.isCompiled() && log.getHistory().isLoaded() && log.getMark().watermark().hasProof();
   }
 
-  /** Returns whether the replica has every record after {@code offset}. */
+  /**
+   * Returns whether the replica has every record after {@code offset}, with the group's erasures
+   * applied.
+   */
   boolean isCompleteAfter(long offset) {
+    long erasureId = host.getCatalog().getErasureProgress().getAppliedId(job.getViewId());
     return offset >= log.getSnapshotWatermark().getOffset()
-        || log.getHistory().covers(offset, log.getSealedMark().getOffset());
+        || (log.getHistory().covers(offset, log.getSealedMark().getOffset())
+            && log.getHistory().isErasedAfter(offset, erasureId));
   }
 
   /** Returns whether a peer's base could save much of the fold after {@code offset}. */

@@ -39,6 +39,7 @@ public final class ViewManager {
   private final ViewPrograms programs;
   private final RateCaps rateCaps;
   private final Executor steps;
+  private final ErasedRowFolder erasedRows;
   private final int maxBuildCount;
   private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
@@ -83,6 +84,11 @@ public final class ViewManager {
     this.sender = sender;
     this.maxBuildCount = maxBuildCount;
     programs = new ViewPrograms(host, this::startBuilds);
+    erasedRows = new ErasedRowFolder(host, programs);
+  }
+
+  public ErasedRowFolder getErasedRows() {
+    return erasedRows;
   }
 
   public ViewPrograms getPrograms() {

@@ -282,7 +282,9 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         List.of(),
         List.of(),
         false,
-        null);
+        null,
+        0,
+        0);
   }
 
   @Override

@@ -31,7 +31,9 @@ final class TestReports {
         List.of(),
         List.of(),
         false,
-        null);
+        null,
+        0,
+        0);
   }
 
   static IndexedReport createReport(List<NodeReport.Replica> replicas, long freeDiskBytes) {

@@ -1,6 +1,8 @@
 package io.freshpipe.core.simulation;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.IndexCopy;
@@ -16,6 +18,8 @@ import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.SplitPoint;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.record.RecordBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -121,6 +125,17 @@ final class LogObserver {
     return getTruth(partition).splitPoint.isCopying()
         ? partition - newestMetadata.getSplit().parentCount()
         : partition;
+  }
+
+  void loadManifests(RestorePoint point) {
+    try {
+      for (StoredLog log : point.logs()) {
+        getTruth(log.manifestKey().partition()).manifest =
+            ObjectManifest.readObject(point.store(), log.manifestKey());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   ObjectManifest getManifest(int partition) {

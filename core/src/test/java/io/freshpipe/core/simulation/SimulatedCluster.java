@@ -98,6 +98,9 @@ final class SimulatedCluster implements AutoCloseable {
     for (int i = 0; i < shape.nodeCount() + shape.indexNodeCount(); i++) {
       formatMachine(addMachine(), metadata, restorePoint);
     }
+    if (restorePoint != null) {
+      observer.loadManifests(restorePoint);
+    }
     machines.forEach(SimulatedMachine::startProcess);
   }
 

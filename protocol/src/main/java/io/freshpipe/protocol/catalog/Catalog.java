@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     constructor removes any other, and derives each group's state from {@code views}.
  * @param regrouping the constructor removes one that has finished, or that {@code views} have made
  *     useless
+ * @param erasures null if there never was one, and in a client's catalog
  */
 public record Catalog(
     List<StreamSchema> streams,
@@ -21,7 +22,8 @@ public record Catalog(
     int nextStreamId,
     List<FeatureGroup> groups,
     List<DroppedVersion> droppedVersions,
-    @Nullable Regrouping regrouping) {
+    @Nullable Regrouping regrouping,
+    @Nullable Erasures erasures) {
   public static final Catalog EMPTY = new Catalog(List.of(), List.of(), 1);
 
   /** The version number that selects a view's active version. */
@@ -58,7 +60,7 @@ public record Catalog(
 
   /** Creates a catalog in which nothing is shared, and from which nothing was dropped. */
   public Catalog(List<StreamSchema> streams, List<ViewEntry> views, int nextViewId) {
-    this(streams, views, nextViewId, 1, List.of(), List.of(), null);
+    this(streams, views, nextViewId, 1, List.of(), List.of(), null, null);
   }
 
   public Catalog withStreams(List<StreamSchema> newStreams) {
@@ -69,11 +71,13 @@ public record Catalog(
         nextStreamId,
         groups,
         droppedVersions,
-        regrouping);
+        regrouping,
+        erasures);
   }
 
   public Catalog withDroppedVersions(List<DroppedVersion> newVersions) {
-    return new Catalog(streams, views, nextViewId, nextStreamId, groups, newVersions, regrouping);
+    return new Catalog(
+        streams, views, nextViewId, nextStreamId, groups, newVersions, regrouping, erasures);
   }
 
   public Catalog withViews(List<ViewEntry> newViews) {
@@ -84,18 +88,36 @@ public record Catalog(
         nextStreamId,
         groups,
         droppedVersions,
-        regrouping);
+        regrouping,
+        erasures);
   }
 
   public Catalog withGroups(List<FeatureGroup> newGroups) {
     return new Catalog(
-        streams, views, nextViewId, nextStreamId, newGroups, droppedVersions, regrouping);
+        streams, views, nextViewId, nextStreamId, newGroups, droppedVersions, regrouping, erasures);
   }
 
   public Catalog withRegrouping(Regrouping newRegrouping) {
     int nextId = Math.max(nextViewId, newRegrouping.group().id() + 1);
     return new Catalog(
-        streams, views, nextId, nextStreamId, groups, droppedVersions, newRegrouping);
+        streams, views, nextId, nextStreamId, groups, droppedVersions, newRegrouping, erasures);
+  }
+
+  public Catalog withErasures(Erasures newErasures) {
+    return new Catalog(
+        streams, views, nextViewId, nextStreamId, groups, droppedVersions, regrouping, newErasures);
+  }
+
+  public Catalog withErasureProgress(ErasureProgress progress) {
+    return withErasures(getErasures().withProgress(progress));
+  }
+
+  public Erasures getErasures() {
+    return erasures == null ? Erasures.NONE : erasures;
+  }
+
+  public ErasureProgress getErasureProgress() {
+    return getErasures().progress();
   }
 
   public @Nullable StreamSchema findStream(int streamId) {

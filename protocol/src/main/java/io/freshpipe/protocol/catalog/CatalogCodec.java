@@ -76,6 +76,7 @@ public final class CatalogCodec {
         List.of(),
         input.readVarInt(),
         input.readVarInt(),
+        null,
         null);
   }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param droppedVersions the added ones
  * @param mergedVersionIndexes the indexes of the dropped versions that only the old catalog has
  * @param regrouping that of the new catalog
+ * @param erasures with only the added entries; null if nothing has changed
  */
 public record CatalogDelta(
     List<StreamSchema> streams,
@@ -26,7 +27,8 @@ public record CatalogDelta(
     List<Integer> mergedVersionIndexes,
     int nextViewId,
     int nextStreamId,
-    @Nullable Regrouping regrouping) {
+    @Nullable Regrouping regrouping,
+    @Nullable Erasures erasures) {
 
   public static CatalogDelta between(Catalog base, Catalog target) {
     Set<Catalog.DroppedVersion> keptVersions = new HashSet<>(target.droppedVersions());
@@ -44,7 +46,10 @@ public record CatalogDelta(
             .toList(),
         target.nextViewId(),
         target.nextStreamId(),
-        target.regrouping());
+        target.regrouping(),
+        base.getErasures().equals(target.getErasures())
+            ? null
+            : target.getErasures().createDelta(base.getErasures()));
   }
 
   public Catalog applyTo(Catalog base) {
@@ -63,7 +68,8 @@ public record CatalogDelta(
             .stream()
             .sorted(Comparator.comparing(dropped -> dropped.firstVersion() == null))
             .toList(),
-        regrouping);
+        regrouping,
+        erasures == null ? base.erasures() : base.getErasures().applyDelta(erasures));
   }
 
   private static int getViewId(ViewEntry view) {

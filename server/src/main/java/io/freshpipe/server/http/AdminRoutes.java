@@ -164,7 +164,7 @@ final class AdminRoutes {
     return node.submitCommand(command).thenApply(AdminRoutes::createResponse);
   }
 
-  private static ApiResponse createResponse(AdminResult result) {
+  static ApiResponse createResponse(AdminResult result) {
     return switch (result.status()) {
       case OK -> encodeResult(result);
       case BAD_REQUEST -> ApiResponse.createError(HttpResponseStatus.BAD_REQUEST, result.message());

@@ -91,6 +91,7 @@ public final class HttpServer implements AutoCloseable {
     new DashboardRoutes().addRoutes(router);
     new AdminRoutes(node).addRoutes(router);
     new BackupRoutes(backups).addRoutes(router);
+    new ErasureRoutes(node, backups).addRoutes(router);
     if (isFaultInjectionEnabled) {
       new FaultRoutes(node).addRoutes(router);
     }

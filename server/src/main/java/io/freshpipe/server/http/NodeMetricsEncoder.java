@@ -64,6 +64,10 @@ final class NodeMetricsEncoder {
         sample.report().replicas().stream()
             .filter(replica -> replica.childState() != null)
             .count());
+    encoder.addGauge(
+        "incomplete_erasures",
+        "Erasures whose keys a file or a current object may still have.",
+        catalog.getErasures().listErasuresAfter(catalog.getErasureProgress().purgedId()).size());
     encoder.addHottestKey();
     encoder.addViewStates(catalog);
     encoder.addFailedEvents(catalog);

@@ -8,10 +8,12 @@ import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Response;
@@ -117,6 +119,19 @@ public final class BackupService {
           repository.deleteBackup(id, confirmMetadata().history());
           return id;
         });
+  }
+
+  /** Stores an erasure outside the backups. It does not wait for a running command. */
+  public CompletableFuture<Void> storeErasure(Erasure erasure) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            StoredErasures.writeErasure(store, erasure);
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   private interface Operation<T> {

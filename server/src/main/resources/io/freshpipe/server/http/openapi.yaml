@@ -99,6 +99,43 @@ paths:
                   event_time: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/erasures:
+    post:
+      operationId: eraseKey
+      summary: Erases a key's events so far. Its reads are empty once this returns.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [entity, key]
+              additionalProperties: false
+              properties:
+                entity: {type: string}
+                key: {type: string}
+                urgent: {type: boolean, description: Starts the batch now instead of within a day.}
+      responses:
+        "200":
+          description: The erasure is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Erasure"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/erasures/{id}:
+    get:
+      operationId: getErasure
+      summary: Shows how far an erasure's batch has come.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: With COMPLETE, no node's file and no current object has the key.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Erasure"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/backups:
     post:
       operationId: createBackup
@@ -684,6 +721,12 @@ components:
                 items: {type: object, properties: {name: {type: string}, version: {type: integer}}}
 
   schemas:
+    Erasure:
+      type: object
+      required: [erasure_id, state]
+      properties:
+        erasure_id: {type: integer, format: int64}
+        state: {type: string, enum: [PENDING, REWRITING, REBUILDING, PURGING, COMPLETE]}
     Backup:
       type: object
       required: [backup_id, state, time]

@@ -1,0 +1,71 @@
+package io.freshpipe.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The {@code erase} command on node processes. */
+class ErasureIntegrationTest {
+  private static final String CARD = "4111-forgotten-card";
+
+  @TempDir Path directory;
+
+  @Test
+  void keyLeavesEveryFile() throws Exception {
+    try (ClusterFixture cluster =
+        new ClusterFixture(
+            directory.resolve("cluster"),
+            "object_store: {url: 'file://" + directory.resolve("store") + "'}\n")) {
+      cluster.startCluster();
+      ObjectNode payment = ClusterFixture.createPayment("e1", System.currentTimeMillis(), CARD);
+      cluster.writePayments(
+          payment, ClusterFixture.createPayment("e2", System.currentTimeMillis(), "c2"));
+      assertThat(findFilesWithKey()).isNotEmpty();
+      assertThat(cluster.runCommand("erase", CARD, "card").errors()).contains("unknown entity");
+
+      assertThat(
+              cluster
+                  .runSuccessfully("erase", "card", CARD, "--wait", "--json")
+                  .parseJson()
+                  .path("state")
+                  .asString())
+          .isEqualTo("COMPLETE");
+      assertThat(cluster.writePayments(payment)).containsExactly("DUPLICATE");
+      assertThat(cluster.readFeatures(CARD).path("count_1d").asInt()).isZero();
+      assertThat(cluster.readFeatures("c2").path("count_1d").asInt()).isOne();
+      assertThat(findFilesWithKey()).isEmpty();
+      assertThat(directory.resolve("store/erasures")).isNotEmptyDirectory();
+    }
+  }
+
+  private List<Path> findFilesWithKey() throws IOException {
+    List<Path> found = new ArrayList<>();
+    Deque<File> remaining = new ArrayDeque<>(List.of(directory.toFile()));
+    while (!remaining.isEmpty()) {
+      File file = remaining.remove();
+      File[] children = file.listFiles();
+      try {
+        if (children != null) {
+          remaining.addAll(List.of(children));
+        } else if (Files.readString(file.toPath(), StandardCharsets.ISO_8859_1).contains(CARD)) {
+          found.add(file.toPath());
+        }
+      } catch (NoSuchFileException _) {
+        // A running node has deleted it.
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,96 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Adds an {@link Erasure} to the catalog. */
+public final class ErasureCommand {
+  /**
+   * An erasure's time is this far from both its request and its reply, since nodes' cluster times
+   * differ.
+   */
+  public static final long TIME_MARGIN_MILLIS = 100;
+
+  private static final int MAX_ERASURE_COUNT = 400_000;
+  private static final int MAX_KEY_BYTES = 4096;
+
+  private ErasureCommand() {}
+
+  static CommandEffect computeEffect(AdminCommand.Erase command, Catalog catalog, long timeMillis) {
+    byte[] key;
+    try {
+      key = encodeKey(command, catalog);
+    } catch (IllegalArgumentException e) {
+      return CommandEffect.changeNothing(
+          AdminResult.Status.BAD_REQUEST, String.valueOf(e.getMessage()));
+    }
+    Erasures erasures = catalog.getErasures();
+    if (erasures.entries().size() >= MAX_ERASURE_COUNT) {
+      return CommandEffect.changeNothing(
+          AdminResult.Status.CONFLICT,
+          "the cluster has reached its limit of "
+              + MAX_ERASURE_COUNT
+              + " erasures within the longest retention");
+    }
+    long secret = erasures.secrets().isEmpty() ? command.secret() : erasures.secrets().getFirst();
+    Erasure erasure =
+        new Erasure(
+            0,
+            command.entity(),
+            secret,
+            Erasure.hashKey(secret, key, 0, key.length),
+            key.length,
+            timeMillis + TIME_MARGIN_MILLIS,
+            command.surrogate());
+    erasures = erasures.addErasures(List.of(erasure), 0);
+    if (command.isUrgent()) {
+      erasures = erasures.withProgress(erasures.progress().withUrgentId(erasures.lastId()));
+    }
+    return CommandEffect.changeCatalog("the key is erased", catalog.withErasures(erasures));
+  }
+
+  /** The metadata stores each error message, so none quotes an argument, which may be the key. */
+  private static byte[] encodeKey(AdminCommand.Erase command, Catalog catalog) {
+    Map<String, Set<FieldType>> typesByEntity = new TreeMap<>();
+    for (StreamSchema stream : catalog.streams()) {
+      stream
+          .keys()
+          .forEach(
+              key ->
+                  typesByEntity
+                      .computeIfAbsent(key.entity(), _ -> new HashSet<>())
+                      .add(stream.fields().get(key.fieldIndex()).type()));
+    }
+    Set<FieldType> types = typesByEntity.get(command.entity());
+    if (types == null) {
+      throw new IllegalArgumentException(
+          "unknown entity; the entities are " + typesByEntity.keySet());
+    }
+    byte[] key =
+        (types.contains(FieldType.STRING) ? command.key() : formatLongKey(command.key()))
+            .getBytes(StandardCharsets.UTF_8);
+    if (key.length == 0 || key.length > MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "the key has " + key.length + " bytes; expected 1 to " + MAX_KEY_BYTES);
+    }
+    return key;
+  }
+
+  private static String formatLongKey(String key) {
+    try {
+      return Long.toString(Long.parseLong(key));
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(
+          "the entity's keys have the type long, but the key is no 64-bit integer", e);
+    }
+  }
+}

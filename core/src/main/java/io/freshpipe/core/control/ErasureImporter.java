@@ -1,0 +1,77 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds the erasures since a backup to the restored catalog, before the cluster serves. */
+final class ErasureImporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ErasureImporter.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final TaskExecutor executor;
+  private final @Nullable ObjectStore store;
+  // One task at a time uses it. A retry keeps what has been read.
+  private final Map<String, Erasure> erasuresByKey = new TreeMap<>();
+  private @Nullable List<Erasure> imported;
+  private long retryNanos = Long.MIN_VALUE;
+
+  ErasureImporter(TaskExecutor executor, @Nullable ObjectStore store) {
+    this.executor = executor;
+    this.store = store;
+  }
+
+  /** Returns null until the store has been read. */
+  @Nullable MetadataDelta createDelta(ClusterMetadata metadata, long timeMillis, long nowNanos) {
+    Erasures known = metadata.catalog().getErasures();
+    if (imported != null && timeMillis != 0) {
+      Erasures all = known.addErasures(imported, timeMillis);
+      return MetadataDelta.createCatalogDelta(
+          metadata,
+          metadata
+              .catalog()
+              .withErasures(
+                  all.withProgress(
+                      all.progress().withImportPending(false).withUrgentId(all.lastId()))),
+          Map.of());
+    }
+    if (nowNanos >= retryNanos) {
+      retryNanos = Long.MAX_VALUE;
+      executor.<List<Erasure>>submitTask(
+          WorkClass.STORE_REQUEST,
+          ClusterMetadata.METADATA_GROUP,
+          () -> readErasures(known),
+          erasures -> imported = erasures,
+          cause -> {
+            LOGGER.warn(
+                "The restored cluster cannot read the erasures in the object store: {}",
+                cause.toString());
+            retryNanos = nowNanos + RETRY_DELAY_NANOS;
+          });
+    }
+    return null;
+  }
+
+  private List<Erasure> readErasures(Erasures known) throws IOException {
+    if (store == null) {
+      throw new IOException("this node's configuration has no object_store");
+    }
+    for (String key : StoredErasures.listUnknownKeys(store, known)) {
+      if (!erasuresByKey.containsKey(key)) {
+        erasuresByKey.put(key, StoredErasures.readErasure(store, key));
+      }
+    }
+    return List.copyOf(erasuresByKey.values());
+  }
+}

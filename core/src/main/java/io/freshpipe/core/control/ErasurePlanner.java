@@ -1,0 +1,141 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.pipeline.RegroupingPlanner;
+import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ErasureProgress;
+import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a batch of erasures through the steps of {@link ErasureProgress}, on the metadata leader.
+ * See journal/erasure.md.
+ */
+record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
+  private static final long BATCH_INTERVAL_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  /** Returns the catalog after the next step, or null if none is due. */
+  @Nullable Catalog advanceErasures(long timeMillis) {
+    Catalog catalog = metadata.catalog();
+    ErasureProgress progress = catalog.getErasureProgress();
+    if (timeMillis == 0 || catalog.getErasures().entries().isEmpty()) {
+      return null;
+    }
+    if (progress.rewrittenId() < progress.batchId()) {
+      return haveAllReported(
+              placement -> placement.hosts().stream().filter(nodeId -> !isDown(nodeId)),
+              replica -> replica.rewrittenErasureId() >= progress.batchId())
+          ? catalog.withErasureProgress(progress.finishRewrite(catalog.nextViewId()))
+          : null;
+    }
+    if (progress.rebuiltId() < progress.rewrittenId()) {
+      return replaceNextGroup(catalog, progress);
+    }
+    // A node that is down delays only the confirmation, and no later batch.
+    if (progress.isBatchRunning()
+        && metadata.nodes().stream().noneMatch(node -> isDown(node.id()))) {
+      return haveAllReported(
+                  placement ->
+                      Stream.concat(placement.hosts().stream(), placement.getReadHosts().stream()),
+                  replica -> replica.purgedErasureId() >= progress.rebuiltId())
+              && haveAllLeadersReported()
+          ? catalog.withErasureProgress(progress.finishPurge())
+          : null;
+    }
+    return isBatchDue(progress, timeMillis)
+        ? catalog.withErasureProgress(
+            progress.startBatch(catalog.getErasures().lastId(), timeMillis))
+        : removeExpiredErasures(catalog, progress, timeMillis);
+  }
+
+  /** No record with one of a batch's keys may be appended after the batch has started. */
+  private boolean isBatchDue(ErasureProgress progress, long timeMillis) {
+    return progress.batchId() < metadata.catalog().getErasures().lastId()
+        && (progress.urgentId() > progress.batchId()
+            || Math.abs(timeMillis - progress.batchTimeMillis()) >= BATCH_INTERVAL_MILLIS)
+        && Set.of(PartitionSplit.Phase.IDLE, PartitionSplit.Phase.PENDING)
+            .contains(metadata.getSplit().phase())
+        && !metadata.catalog().isRekeying()
+        && IntStream.range(0, metadata.getPartitionCount())
+            .noneMatch(
+                partition ->
+                    tracker.mayHaveOutdatedLeader(metadata, partition, metadata.version()));
+  }
+
+  private static @Nullable Catalog replaceNextGroup(Catalog catalog, ErasureProgress progress) {
+    List<FeatureGroup> groups =
+        catalog.groups().stream()
+            .filter(
+                group ->
+                    group.definition().id() < progress.minGroupId()
+                        && group.state() != ViewState.FAILED)
+            .toList();
+    if (groups.isEmpty()) {
+      return catalog.withErasureProgress(progress.finishRebuild());
+    }
+    return groups.stream()
+        .filter(group -> catalog.regrouping() == null && group.state() == ViewState.READY)
+        .findFirst()
+        .map(group -> catalog.withRegrouping(RegroupingPlanner.planReplacement(catalog, group)))
+        .orElse(null);
+  }
+
+  private static @Nullable Catalog removeExpiredErasures(
+      Catalog catalog, ErasureProgress progress, long timeMillis) {
+    // The horizons are committed, and no stream accepts an event from before its own.
+    long horizon =
+        catalog.streams().stream().mapToLong(StreamSchema::retentionHorizon).min().orElse(0);
+    long expiredId =
+        Math.min(
+            progress.purgedId(),
+            (Math.min(horizon, timeMillis) / BATCH_INTERVAL_MILLIS - 1) * BATCH_INTERVAL_MILLIS);
+    return expiredId > progress.expiredId()
+        ? catalog.withErasureProgress(progress.withExpiredId(expiredId))
+        : null;
+  }
+
+  private boolean haveAllReported(
+      Function<Placement, Stream<Integer>> selectHosts, Predicate<NodeReport.Replica> isFinished) {
+    return IntStream.range(0, metadata.getPartitionCount())
+        .allMatch(
+            partition ->
+                selectHosts
+                    .apply(metadata.getPlacement(partition))
+                    .allMatch(
+                        nodeId -> {
+                          IndexedReport report = tracker.getReports().get(nodeId);
+                          NodeReport.Replica replica =
+                              report == null ? null : report.findReplica(partition);
+                          return replica != null && isFinished.test(replica);
+                        }));
+  }
+
+  /** Only a leader's report covers the objects. */
+  private boolean haveAllLeadersReported() {
+    return tracker.getReports().values().stream()
+            .flatMap(report -> report.getReport().replicas().stream())
+            .filter(
+                replica ->
+                    replica.isLeader()
+                        && replica.partition() >= 0
+                        && replica.partition() < metadata.getPartitionCount())
+            .mapToInt(NodeReport.Replica::partition)
+            .distinct()
+            .count()
+        == metadata.getPartitionCount();
+  }
+
+  private boolean isDown(int nodeId) {
+    return Objects.requireNonNull(metadata.findNode(nodeId)).state() == NodeState.DOWN;
+  }
+}

@@ -1,0 +1,73 @@
+package io.freshpipe.core.objects;
+
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The objects that keep erasures outside all backups. Nothing deletes them. */
+public final class StoredErasures {
+  private static final String DIRECTORY = "erasures";
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile(DIRECTORY + "/(\\d{1,18})-[0-9a-f]{16}");
+
+  private StoredErasures() {}
+
+  public static void writeErasure(ObjectStore store, Erasure erasure) throws IOException {
+    store.writeObject(
+        formatKey(erasure),
+        Envelope.encodeContents(
+            writer -> {
+              writer.writeString(erasure.entity());
+              writer.writeLong(erasure.secret());
+              writer.writeLong(erasure.keyHash());
+              writer.writeVarLong(erasure.keyLength());
+              writer.writeVarLong(erasure.timeMillis());
+              writer.writeLong(erasure.surrogate());
+            }));
+  }
+
+  /** Returns the keys of the erasures that {@code known} neither has nor has had, oldest first. */
+  public static List<String> listUnknownKeys(ObjectStore store, Erasures known) throws IOException {
+    Set<String> knownKeys =
+        known.entries().stream().map(StoredErasures::formatKey).collect(Collectors.toSet());
+    return store.listObjects(DIRECTORY).stream()
+        .map(object -> KEY_PATTERN.matcher(object.name()))
+        .filter(
+            key ->
+                key.matches()
+                    && !knownKeys.contains(key.group())
+                    && Long.parseLong(key.group(1)) > known.progress().expiredId())
+        .map(Matcher::group)
+        .sorted()
+        .toList();
+  }
+
+  /** Returns an erasure without an id. */
+  public static Erasure readErasure(ObjectStore store, String key) throws IOException {
+    ByteReader reader = Envelope.readContents(store, key);
+    return new Erasure(
+        0,
+        reader.readString(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readLong());
+  }
+
+  private static String formatKey(Erasure erasure) {
+    return DIRECTORY
+        + "/"
+        + erasure.timeMillis()
+        + "-"
+        + HexFormat.of().toHexDigits(erasure.surrogate());
+  }
+}

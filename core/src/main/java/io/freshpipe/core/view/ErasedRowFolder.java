@@ -1,0 +1,110 @@
+package io.freshpipe.core.view;
+
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.history.HistorySnapshot;
+import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.migration.BaseMigrationTask;
+import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.serving.ErasedRowSource;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link ErasedRowSource} of a shard's replicas. It keeps the last few rows, so a busy key's
+ * fold reads only new records.
+ */
+public final class ErasedRowFolder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ErasedRowFolder.class);
+  private static final int MAX_TASK_COUNT = 1024;
+  private static final long MAX_CACHED_BYTES = 8 << 20;
+  private static final int MAX_CACHED_ROW_COUNT = 256;
+
+  private final ViewHost host;
+  private final ViewPrograms programs;
+  private final SequencedMap<RowId, Row> cachedRows = new LinkedHashMap<>();
+  private long cachedBytes;
+  private int taskCount;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record Row(long offset, byte[] state) {}
+
+  private record RowId(
+      int groupId, ByteBuffer rowKey, long erasureTime, int partition, long term) {}
+
+  ErasedRowFolder(ViewHost host, ViewPrograms programs) {
+    this.host = host;
+    this.programs = programs;
+  }
+
+  /** See {@link ErasedRowSource#foldRow}. */
+  public void foldRow(PartitionLog log, ErasedRowSource.Query query, Consumer<byte[]> onFolded) {
+    ViewProgram program = programs.findProgram(query.groupId());
+    PartitionHistory history = log.getHistory();
+    if (program == null
+        || taskCount >= MAX_TASK_COUNT
+        || !history.isLoaded()
+        || log.getMark().getOffset() < query.offset()) {
+      return;
+    }
+    RowId id =
+        new RowId(
+            query.groupId(),
+            ByteBuffer.wrap(query.rowKey()),
+            query.erasureTime(),
+            log.getGroup().getGroupId(),
+            log.getGroup().getTerm());
+    Row start = cachedRows.get(id);
+    if (start == null || start.offset() > query.offset()) {
+      start = new Row(history.getRecentAfterOffset(query.erasureTime()), new byte[0]);
+    }
+    long historyEndOffset = Math.max(start.offset(), log.getSealedMark().getOffset());
+    if (!history.covers(start.offset(), historyEndOffset)) {
+      return;
+    }
+    HistorySnapshot snapshot = history.pinSnapshot();
+    List<SegmentRange> ranges = snapshot.getRanges(start.offset(), historyEndOffset);
+    taskCount++;
+    host.getScheduler()
+        .submitTask(
+            ranges.stream().anyMatch(SegmentRange::needsObjectStore)
+                ? WorkClass.STORE_REQUEST
+                : WorkClass.ROW_LOAD,
+            query.groupId(),
+            new ErasedRowTask(
+                program,
+                query,
+                start,
+                new BaseMigrationTask.Records(
+                    snapshot::close,
+                    ranges,
+                    log.collectBatches(historyEndOffset, log.getMark().index())),
+                host.getRowStores().getMemory().getMaxRowBytes()),
+            state -> {
+              taskCount--;
+              cacheRow(id, new Row(query.offset(), state));
+              onFolded.accept(state);
+            },
+            cause -> {
+              taskCount--;
+              LOGGER.debug(
+                  "partition {}: cannot fold the row of an erased key: {}",
+                  id.partition(),
+                  cause.toString());
+            });
+  }
+
+  private void cacheRow(RowId id, Row row) {
+    Row previous = cachedRows.putLast(id, row);
+    cachedBytes += row.state().length - (previous == null ? 0 : previous.state().length);
+    while (cachedBytes > MAX_CACHED_BYTES || cachedRows.size() > MAX_CACHED_ROW_COUNT) {
+      cachedBytes -= cachedRows.pollFirstEntry().getValue().state().length;
+    }
+  }
+}

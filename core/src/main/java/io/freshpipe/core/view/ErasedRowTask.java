@@ -1,0 +1,120 @@
+package io.freshpipe.core.view;
+
+import io.freshpipe.core.feature.Projector;
+import io.freshpipe.core.feature.RowState;
+import io.freshpipe.core.feature.RowWorkspace;
+import io.freshpipe.core.feature.UpdateBatch;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.history.SegmentScanner;
+import io.freshpipe.core.migration.BaseMigrationTask;
+import io.freshpipe.core.migration.RecordScan;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.serving.ErasedRowSource;
+import io.freshpipe.protocol.record.FieldValues;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Adds one key's records after an erasure to an encoded row. */
+final class ErasedRowTask implements SlicedTask<byte[]> {
+  private final ViewProgram program;
+  private final ErasedRowSource.Query query;
+  private final ErasedRowFolder.Row start;
+  private final BaseMigrationTask.Records records;
+  private final long maxRowBytes;
+  private final RecordScan scan;
+  private final UpdateBatch updates = new UpdateBatch();
+  private byte[] state;
+
+  ErasedRowTask(
+      ViewProgram program,
+      ErasedRowSource.Query query,
+      ErasedRowFolder.Row start,
+      BaseMigrationTask.Records records,
+      long maxRowBytes) {
+    this.program = program;
+    this.query = query;
+    this.start = start;
+    this.records = records;
+    this.maxRowBytes = maxRowBytes;
+    state = start.state();
+    scan = new RecordScan(program, records, query.offset(), this::openScanner, this::projectRecord);
+  }
+
+  @Override
+  public byte @Nullable [] runSlice() throws IOException {
+    boolean isFinished = scan.runSlice();
+    if (isFinished || updates.isFull()) {
+      foldUpdates();
+    }
+    return isFinished ? state : null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (Closeable _ = records.pin()) {
+      scan.close();
+    }
+  }
+
+  private SegmentScanner openScanner(SegmentRange range, int streamId) {
+    int entityId = program.getDefinition().entityId();
+    SegmentScanner scanner =
+        range.openScanner(
+            streamId,
+            entityId,
+            program.getFieldIndexes(
+                streamId, range.getMaxEventTime(streamId, entityId), query.evictionTime()),
+            query.erasureTime());
+    NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    keys.add(query.key());
+    scanner.setBlockFilter(block -> block.containsAnyKey(keys));
+    return scanner;
+  }
+
+  private void projectRecord(
+      int streamId,
+      byte[] keyArray,
+      int keyStart,
+      int keyLength,
+      FieldValues record,
+      long offset,
+      boolean isBackfill) {
+    if (offset > start.offset()
+        && isEqual(query.key(), keyArray, keyStart, keyLength)
+        && Math.min(record.getTimeMillis(), record.getSourceTimeMillis()) > query.erasureTime()) {
+      Projector projector = program.getThreadProjector();
+      projector.setEvictionTime(query.evictionTime());
+      projector.projectEvent(
+          streamId, keyArray, keyStart, keyLength, record, offset, isBackfill, updates);
+    }
+  }
+
+  private void foldUpdates() {
+    RowWorkspace workspace = program.acquireWorkspace();
+    RowState row =
+        workspace.decodeRow(
+            state, 0, state.length, state.length, query.evictionTime(), maxRowBytes);
+    for (int run = 0; run < updates.getRunCount(); run++) {
+      if (isEqual(
+          query.rowKey(),
+          updates.getArray(),
+          updates.getKeyStart(run),
+          updates.getKeyLength(run))) {
+        workspace.addUpdates(
+            row, updates.getArray(), updates.getUpdatesStart(run), updates.getUpdatesLength(run));
+      }
+    }
+    state = workspace.encodeRow(row).toByteArray();
+    program.releaseWorkspace(workspace);
+    updates.clear();
+  }
+
+  private static boolean isEqual(byte[] key, byte[] array, int arrayStart, int length) {
+    return Arrays.equals(key, 0, key.length, array, arrayStart, arrayStart + length);
+  }
+}

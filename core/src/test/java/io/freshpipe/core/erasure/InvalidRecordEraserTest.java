@@ -1,0 +1,55 @@
+package io.freshpipe.core.erasure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.runtime.MemoryObjectStore;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordWriter;
+import io.freshpipe.protocol.rejected.RejectedFormat;
+import io.freshpipe.protocol.rejected.RejectedRecord;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class InvalidRecordEraserTest {
+  @Test
+  void masksLongKeysAnywhereAndShortKeysAsWords() {
+    Erasures erasures =
+        Erasures.NONE.addErasures(List.of(createErasure("c-1"), createErasure("41114111")), 1);
+    RecordWriter writer = new RecordWriter();
+    RejectedFormat.beginChunk(
+        writer,
+        new RejectedRecord(1, "client", "reason", "c-1,c-17,x41114111y".getBytes(UTF_8)),
+        0,
+        0,
+        1);
+    ByteWriter record = new ByteWriter();
+    writer.writeRecord(1, RejectedFormat.ENTITY_ID, new byte[1], record);
+    FieldValues erased =
+        new InvalidRecordEraser(erasures)
+            .eraseRecord(RecordCursor.openRecord(record.toByteArray()));
+    assertThat(erased.getStringArray(RejectedFormat.CHUNK_FIELD))
+        .asString(UTF_8)
+        .isEqualTo("***,c-17,x********y");
+  }
+
+  @Test
+  void storedErasureKeepsItsFormat() throws IOException {
+    MemoryObjectStore store = new MemoryObjectStore();
+    StoredErasures.writeErasure(store, createErasure("c-1"));
+    assertThat(HexFormat.of().formatHex(store.readObject("erasures/2-0000000000000003")))
+        .endsWith("046361726401000000000000007c8888db1fc9ca0c03020300000000000000");
+  }
+
+  private static Erasure createErasure(String key) {
+    return new Erasure(
+        0, "card", 1, Erasure.hashKey(1, key.getBytes(UTF_8), 0, key.length()), key.length(), 2, 3);
+  }
+}

@@ -1,0 +1,198 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ErasureCommand;
+import io.freshpipe.core.history.SegmentInspector;
+import io.freshpipe.core.objects.LogTail;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.catalog.Erasures;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+
+/** A simulated cluster with an object store, in which two cards pay one merchant. */
+final class ErasureFixture implements AutoCloseable {
+  static final String CARD = "4111-forgotten-card";
+  static final String OTHER_CARD = "5500-other-card";
+  private static final int PARTITION_COUNT = 2;
+  private static final String PIPELINE =
+      """
+      streams:
+        payments:
+          retention: 35d
+          fields: {card: string, merchant: long, amount: long}
+          keys: {card: card, merchant: merchant}
+      views:
+        cards: {version: 1, entity: card, features: {total: {stream: payments, function: sum, value: amount, window: 7d}}}
+        merchants:
+          version: 1
+          entity: merchant
+          features:
+            total: {stream: payments, function: sum, value: amount, window: 7d}
+            cards: {stream: payments, function: count_distinct, value: card, window: 7d}
+            last_card: {stream: payments, function: last, value: card}
+      """;
+
+  final DirectedCluster test;
+  final SimulatedClient client;
+  private final SplittableRandom random;
+
+  ErasureFixture(long seed, int indexNodeCount, ObjectStorage storage, RestorePoint point) {
+    random = new SplittableRandom(seed);
+    SimulatedCluster.Shape shape =
+        new SimulatedCluster.Shape(
+            3,
+            indexNodeCount,
+            PARTITION_COUNT,
+            MILLISECOND,
+            1L << 30,
+            1L << 30,
+            3_600_000,
+            new LogTuning(1000, 30 * SECOND, 5));
+    test =
+        new DirectedCluster(
+            new SimulatedCluster(
+                random.split(),
+                shape,
+                IntUnaryOperator.identity(),
+                _ -> (int) (seed % 3),
+                storage,
+                point));
+    if (point == null) {
+      test.applyPipeline(1, PIPELINE);
+    }
+    runSeconds(10);
+    client = test.connectClient();
+  }
+
+  void runSeconds(long count) {
+    test.timeline.runFor(count * SECOND);
+  }
+
+  /** Writes {@code count} payments of 10 for each card, and returns them. */
+  List<Map<String, Object>> writePayments(int count) {
+    List<Map<String, Object>> written = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      for (String card : List.of(OTHER_CARD, CARD)) {
+        written.add(
+            Map.of(
+                "event_id",
+                "e" + random.nextLong(),
+                "event_time",
+                test.timeline.getWallMillis(),
+                "card",
+                card,
+                "merchant",
+                7L,
+                "amount",
+                10L));
+        assertThat(test.writeEvents(client, "payments", List.of(written.getLast())))
+            .allMatch(WriteResult::isAcknowledged);
+        test.timeline.runFor(50 * MILLISECOND);
+      }
+    }
+    return written;
+  }
+
+  void eraseKey(String entity, String key, boolean isUrgent) {
+    AdminResult result =
+        test.runCommand(
+            1, new AdminCommand.Erase(entity, key, isUrgent, random.nextLong(), random.nextLong()));
+    assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
+    test.timeline.runFor(2 * ErasureCommand.TIME_MARGIN_MILLIS * MILLISECOND);
+  }
+
+  Erasures getErasures() {
+    return test.cluster.getNewestMetadata().catalog().getErasures();
+  }
+
+  boolean isComplete() {
+    return getErasures().progress().purgedId() == getErasures().lastId();
+  }
+
+  void waitUntilComplete() {
+    test.timeline.runUntil(this::isComplete, 300 * SECOND, 10 * MILLISECOND);
+    assertThat(isComplete()).as("%s", getErasures().progress()).isTrue();
+  }
+
+  Object readFeature(String view, String key, String feature) {
+    ReadResult result = test.readKey(client, new KeyRead(view, 1, key));
+    assertThat(result.status()).as("%s", result).isEqualTo(ReadStatus.FRESH);
+    return result.features().getValue(feature);
+  }
+
+  void assertPaymentCounts(long cardCount, long otherCount) {
+    assertThat(readFeature("cards", CARD, "total")).isEqualTo(10 * cardCount);
+    assertThat(readFeature("cards", OTHER_CARD, "total")).isEqualTo(10 * otherCount);
+    assertThat(readFeature("merchants", "7", "total")).isEqualTo(20 * otherCount);
+  }
+
+  /** Returns the WALs, files and objects whose decoded contents have {@code key}. */
+  List<String> findCopies(String key) throws IOException {
+    List<String> copies = new ArrayList<>();
+    for (SimulatedMachine machine : test.cluster.getMachines()) {
+      if (machine.getDisk().hasTextInWal(key)) {
+        copies.add("WAL of node " + machine.getId());
+      }
+      MemoryFileStore files = machine.getDisk().getFiles();
+      for (FileStore.FileInfo file : files.listAllFiles()) {
+        if (decodeFile(files, file).contains(key)) {
+          copies.add(file.name() + " of node " + machine.getId());
+        }
+      }
+    }
+    ObjectStore store = test.cluster.getStore().objects;
+    for (ObjectKey tail : ObjectKey.listKeys(store, ObjectKey.Kind.TAILS)) {
+      for (LogTail.Chunk chunk : LogTail.readIndex(store, tail)) {
+        if (chunk.length() > 0
+            && chunk.readBatches(store).stream()
+                .anyMatch(
+                    batch ->
+                        new String(batch.payload(), StandardCharsets.ISO_8859_1).contains(key))) {
+          copies.add(tail.format());
+        }
+      }
+    }
+    for (ObjectKey segment : ObjectKey.listKeys(store, ObjectKey.Kind.SEGMENTS)) {
+      if (SegmentInspector.collectStrings(store.readObject(segment.format())).contains(key)) {
+        copies.add(segment.format());
+      }
+    }
+    return copies;
+  }
+
+  private static String decodeFile(MemoryFileStore files, FileStore.FileInfo file)
+      throws IOException {
+    byte[] contents = new byte[(int) file.sizeBytes()];
+    try (FileStore.Reader reader = files.openFile(file.name())) {
+      reader.readFully(0, contents, 0, contents.length);
+    }
+    return file.name().endsWith(".segment")
+        ? SegmentInspector.collectStrings(contents).toString()
+        : new String(contents, StandardCharsets.ISO_8859_1);
+  }
+
+  @Override
+  public void close() {
+    test.close();
+  }
+}

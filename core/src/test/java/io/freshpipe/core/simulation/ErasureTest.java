@@ -1,0 +1,164 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.ErasureFixture.CARD;
+import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.runtime.ObjectStorage;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * An erased key leaves all answers at once and all files later, and other entities keep their sums.
+ */
+class ErasureTest {
+  private final ObjectStorage storage = StoreFixture.createStorage(false);
+
+  @ParameterizedTest
+  @CsvSource({"0, 1000", "0, 172800000", "2, 1000"})
+  void keyLeavesAnswersAndFiles(int indexNodeCount, long localHistoryMillis) throws IOException {
+    try (ErasureFixture cluster =
+        new ErasureFixture(
+            0,
+            indexNodeCount,
+            new ObjectStorage(storage.store(), localHistoryMillis, false),
+            null)) {
+      List<Map<String, Object>> events = cluster.writePayments(40);
+      // This batch writes bases, and makes the next one wait for a day.
+      cluster.eraseKey("card", "unknown", false);
+      cluster.waitUntilComplete();
+
+      events.addAll(cluster.writePayments(2));
+      assertThat(cluster.findCopies(CARD).toString())
+          .contains("WAL", ".segment", ".base", "segments/");
+
+      cluster.eraseKey("card", CARD, false);
+      cluster.assertPaymentCounts(0, 42);
+      cluster.writePayments(20);
+      cluster.assertPaymentCounts(20, 62);
+      events.addAll(cluster.writePayments(1));
+      cluster.assertPaymentCounts(21, 63);
+
+      cluster.eraseKey("card", CARD, true);
+      cluster.assertPaymentCounts(0, 63);
+      cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+      assertThat(cluster.test.writeEvents(cluster.client, "payments", events))
+          .extracting(WriteResult::status)
+          .containsOnly(WriteStatus.DUPLICATE);
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+      cluster.assertPaymentCounts(0, 63);
+      assertThat(cluster.readFeature("merchants", "7", "last_card"))
+          .asString()
+          .startsWith("erased-");
+      assertThat(cluster.readFeature("merchants", "7", "cards"))
+          .as("one surrogate for each erasure")
+          .isEqualTo(3L);
+      cluster.writePayments(1);
+      cluster.assertPaymentCounts(1, 64);
+    }
+  }
+
+  @Test
+  void earlierEventThatArrivesLaterCountsOnlyForOtherEntities() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(1, 0, storage, null)) {
+      Map<String, Object> lateEvent = new HashMap<>(cluster.writePayments(1).getLast());
+      lateEvent.put("event_id", "late");
+      cluster.eraseKey("card", CARD, true);
+      cluster.waitUntilComplete();
+      cluster.test.writeEvents(cluster.client, "payments", List.of(lateEvent));
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(30L);
+      assertThat(cluster.readFeature("merchants", "7", "cards")).isEqualTo(2L);
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+
+      cluster.eraseKey("merchant", "007", true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(0L);
+      assertThat(cluster.readFeature("cards", OTHER_CARD, "total")).isEqualTo(10L);
+    }
+  }
+
+  @Test
+  void completionWaitsForNodeThatIsDown() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(3, 0, storage, null)) {
+      cluster.writePayments(30);
+      SimulatedMachine machine = cluster.test.cluster.getMachines().getLast();
+      machine.killProcess();
+      cluster.runSeconds(5);
+      cluster.eraseKey("card", CARD, true);
+      cluster.runSeconds(100);
+      cluster.assertPaymentCounts(0, 30);
+      assertThat(cluster.isComplete()).isFalse();
+      machine.startProcess();
+      cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @Test
+  void restoreOfEarlierBackupAppliesTheErasure() throws IOException {
+    SlowStore store = new SlowStore(storage.store(), () -> {});
+    String id;
+    try (ErasureFixture original = new ErasureFixture(1, 0, storage, null)) {
+      original.writePayments(30);
+      id = store.tryBackup(original.test.cluster, List.of(), 8);
+      original.eraseKey("card", CARD, true);
+      StoredErasures.writeErasure(store, original.getErasures().entries().getFirst());
+      original.waitUntilComplete();
+    }
+    try (ErasureFixture copy =
+        new ErasureFixture(2, 0, storage, store.openRepository().readRestorePoint(id))) {
+      copy.assertPaymentCounts(0, 30);
+      copy.waitUntilComplete();
+      copy.assertPaymentCounts(0, 30);
+      assertThat(copy.findCopies(CARD))
+          .as("only the backup has the key")
+          .noneMatch(name -> name.contains("node"));
+    }
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("erasureSeeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void batchSurvivesRestartsAndStoreFaults(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    ObjectStorage seededStorage =
+        new ObjectStorage(storage.store(), seed % 2 == 0 ? 1000 : 172_800_000, false);
+    try (ErasureFixture cluster =
+        new ErasureFixture(seed, seed % 4 == 3 ? 2 : 0, seededStorage, null)) {
+      cluster.writePayments(40);
+      cluster.runSeconds(random.nextInt(20));
+      cluster.eraseKey("card", CARD, true);
+      int laterCount = random.nextInt(3) == 0 ? 15 : 0;
+      cluster.writePayments(laterCount);
+      cluster.test.cluster.getStore().setErrorProbability(0.05);
+      for (int fault = 0; fault < 8 && !cluster.isComplete(); fault++) {
+        SimulatedMachine machine = cluster.test.cluster.pickMachine();
+        machine.killProcess();
+        cluster.runSeconds(random.nextInt(5));
+        machine.startProcess();
+        cluster.runSeconds(random.nextInt(8));
+      }
+      cluster.test.cluster.getStore().setErrorProbability(0);
+      cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(CARD)).matches(copies -> copies.isEmpty() == (laterCount == 0));
+      cluster.runSeconds(5);
+      cluster.assertPaymentCounts(laterCount, 40 + laterCount);
+    }
+  }
+}

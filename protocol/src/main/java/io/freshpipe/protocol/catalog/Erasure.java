@@ -1,0 +1,50 @@
+package io.freshpipe.protocol.catalog;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/**
+ * The erasure of one key. It covers each record whose event time or source time is at most {@code
+ * timeMillis}.
+ *
+ * @param id a cluster time, so that ids also rise across restores
+ * @param surrogate the random number that replaces the key under other entities
+ */
+public record Erasure(
+    long id,
+    String entity,
+    long secret,
+    long keyHash,
+    int keyLength,
+    long timeMillis,
+    long surrogate) {
+  private static final ThreadLocal<MessageDigest> DIGEST =
+      ThreadLocal.withInitial(Erasure::createDigest);
+
+  /** Returns the first 8 bytes of the SHA-256 of the big-endian secret and the key. */
+  public static long hashKey(long secret, byte[] array, int start, int length) {
+    MessageDigest digest = DIGEST.get();
+    digest.update(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
+    digest.update(array, start, length);
+    return ByteBuffer.wrap(digest.digest()).getLong();
+  }
+
+  /** Returns the surrogate of a string field. */
+  public String formatSurrogate() {
+    return "erased-" + HexFormat.of().toHexDigits(surrogate);
+  }
+
+  Erasure withId(long newId) {
+    return new Erasure(newId, entity, secret, keyHash, keyLength, timeMillis, surrogate);
+  }
+
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ErasureCommand;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.ErasureProgress;
+import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.server.objects.BackupService;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that erase a key, and show an erasure's state. */
+final class ErasureRoutes {
+  private final NodeGateway node;
+  private final @Nullable BackupService backups;
+  private final SecureRandom random = new SecureRandom();
+
+  ErasureRoutes(NodeGateway node, @Nullable BackupService backups) {
+    this.node = node;
+    this.backups = backups;
+  }
+
+  void addRoutes(Router router) {
+    router.addRoute(HttpMethod.POST, "/v1/erasures", this::eraseKey);
+    router.addRoute(
+        HttpMethod.GET,
+        "/v1/erasures/{id}",
+        request ->
+            CompletableFuture.completedFuture(
+                describeErasure(request.getLong("id", 1, Long.MAX_VALUE))));
+  }
+
+  private CompletableFuture<ApiResponse> eraseKey(ApiRequest request) {
+    JsonObjectReader body =
+        JsonObjectReader.parseBody(request.body(), List.of("entity", "key", "urgent"));
+    AdminCommand.Erase command =
+        new AdminCommand.Erase(
+            body.getString("entity"),
+            body.getString("key"),
+            body.hasProperty("urgent") && body.getBoolean("urgent"),
+            random.nextLong(),
+            random.nextLong());
+    return node.submitCommand(command)
+        .thenCompose(
+            result ->
+                result.status() == AdminResult.Status.OK
+                    ? confirmErasure(findErasure(command))
+                    : CompletableFuture.completedFuture(AdminRoutes.createResponse(result)));
+  }
+
+  private Erasure findErasure(AdminCommand.Erase command) {
+    return node.getCatalog().getErasures().entries().stream()
+        .filter(erasure -> erasure.surrogate() == command.surrogate())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                ApiException.unavailable(
+                    "the erasure is committed, but this node has not received it; erase the key again"));
+  }
+
+  private CompletableFuture<ApiResponse> confirmErasure(Erasure erasure) {
+    CompletableFuture<Void> stored =
+        backups == null ? CompletableFuture.allOf() : backups.storeErasure(erasure);
+    return stored.handleAsync(
+        (_, failure) -> {
+          if (failure != null) {
+            throw ApiException.unavailable(
+                "the key is erased, but a restore could undo that; erase it again once the object store answers: "
+                    + failure.getMessage());
+          }
+          return describeErasure(erasure.id());
+        },
+        CompletableFuture.delayedExecutor(
+            2 * ErasureCommand.TIME_MARGIN_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  private ApiResponse describeErasure(long id) {
+    Erasures erasures = node.getCatalog().getErasures();
+    if (id > erasures.lastId()) {
+      throw new ApiException(HttpResponseStatus.NOT_FOUND, "this node knows no erasure " + id);
+    }
+    return ApiResponse.createJson(
+        json ->
+            json.writeNumberProperty("erasure_id", id)
+                .writeStringProperty("state", getState(erasures.progress(), id)));
+  }
+
+  private static String getState(ErasureProgress progress, long id) {
+    if (id <= progress.rebuiltId()) {
+      return id <= progress.purgedId() ? "COMPLETE" : "PURGING";
+    }
+    if (id <= progress.batchId()) {
+      return id <= progress.rewrittenId() ? "REBUILDING" : "REWRITING";
+    }
+    return "PENDING";
+  }
+}
