@@ -35,6 +35,7 @@ Only the last was built; the costs of the others are from reading the code.
 | The next split deleted a replica that was only late for the previous switch. With one lost disk, the partition then had one copy. I had argued that one deletion is harmless. | simulator | The metadata lists the completed attempts. |
 | A placement plan from before the split threw on the metadata leader. | simulator | The plan's check compares the counts. |
 | A child that copied every 250 ms skipped forever behind a parent that compacted sooner. | simulator | It copies from the parent's previous entries. |
+| Children that take turns never started: a deleted one kept its turn, and an unlisted index copy used up the slack. | simulator | Both are excluded. |
 | All children started at once, and ticked every 10 ms. | `split` drill | Two load at a time on a node, on slack, and copy every 250 ms. These were measured only together. |
 
 ## Measurements
@@ -46,3 +47,7 @@ Only the last was built; the costs of the others are from reading the code.
 | all children at once, two runs | 60 to 120 | 10-11 | 3.7 s | 10,600-12,000 |
 | | 120 to 240 | 12-13 | 3.4-4.2 s | 14,800-15,900 |
 | | 240 to 480 | 36-40 | 7.2-8.1 s | 57,000-68,000 |
+
+`split-faults` passed once on that build. **Neither drill has been repeated since children take turns, so the aim of 1 s is unconfirmed at this load.**
+The only later run had three nodes and the generator on 3 shared cores, at 15% of the load. It took 8 s from 24 to 48 partitions. The slowest acknowledgment
+took 481 ms and 125 decisions were late, nearly all in the second after the copying began. During the switch itself, the figures were about 110 ms and 0.

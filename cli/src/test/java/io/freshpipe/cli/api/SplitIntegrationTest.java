@@ -57,7 +57,7 @@ class SplitIntegrationTest {
       assertThat(readTrainingRows(fixture)).hasSameSizeAs(payments).containsAll(earlierRows);
 
       fixture.getCluster().killNode(1);
-      assertThat(fixture.callRoute(2, "POST", "/v1/split?partition_count=48", "").status())
+      assertThat(fixture.callRoute(2, "POST", "/v1/split?partition_count=24", "").status())
           .isEqualTo(200);
       assertThat(
               fixture

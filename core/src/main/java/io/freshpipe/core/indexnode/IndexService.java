@@ -187,8 +187,11 @@ public final class IndexService {
       Feed feed = feedsByNodeId.computeIfAbsent(copy.getFeeder().getFeederId(), _ -> new Feed());
       IndexedWatermark mark = copy.index().getMark();
       feed.acknowledgments.add(new FeedMessage.Acknowledgment(copy.partition(), mark.index()));
-      feed.worstAgeNanos =
-          Math.max(feed.worstAgeNanos, mark.watermark().computeBoundNanos(nowNanos));
+      // A split's unlisted child serves nobody, and itself waits for slack.
+      if (copy.partition() < host.getPartitionCount()) {
+        feed.worstAgeNanos =
+            Math.max(feed.worstAgeNanos, mark.watermark().computeBoundNanos(nowNanos));
+      }
       feed.usedNanos = nowNanos;
     }
     feedsByNodeId.values().removeIf(feed -> nowNanos - feed.usedNanos > FORMER_FEEDER_NANOS);

@@ -344,6 +344,7 @@ public final class PartitionLog implements RaftListener {
   public void delete(Runnable onDeleted) {
     group.delete();
     splitParent.removeLink();
+    splitChild.setLoading(false);
     archiver.endSeal();
     accountMemory(0, 0);
     recentIds.cancelLoad();
