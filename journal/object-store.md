@@ -54,3 +54,13 @@ Three nodes, SeaweedFS 4.18 on loopback, one run each.
 - `recover` invalidates the earlier history ids and so their tails, but surviving leaders continued after them. That tester's `latest` then lacked 72 of 200 events. Tails now start again.
 - Reusing the key repaired too little: a new leader has other boundaries, so its replacement has other bytes, and earlier backups stayed `COMPLETE` but unusable. The leader now records each replacement under `repairs/`,
   which restores follow and collectors respect. Taking any current object with the same offsets would have been wrong after `drop --stream`. Replicas record corruption under `suspects/`, since no listing shows it.
+
+## Lost metadata and tails
+
+An independent tester (a model) deleted single objects. Without the metadata of a split, `latest` restored half of the partitions and claimed to be complete.
+Only a lost manifest made a shard upload its metadata and tails again, and `backup list` showed the last upload's time despite a gap.
+
+- The last number of a tail's key, formerly 0, is now the metadata version that the tail needs. `latest` fails if the store's newest is older, which also covers a lost catalog.
+  Manifests beyond the partition count would prove nothing, since unfinished and cancelled splits have them too.
+- Every 10 s, a shard lists the metadata and its tails that no segment covers, and uploads them again if one is absent. It does not detect corrupt bytes.
+- `backup list` shows the time up to which `latest` is complete.

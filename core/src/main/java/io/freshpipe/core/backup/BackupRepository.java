@@ -33,7 +33,8 @@ public final class BackupRepository {
   /**
    * A backup, or a cluster's continuous upload.
    *
-   * @param timeMillis the backup's start or the last upload; 0 if it is unknown
+   * @param timeMillis the backup's start, or the time up to which the upload is complete; 0 if it
+   *     is unknown
    * @param problem why the state is {@code DAMAGED}, and otherwise null
    */
   public record Summary(String id, State state, long timeMillis, @Nullable String problem) {}
@@ -65,7 +66,7 @@ public final class BackupRepository {
     try {
       RestorePoint point = readRestorePoint(backup.id());
       runner.runRequests(point.logs(), point::verifyLog);
-      return backup;
+      return new Summary(backup.id(), backup.state(), point.completeTime(), null);
     } catch (MissingDataException | ObjectStore.MissingObjectException | MalformedDataException e) {
       return new Summary(backup.id(), State.DAMAGED, backup.timeMillis(), e.getMessage());
     }
@@ -131,10 +132,12 @@ public final class BackupRepository {
   }
 
   private RestorePoint readLatestPoint(UploadHistory history) throws IOException {
-    List<StoredLog> logs = new StoredLogReader(store, runner).readCurrentLogs(history.metadata());
+    StoredLogReader reader = new StoredLogReader(store, runner);
+    List<StoredLog> logs = reader.readCurrentLogs(history.metadata());
     long completeTime = Collections.min(runner.runRequests(logs, this::readCompleteTime));
     ClusterMetadata metadata =
         UploadHistory.readNewestMetadata(store, history.metadata().history());
+    reader.requireMetadataVersion(metadata);
     BackupWriter.requirePartitionCount(metadata, logs);
     return new RestorePoint(
         store, metadata, history.readTopics(store, completeTime), logs, completeTime);

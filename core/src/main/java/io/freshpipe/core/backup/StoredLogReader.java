@@ -51,6 +51,16 @@ final class StoredLogReader {
         ObjectKey.listKeys(store, ObjectKey.Kind.PINS), backupId::equals, partitionCount);
   }
 
+  /** Throws if a tail that was read depends on a later version than that of {@code metadata}. */
+  void requireMetadataVersion(ClusterMetadata metadata) throws MissingDataException {
+    long requiredVersion = indexedTails.stream().mapToLong(ObjectKey::lastOffset).max().orElse(0);
+    if (metadata.version() < requiredVersion) {
+      throw new MissingDataException(
+          "the object store has lost metadata version %d, which its events need; its newest is %d"
+              .formatted(requiredVersion, metadata.version()));
+    }
+  }
+
   private void readTails(Predicate<ObjectKey> isSelected) throws IOException {
     Map<ObjectKey, Long> sizes = ObjectKey.listSizes(store, ObjectKey.Kind.TAILS);
     List<ObjectKey> keys =

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param owner the history id of the writer, or the id of a backup
  * @param term the leader's term; in a tail, a random number of its writer
  * @param sequence in a manifest, the index of its log entry
- * @param lastOffset 0 in a tail
+ * @param lastOffset in a tail, the metadata version that its records need, or 0 if it is unknown
  */
 public record ObjectKey(
     Kind kind, int partition, HistoryId owner, long term, long sequence, long lastOffset) {

@@ -1,6 +1,7 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.LogTail;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.StoredMetadata;
@@ -11,10 +12,13 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,7 @@ public final class TailUploader {
   private static final Logger LOGGER = LoggerFactory.getLogger(TailUploader.class);
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MAX_CHUNK_BYTES = 2 << 20;
   private static final long MAX_TAIL_BYTES = 8 << 20;
 
@@ -39,13 +44,20 @@ public final class TailUploader {
   private final long writerId;
   // The offset up to which each log is in a tail, least recently uploaded first.
   private final LinkedHashMap<PartitionLog, Long> uploadedOffsets = new LinkedHashMap<>();
+  private final List<UploadedChunk> uploadedChunks = new ArrayList<>();
   private volatile @Nullable StoredMetadata storedMetadata;
   private HistoryId historyId = HistoryId.INITIAL;
   private boolean isUploading;
   private long uploadCount;
+  private long resetCount;
+  private long nextCheckNanos;
   private long nextUploadNanos;
   private long nextWarningNanos;
   private long failingSinceNanos = Long.MAX_VALUE;
+
+  private record UploadedChunk(ObjectKey key, PartitionLog log, long throughOffset) {}
+
+  private record UploadResult(ObjectKey key, boolean hasLostObjects) {}
 
   public TailUploader(
       PartitionHost host,
@@ -67,11 +79,14 @@ public final class TailUploader {
 
   void removeLog(PartitionLog log) {
     uploadedOffsets.remove(log);
+    uploadedChunks.removeIf(chunk -> chunk.log().equals(log));
   }
 
   /** Uploads the metadata and the entries again, since the store has lost objects. */
   void forgetUploads() {
+    resetCount++;
     storedMetadata = null;
+    uploadedChunks.clear();
     uploadedOffsets.replaceAll((_, _) -> 0L);
   }
 
@@ -82,8 +97,11 @@ public final class TailUploader {
         : null;
   }
 
-  /** Writes {@code metadata} unless the store has its catalog. A worker calls it. */
-  void storeMetadata(StoredMetadata metadata) throws IOException {
+  /**
+   * Writes {@code metadata} unless the store has its catalog, and returns the stored version. A
+   * worker calls it.
+   */
+  long storeMetadata(StoredMetadata metadata) throws IOException {
     StoredMetadata stored = storedMetadata;
     if (stored == null
         || !stored.history().equals(metadata.history())
@@ -91,7 +109,9 @@ public final class TailUploader {
         || !stored.catalog().equals(metadata.catalog())) {
       metadata.writeObject(storage.store());
       storedMetadata = metadata;
+      return metadata.version();
     }
+    return stored.version();
   }
 
   long getFailureNanos() {
@@ -172,31 +192,51 @@ public final class TailUploader {
   private void startUpload(Map<PartitionLog, LogTail.Input> inputs, StoredMetadata metadata) {
     List<LogTail.Input> sorted =
         inputs.values().stream().sorted(Comparator.comparingInt(LogTail.Input::partition)).toList();
-    ObjectKey key =
-        new ObjectKey(
-            ObjectKey.Kind.TAILS,
-            sorted.getFirst().partition(),
-            metadata.history().getCurrentId(),
-            writerId,
-            ++uploadCount,
-            0);
+    long sequence = ++uploadCount;
+    long startResetCount = resetCount;
+    boolean isCheckDue = host.getNowNanos() >= nextCheckNanos;
+    if (isCheckDue) {
+      nextCheckNanos = host.getNowNanos() + CHECK_INTERVAL_NANOS;
+      uploadedChunks.removeIf(TailUploader::isSealed);
+    }
+    List<ObjectKey> requiredTails =
+        isCheckDue
+            ? uploadedChunks.stream().map(UploadedChunk::key).distinct().toList()
+            : List.of();
     isUploading = true;
     host.getScheduler()
         .submitTask(
             WorkClass.STORE_REQUEST,
             TaskExecutor.URGENT_JOB_ID,
             () -> {
-              storeMetadata(metadata);
+              long version = storeMetadata(metadata);
+              ObjectKey key =
+                  new ObjectKey(
+                      ObjectKey.Kind.TAILS,
+                      sorted.getFirst().partition(),
+                      metadata.history().getCurrentId(),
+                      writerId,
+                      sequence,
+                      version);
               storage.store().writeObject(key.format(), LogTail.encodeTail(sorted));
-              return key;
+              return new UploadResult(
+                  key, isCheckDue && !(hasMetadata(metadata, version) && hasTails(requiredTails)));
             },
-            _ -> {
+            result -> {
               isUploading = false;
               failingSinceNanos = Long.MAX_VALUE;
+              if (result.hasLostObjects()) {
+                LOGGER.warn("The object store lacks metadata or a tail, which is uploaded again");
+                forgetUploads();
+              }
               inputs.forEach(
                   (log, input) -> {
-                    if (uploadedOffsets.containsKey(log)) {
+                    if (resetCount == startResetCount && uploadedOffsets.containsKey(log)) {
                       uploadedOffsets.putLast(log, input.throughOffset());
+                      if (!input.batches().isEmpty()) {
+                        uploadedChunks.add(
+                            new UploadedChunk(result.key(), log, input.throughOffset()));
+                      }
                     }
                   });
             },
@@ -206,5 +246,31 @@ public final class TailUploader {
               failingSinceNanos = Math.min(failingSinceNanos, host.getNowNanos());
               logFailure(cause);
             });
+  }
+
+  /**
+   * Returns whether a segment has the records of {@code chunk}, and so replaces it in the store.
+   */
+  private static boolean isSealed(UploadedChunk chunk) {
+    PartitionLog log = chunk.log();
+    return chunk.throughOffset()
+        <= Math.max(
+            log.getSnapshotWatermark().getOffset(),
+            log.getManifests().getManifest(log.getGroup().getCommitIndex()).getLastOffset());
+  }
+
+  /** A worker calls it. */
+  private boolean hasMetadata(StoredMetadata metadata, long minVersion) throws IOException {
+    return ClusterKey.listKeys(storage.store(), ClusterKey.Kind.METADATA).stream()
+        .anyMatch(key -> metadata.history().isValid(key.owner()) && key.number() >= minVersion);
+  }
+
+  /** A worker calls it. */
+  private boolean hasTails(List<ObjectKey> keys) throws IOException {
+    Set<ObjectKey> storedKeys = new HashSet<>();
+    for (int partition : keys.stream().map(ObjectKey::partition).distinct().toList()) {
+      storedKeys.addAll(ObjectKey.listKeys(storage.store(), ObjectKey.Kind.TAILS, partition));
+    }
+    return storedKeys.containsAll(keys);
   }
 }
