@@ -154,8 +154,10 @@ final class LogObserver {
     ClusterMetadata metadata = newestMetadata;
     Set<Long> terms = Set.copyOf(truth.leaderByTerm.keySet());
     Map<Long, Long> proofByOffset = Map.copyOf(truth.proofByOffset);
+    ObjectManifest manifest = truth.manifest;
     return () -> {
       mayHaveLostEntries = true;
+      truth.manifest = manifest;
       if (partition == ClusterMetadata.METADATA_GROUP) {
         newestMetadata = metadata;
       }

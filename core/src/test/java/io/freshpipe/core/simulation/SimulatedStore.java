@@ -68,6 +68,11 @@ final class SimulatedStore implements ObjectStore {
     return expectedKeys.equals(Set.copyOf(listSegmentKeys()));
   }
 
+  /** Restricts {@link #checkCommittedObjects} to later deletions. */
+  void forgetDeletions() {
+    deletedKeys.clear();
+  }
+
   boolean hasBeenRead(String key) {
     return readKeys.contains(key);
   }
