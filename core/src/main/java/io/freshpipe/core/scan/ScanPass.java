@@ -8,6 +8,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordTimes;
+import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import java.util.Arrays;
@@ -17,6 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The order of one pass of a scan, and the records and fields that it needs. */
@@ -44,6 +48,7 @@ final class ScanPass {
   private final long endTime;
   private final RecordEraser eraser;
   private final long rekeyedTime;
+  private @Nullable Set<Object> surrogates;
 
   ScanPass(ScanQuery query, ScanPosition position, Catalog catalog, List<ViewProgram> programs) {
     this.query = query;
@@ -132,7 +137,32 @@ final class ScanPass {
     }
     return (query.kind() != ScanQuery.Kind.FIRST_KEY_EVENTS
             && query.kind() != ScanQuery.Kind.REKEYED_EVENTS)
-        || input.schema().findFirstEntityId(record::isNull) == query.entityId();
+        || isFirstStoredKey(input.schema(), record);
+  }
+
+  /** An event has no record under a null key, or under one that an erasure has replaced. */
+  private boolean isFirstStoredKey(StreamSchema stream, FieldValues record) {
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      if (key.entityId() == query.entityId()) {
+        return true;
+      }
+      if (!record.isNull(key.fieldIndex()) && !hasSurrogate(stream, key.fieldIndex(), record)) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasSurrogate(StreamSchema stream, int fieldIndex, FieldValues record) {
+    if (surrogates == null) {
+      surrogates =
+          eraser.catalog().getErasures().entries().stream()
+              .<Object>flatMap(erasure -> Stream.of(erasure.surrogate(), erasure.formatSurrogate()))
+              .collect(Collectors.toSet());
+    }
+    return !surrogates.isEmpty()
+        && surrogates.contains(
+            ScalarValues.getField(record, fieldIndex, stream.fields().get(fieldIndex).type()));
   }
 
   /** Throws {@link MalformedDataException} if a rekey would make the query's rows wrong. */

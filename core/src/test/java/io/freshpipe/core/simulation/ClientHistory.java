@@ -175,7 +175,8 @@ final class ClientHistory {
   }
 
   private void checkPosition(Map<String, Object> event, ReadResult result) {
-    List<TrueRecord> log = observer.getRecords(result.partition());
+    // A result can name a child that has yet to copy the record from its parent.
+    List<TrueRecord> log = observer.getRecords(observer.findAcceptingPartition(result.partition()));
     TrueRecord next = result.offset() < log.size() ? log.get((int) result.offset()) : null;
     if (next == null
         || next.isAlias()

@@ -121,7 +121,10 @@ final class LogObserver {
 
   /** Returns the partition whose log has all committed records of the key of {@code record}. */
   int findAcceptingPartition(EncodedEvent.KeyRecord record) {
-    int partition = record.computePartition(newestMetadata.getPartitionCount());
+    return findAcceptingPartition(record.computePartition(newestMetadata.getPartitionCount()));
+  }
+
+  int findAcceptingPartition(int partition) {
     return getTruth(partition).splitPoint.isCopying()
         ? partition - newestMetadata.getSplit().parentCount()
         : partition;

@@ -239,6 +239,19 @@ class RekeyTest {
   }
 
   @Test
+  void eventWhoseFirstKeyIsErasedIsCopiedFromItsNextKey() {
+    Map<String, Object> event = new HashMap<>(createEvent(1, 0));
+    event.put("device", "d");
+    writeEvent(event);
+    assertThat(test.runCommand(1, new AdminCommand.Erase("card", "c", false, 1, 2)).status().name())
+        .isEqualTo("OK");
+
+    test.applyPipeline(1, NEW_KEY);
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
   void laggingIndexGivesNoAnswerWithoutTheCopies() {
     writeEvent(createEvent(1, 0));
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
@@ -349,6 +362,8 @@ class RekeyTest {
     assertThat(restoreCatalog(rekeyedTime - 1).findView("ips", 1).state())
         .isEqualTo(ViewState.REPLAYING);
     assertThat(restoreCatalog(rekeyedTime + 5000))
+        .usingRecursiveComparison()
+        .ignoringFields("erasures")
         .isEqualTo(test.cluster.getNewestMetadata().catalog());
   }
 

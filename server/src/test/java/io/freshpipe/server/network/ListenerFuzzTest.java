@@ -25,6 +25,8 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,9 +86,14 @@ class ListenerFuzzTest {
     try (Socket socket = openSocket(port)) {
       socket.getOutputStream().write(conversation);
       assertThat(Handshake.readReply(new ByteReader(readFrame(socket)))).isNull();
-      // The read overtakes the write.
-      assertThat(WireCodec.readResponse(new ByteReader(readFrame(socket))).requestId())
-          .isEqualTo(2);
+      // The read can overtake the write, and share its frame.
+      Set<Long> unansweredIds = new HashSet<>(Set.of(1L, 2L));
+      while (!unansweredIds.isEmpty()) {
+        ByteReader frame = new ByteReader(readFrame(socket));
+        while (frame.hasRemaining()) {
+          unansweredIds.remove(WireCodec.readResponse(frame).requestId());
+        }
+      }
     }
   }
 
