@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An erased key leaves all answers at once and all files later, and other entities keep their sums.
@@ -126,6 +127,19 @@ class ErasureTest {
       assertThat(copy.findCopies(CARD))
           .as("only the backup has the key")
           .noneMatch(name -> name.contains("node"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "an erasure keeps no event ids", withExceptions = AssertionError.class)
+  void resendWithLaterEventTimeStaysErased() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      Map<String, Object> event = new HashMap<>(cluster.writePayments(1).getLast());
+      cluster.eraseKey("card", CARD, true);
+      cluster.waitUntilComplete();
+      event.put("event_time", cluster.test.timeline.getWallMillis());
+      cluster.test.writeEvents(cluster.client, "payments", List.of(event));
+      assertThat(cluster.findCopies(CARD)).isEmpty();
     }
   }
 
