@@ -1,6 +1,5 @@
 package io.freshpipe.server;
 
-import io.freshpipe.server.process.HeapHugePages;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -404,10 +403,8 @@ public final class NodeServer {
   private static void runHeapSizer() {
     ThreadPriority.BATCH.applyToCurrentThread();
     HeapSizer sizer = new HeapSizer(Long.getLong("freshpipe.heap.min_soft_limit_bytes", 0));
-    HeapHugePages hugePages = new HeapHugePages();
     while (true) {
       sizer.run();
-      if (Boolean.getBoolean("x.huge")) hugePages.collapseNextPages();
       LockSupport.parkNanos(HEAP_SAMPLE_NANOS);
     }
   }
