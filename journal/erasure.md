@@ -27,3 +27,8 @@ A restored cluster's metadata leader imports `erasures/`. Doing that in `restore
 ## Open costs
 
 Not measured: a batch at full scale, which is one replay plus a rewrite of all history, and a catalog with 350,000 erasures. Each node writes its whole metadata for every change, by estimate 16 MB then.
+
+## An erased first key
+
+Exports and rekeys take each event from its first key that is not null. A surrogate is not null, so they omitted the events that stay under other entities.
+An independent tester (a model) found that by reading. A scan now skips a key that has a surrogate.

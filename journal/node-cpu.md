@@ -27,6 +27,7 @@ The kernel is 99 of the 615, with 3,750 context switches a second. No method has
 | A CPU for each loop, switched every second | 2% of the loop, from 125 fewer migrations a second |
 
 **Huge pages are worth finishing.** `MADV_COLLAPSE` on the heap's own addresses gives ZGC huge pages, which the [earlier attempt](event-loop-scheduler.md) on its file did not.
+The reverted commit "Move the heap to huge pages" has the code.
 In three side-by-side runs on an idle machine, the nodes took 2.55, 2.52 and 2.38 cores, against 2.62, 2.63 and 2.52. Collapsing a page takes about 1 ms.
 A growing heap and a full page cache were not tested.
 
