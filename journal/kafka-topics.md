@@ -65,3 +65,4 @@ the readers' threads take 0.39 to 0.42, the nodes' clients 0.17 to 0.19, and the
 
 The lighter run was saturated, either by other load on the host or by itself. Two paths cost more once a node is slow, and neither was isolated:
 a late report lists its partitions, and `SourceGossip` converts each listed instant for each peer; and a reader whose probe is late fetches without pacing.
+At the nominal load on 13 CPUs, 7d1132ec passed: 1,979,992 events with no violation, and topic ages of 0.6, 0.7 and 0.5 s.
