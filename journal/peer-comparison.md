@@ -1,5 +1,28 @@
 # Comparison with Kafka, Flink and Redis
 
+## Commit 7d1132ec
+
+Three alternated rounds of `compare.py --warm-up 20` on an idle 32-core machine. No run had a violation. Windows were 15 s, or 10 s at high rates.
+
+| figure | peer | freshpipe | ratio | target |
+| --- | --- | --- | --- | --- |
+| send-to-visible p99.9 with a 5x replay, ms | 46.8; 113.9; 84.4 | 10.1; 11.6; 9.7 | 8.4x; **4.6x** in round 1 | 8x |
+| replay of 24 million events, thousand/s | 704; 859; 907 | 5,542; 4,452; 5,523 | **6.4x** | 10x |
+| read p99 meanwhile, ms | 3.74; 4.98; 6.53 | 2.35; 3.27; 2.58 | **1.9x** | 3x |
+| highest valid live rate, thousand/s | 80; 120; under 120 | 210; 210; 210 | **1.75x** the peer's best | 3x |
+
+A rate is valid with a replay of 4.9x. The peer nearly held 160,000, which would give 1.3x.
+
+| system | thousand events/s (replay multiple in each round that tried it) |
+| --- | --- |
+| peer | 80 (5.67; 4.87), 100 (5.07), 120 (5.37; 4.00), 140 (3.78), 160 (4.88), 200 (2.88; 4.00) |
+| freshpipe | 160 (5.60; 6.34; 5.48), 210 (5.71; 4.92; 5.91), 260 (3.47; 2.80; 4.86), 320 (0.13; 0.79; 0.17) |
+
+- `large` and the high rates ran side by side, on separate CPUs and one disk. `paced` was measured after them.
+- The peer had 60 partitions for `large`, and otherwise 6. Its first round had 81 s of steal time; the other runs had at most 20.
+- The peer's first rate of a round replayed worse than its second in two rounds, so its warm-up is probably too short.
+- At 260,000, 0, 0.33% and 0 of freshpipe's decisions were not fresh. At 320,000, 68 to 100% were not, and the generator's five CPUs were saturated too.
+
 ## With the peer's best partition count
 
 **Only the replay of 4 million events meets its target.** This is commit a3ab5a7, with fsync, equal replay caps and both replays at `SCHED_IDLE`.
