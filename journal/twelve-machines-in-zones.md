@@ -67,4 +67,4 @@ answer had shown, blocked the oracle's later events. For one key, `export` gave 
 `HistoryCheckerTest` now has the case.
 
 **What remained at full load.** On two profiled nodes, each shard was half busy. Reads at a position took 29% of it, ticks 14% and appends 9%.
-The hot merchant's partition had the most late decisions. Generator 0's one producer thread was 92% busy, and all of that generator's decisions were late.
+The hot merchant's partition had the most late decisions. Generator 0's one producer thread was 92% busy, and 81% of that generator's decisions were not fresh.
