@@ -68,3 +68,8 @@ answer had shown, blocked the oracle's later events. For one key, `export` gave 
 
 **What remained at full load.** On two profiled nodes, each shard was half busy. Reads at a position took 29% of it, ticks 14% and appends 9%.
 The hot merchant's partition had the most late decisions. Generator 0's one producer thread was 92% busy, and 81% of that generator's decisions were not fresh.
+
+## The repeat
+
+[The last runs](../docs/benchmarks.md#twelve-machines-on-day-35) were worse than the first: 2.8% not fresh against 1.6% on two cores, with a median age of 89 ms against 50,
+and 78% against 40% on eight. They had other machines and a later build. The cause was not isolated; append rounds and read shedding are the changes to compare first.
