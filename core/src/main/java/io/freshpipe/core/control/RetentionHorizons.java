@@ -34,7 +34,7 @@ final class RetentionHorizons {
 
   private final Map<Integer, Long> raisedNanosByStreamId = new HashMap<>();
   private final Set<Integer> prematureStreamIds = new HashSet<>();
-  private final PrematureFeatures prematureFeatures = new PrematureFeatures();
+  private final MinEventTimeRepair minEventTimeRepair = new MinEventTimeRepair();
   private long scanDeadlineNanos = Long.MIN_VALUE;
 
   /**
@@ -71,7 +71,7 @@ final class RetentionHorizons {
       }
     }
     Catalog raised = streams.equals(catalog.streams()) ? catalog : catalog.withStreams(streams);
-    Catalog result = prematureFeatures.replaceGroups(raised, timeMillis);
+    Catalog result = minEventTimeRepair.replaceGroups(raised, timeMillis);
     return Objects.equals(result, catalog) ? null : result;
   }
 

@@ -162,7 +162,7 @@ public final class Shard {
         || (request instanceof Request.Write write && !write.backfill())) {
       admission.recordLiveRequest();
     }
-    Response refusal = ForeignRequests.findRefusal(context, request);
+    Response refusal = RequestFencing.findRefusal(context, request);
     if (refusal != null) {
       reply.accept(refusal);
       return;

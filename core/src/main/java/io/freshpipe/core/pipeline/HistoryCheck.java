@@ -83,7 +83,8 @@ final class HistoryCheck {
         isUnbounded(feature) ? !unbounded.isEmpty() : unbounded.equals(previous);
     if (replacesUnbounded
         && unbounded.stream().allMatch(other -> feature.minEventTime() > other.minEventTime())
-        && !(hasFullHistory && PromotionCheck.isStreamYoung(catalog, feature.streamId()))
+        && !(hasFullHistory
+            && PromotionCheck.isStreamAgeBelowThreshold(catalog, feature.streamId()))
         && canExcludeEvents(getStream(feature), feature.minEventTime())) {
       changes.add(
           "its %s lacks the values from before %s"

@@ -69,7 +69,7 @@ public final class PromotionCheck {
     for (ViewEntry view : catalog.views()) {
       for (Feature feature : view.definition().features()) {
         if (feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
-            && isStreamYoung(catalog, feature.streamId())) {
+            && isStreamAgeBelowThreshold(catalog, feature.streamId())) {
           coveredStreams.add(Map.entry(view.definition().name(), feature.streamId()));
         }
       }
@@ -91,7 +91,7 @@ public final class PromotionCheck {
     return timesByViewId;
   }
 
-  static boolean isStreamYoung(Catalog catalog, int streamId) {
+  static boolean isStreamAgeBelowThreshold(Catalog catalog, int streamId) {
     StreamSchema stream = catalog.findStream(streamId);
     return stream != null && !HistoryCheck.canExcludeEvents(stream, stream.retentionHorizon());
   }

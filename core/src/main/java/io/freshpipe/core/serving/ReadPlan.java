@@ -1,6 +1,6 @@
 package io.freshpipe.core.serving;
 
-import io.freshpipe.core.control.PrematureFeatures;
+import io.freshpipe.core.control.MinEventTimeRepair;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -59,10 +59,10 @@ public final class ReadPlan {
     return groups;
   }
 
-  /** See {@link PrematureFeatures#hasPrematureFeature}. */
+  /** See {@link MinEventTimeRepair#hasPrematureFeature}. */
   public boolean hasPrematureFeature(long timeMillis) {
     if (timeMillis < matureTimeMillis
-        && !PrematureFeatures.hasPrematureFeature(view.definition(), catalog, timeMillis)) {
+        && !MinEventTimeRepair.hasPrematureFeature(view.definition(), catalog, timeMillis)) {
       matureTimeMillis = timeMillis;
     }
     return timeMillis < matureTimeMillis;

@@ -254,14 +254,14 @@ public final class ClusterClock {
           Objects.requireNonNull(samples.countVotes(voters.replicaIds(), ownOffsetMillis));
       offsetMillis = replicaTally.range().clampOffset(ownOffsetMillis);
       upperOffsetMillis = replicaTally.upperRange().maxMillis();
-    } else if (!keepsTimeOfHalf(ownOffsetMillis)) {
+    } else if (!hasHalfQuorumAgreement(ownOffsetMillis)) {
       halfAgreedSinceNanos = Long.MAX_VALUE;
     }
     ownErrorMillis = ownOffsetMillis - offsetMillis;
   }
 
   /** A voter that stops does not contradict the time that half of the voters have set. */
-  private boolean keepsTimeOfHalf(long ownOffsetMillis) {
+  private boolean hasHalfQuorumAgreement(long ownOffsetMillis) {
     return !isTrusted
         && !hasLostTime
         && allowsWrites()

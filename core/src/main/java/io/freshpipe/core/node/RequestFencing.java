@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Refuses the requests whose ids come from another history of the catalog. Those ids may have
  * another meaning here, and the request may be meant for a copy of the cluster.
  */
-final class ForeignRequests {
-  private ForeignRequests() {}
+final class RequestFencing {
+  private RequestFencing() {}
 
   /** Returns null if the node may serve {@code request}. */
   static @Nullable Response findRefusal(ShardContext context, Request request) {

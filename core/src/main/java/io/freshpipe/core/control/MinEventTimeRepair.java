@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * ahead. Their rows lack events, so their groups get new ids, and every replica builds them again.
  * See journal/bug-feature-keeps-wrong-horizon.md.
  */
-public final class PrematureFeatures {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PrematureFeatures.class);
+public final class MinEventTimeRepair {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MinEventTimeRepair.class);
 
   private Set<Integer> prematureGroupIds = Set.of();
 
