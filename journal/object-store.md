@@ -62,5 +62,15 @@ Only a lost manifest made a shard upload its metadata and tails again, and `back
 
 - The last number of a tail's key, formerly 0, is now the metadata version that the tail needs. `latest` fails if the store's newest is older, which also covers a lost catalog.
   Manifests beyond the partition count would prove nothing, since unfinished and cancelled splits have them too.
+- That missed a store that lost the later tails too, since a parent's segments then lack its child's keys under the old partition count. A manifest now ends with the same version.
 - Every 10 s, a shard lists the metadata and its tails that no segment covers, and uploads them again if one is absent. It does not detect corrupt bytes.
 - `backup list` shows the time up to which `latest` is complete.
+
+## Corrupt objects that nobody has read
+
+`backup list` showed `COMPLETE` for a backup with a corrupt object of the right size. No listing can find that: a store whose disk flips a bit returns the same size, time and ETag as before,
+so only the bytes differ. Reading them in `list` would take hours on day 35, and load a serving node. `backup verify` reads them from any machine, and writes the `suspects/` marks that `list` and `restore` already follow.
+
+## A client after a restore from before a split
+
+An open Java client refused a table with another partition count, so its writes stayed `UNKNOWN`. It now follows a restored table if one count divides the other, and reroutes its pending records as in a split.

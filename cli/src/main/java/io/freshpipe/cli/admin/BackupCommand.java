@@ -1,5 +1,6 @@
 package io.freshpipe.cli.admin;
 
+import io.freshpipe.cli.node.VerifyBackupCommand;
 import java.time.Instant;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -10,10 +11,11 @@ import tools.jackson.databind.JsonNode;
 /** The commands that manage the backups in the object store. */
 @Command(
     name = "backup",
-    description = "Creates, lists and deletes backups in the object store.",
+    description = "Creates, lists, verifies and deletes backups in the object store.",
     subcommands = {
       BackupCommand.Create.class,
       BackupCommand.ListAll.class,
+      VerifyBackupCommand.class,
       BackupCommand.Delete.class
     },
     footer = {"%nExamples:", "  freshpipe backup create", "  freshpipe backup list"})

@@ -169,7 +169,8 @@ final class ClusterUpCommand implements Callable<Integer> {
       throw new CommandException("--backup requires --node-config, with the backup's object_store");
     }
     RestorePoint point =
-        ObjectStores.readRestorePoint(NodeConfigFile.readObjectStore(nodeConfigFile), id);
+        ObjectStores.openBackups(NodeConfigFile.readObjectStore(nodeConfigFile))
+            .readRestorePoint(id);
     if (partitionCount != null && partitionCount != point.logs().size()) {
       throw new CommandException(
           "--partitions is %d, but the backup has %d"

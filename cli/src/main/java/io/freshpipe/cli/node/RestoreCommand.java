@@ -84,7 +84,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void restoreBackup(String id) throws IOException {
     NodeConfig config = NodeConfigFile.readConfig(configOption.path);
-    RestorePoint point = ObjectStores.readRestorePoint(config.objectStore(), id);
+    RestorePoint point = ObjectStores.openBackups(config.objectStore()).readRestorePoint(id);
     new StorageFormatter(config, point).formatStorage(config);
     spec.commandLine()
         .getOut()

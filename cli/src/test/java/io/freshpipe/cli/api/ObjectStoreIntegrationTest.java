@@ -113,6 +113,10 @@ class ObjectStoreIntegrationTest {
                 Main.createCommandLine()
                     .execute("restore", "--config", node.configFile(), "--backup", backupId))
             .isZero();
+        assertThat(
+                Main.createCommandLine()
+                    .execute("backup", "verify", backupId, "--config", node.configFile()))
+            .isZero();
       }
     }
     String[] arguments = {

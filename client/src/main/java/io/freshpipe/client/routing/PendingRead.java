@@ -704,7 +704,7 @@ final class PendingRead {
   }
 
   private List<Integer> listUntriedReplicas() {
-    List<Integer> replicas = context.routing().getTable().getReadReplicas(partition);
+    List<Integer> replicas = context.routing().getReadReplicas(partition);
     return isSent()
         ? replicas.stream()
             .filter(nodeId -> !triedNodes.contains(nodeId) && !pendingAttempts.containsKey(nodeId))
@@ -718,8 +718,7 @@ final class PendingRead {
   }
 
   private boolean haveAllResponded() {
-    return context.routing().getTable().getReadReplicas(partition).stream()
-        .allMatch(respondedNodes::contains);
+    return context.routing().getReadReplicas(partition).stream().allMatch(respondedNodes::contains);
   }
 
   private boolean isViewReady() {
@@ -788,7 +787,7 @@ final class PendingRead {
           isLatest ? " with consistency latest " : " at offset " + getMinOffset() + " or later ");
       error.append(context.scheduler().describeExpiry(options.timeout()));
     }
-    for (int nodeId : context.routing().getTable().getReadReplicas(partition)) {
+    for (int nodeId : context.routing().getReadReplicas(partition)) {
       error
           .append("; node ")
           .append(nodeId)

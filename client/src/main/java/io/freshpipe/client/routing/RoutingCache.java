@@ -55,7 +55,7 @@ final class RoutingCache {
   private final Deque<Long> clockOffsetSamples = new ArrayDeque<>();
   private final Map<Integer, String> zonesByNode = new HashMap<>();
   private final Map<FingerprintKey, Long> fingerprints = new HashMap<>();
-  private final List<Runnable> splitListeners = new ArrayList<>();
+  private final List<Runnable> partitionCountListeners = new ArrayList<>();
   private volatile @Nullable RoutingTable table;
   private volatile long clockOffsetMillis;
   private boolean isRefreshing;
@@ -92,13 +92,22 @@ final class RoutingCache {
     return getTable().replicas().size();
   }
 
-  /** Runs {@code listener} whenever a table has more partitions than the previous one. */
-  void addSplitListener(Runnable listener) {
-    splitListeners.add(listener);
+  /** Runs {@code listener} after a split, or a restore that changes the partition count. */
+  void addPartitionCountListener(Runnable listener) {
+    partitionCountListeners.add(listener);
   }
 
   List<Integer> getReplicas(int partition) {
-    return getTable().replicas().get(partition);
+    return getTable().replicas().get(reducePartition(partition));
+  }
+
+  List<Integer> getReadReplicas(int partition) {
+    return getTable().getReadReplicas(reducePartition(partition));
+  }
+
+  /** A restore can undo the split that created the partition of a request in flight. */
+  private int reducePartition(int partition) {
+    return partition % getPartitionCount();
   }
 
   /** Returns the fingerprint of a view of the current table. */
@@ -218,10 +227,10 @@ final class RoutingCache {
         zonesByNode.put(newTable.nodes().get(i).id(), newTable.zones().get(i));
       }
       fingerprints.clear();
-      boolean isSplit = table != null && newTable.replicas().size() > getPartitionCount();
+      boolean changesCount = table != null && newTable.replicas().size() != getPartitionCount();
       table = newTable;
-      if (isSplit) {
-        splitListeners.forEach(Runnable::run);
+      if (changesCount) {
+        partitionCountListeners.forEach(Runnable::run);
       }
     }
     if (routing.confirmed()) {
@@ -230,7 +239,7 @@ final class RoutingCache {
   }
 
   private boolean isNewer(RoutingTable newTable) {
-    return newTable.replicas().size() >= (table == null ? 1 : getPartitionCount())
+    return !newTable.replicas().isEmpty()
         && (table == null
             || newTable.metadataVersion() > table.metadataVersion()
             || !newTable.history().containsId(table.history().getCurrentId()));

@@ -70,9 +70,15 @@ final class TableSelector {
         !hasConfirmedTable
             || 2 * countNodes(offered, each -> offeredId.equals(confirmedIdsByAddress.get(each)))
                 > offered.nodes().size();
-    return replacesCluster && offered.replicas().size() == current.replicas().size()
+    return replacesCluster && differsOnlyBySplits(current, offered)
         ? null
         : "belongs to another cluster, or to a copy at other addresses; create a new client to use that one";
+  }
+
+  private static boolean differsOnlyBySplits(RoutingTable first, RoutingTable second) {
+    int lowCount = Math.min(first.replicas().size(), second.replicas().size());
+    int highCount = Math.max(first.replicas().size(), second.replicas().size());
+    return lowCount > 0 && highCount % lowCount == 0;
   }
 
   private boolean isBootstrapCluster(RoutingTable offered, String address) {

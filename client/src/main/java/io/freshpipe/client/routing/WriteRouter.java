@@ -108,7 +108,7 @@ final class WriteRouter {
     this.encoder = encoder;
     nodeQueues = new NodeQueues(context, profile.targetNodeBytes(), maxLinger);
     evictionTimer = context.scheduler().createTimer(this::runEviction);
-    context.routing().addSplitListener(this::rerouteRecords);
+    context.routing().addPartitionCountListener(this::rerouteRecords);
   }
 
   /** Sends the unacknowledged records to their keys' new partitions, in each key's order. */

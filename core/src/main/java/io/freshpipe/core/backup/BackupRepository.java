@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,15 +58,16 @@ public final class BackupRepository {
   public List<Summary> listBackups() throws IOException {
     List<Summary> backups = new ArrayList<>();
     for (Summary backup : listUnverifiedBackups()) {
-      backups.add(backup.state() == State.INCOMPLETE ? backup : verifyBackup(backup));
+      backups.add(backup.state() == State.INCOMPLETE ? backup : checkListings(backup));
     }
     return backups;
   }
 
-  private Summary verifyBackup(Summary backup) throws IOException {
+  private Summary checkListings(Summary backup) throws IOException {
     try {
       RestorePoint point = readRestorePoint(backup.id());
-      runner.runRequests(point.logs(), point::verifyLog);
+      Set<ObjectKey> suspectKeys = ObjectKey.listKeys(store, ObjectKey.Kind.SUSPECTS);
+      runner.runRequests(point.logs(), log -> point.checkListings(log, suspectKeys));
       return new Summary(backup.id(), backup.state(), point.completeTime(), null);
     } catch (MissingDataException | ObjectStore.MissingObjectException | MalformedDataException e) {
       return new Summary(backup.id(), State.DAMAGED, backup.timeMillis(), e.getMessage());
@@ -92,6 +94,21 @@ public final class BackupRepository {
                             history.formatId(), State.CONTINUOUS, history.getLastTime(), null)))
         .sorted(Comparator.comparingLong(Summary::timeMillis))
         .toList();
+  }
+
+  /**
+   * Reads every byte of a backup, and returns their count. A corrupt object is marked, so that
+   * {@link #listBackups} reports it for each backup that needs it.
+   */
+  public long verifyContents(String id) throws IOException {
+    if (id.startsWith(UploadHistory.LATEST)) {
+      throw new IllegalArgumentException(
+          "a continuous upload changes while it is read; verify an id from 'backup create'");
+    }
+    RestorePoint point = readRestorePoint(id);
+    return runner.runRequests(point.logs(), point::verifyContents).stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   /** Deletes the objects that name others. The leaders of a running cluster then collect those. */
@@ -137,7 +154,7 @@ public final class BackupRepository {
     long completeTime = Collections.min(runner.runRequests(logs, this::readCompleteTime));
     ClusterMetadata metadata =
         UploadHistory.readNewestMetadata(store, history.metadata().history());
-    reader.requireMetadataVersion(metadata);
+    reader.requireMetadataVersion(metadata, logs);
     BackupWriter.requirePartitionCount(metadata, logs);
     return new RestorePoint(
         store, metadata, history.readTopics(store, completeTime), logs, completeTime);

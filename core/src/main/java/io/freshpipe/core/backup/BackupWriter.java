@@ -117,7 +117,8 @@ public final class BackupWriter {
               start.id(),
               key.term(),
               key.sequence(),
-              key.lastOffset()));
+              key.lastOffset()),
+          start.metadata().version());
     } catch (ObjectStore.MissingObjectException _) {
       // A newer manifest may have replaced it.
     }
@@ -131,7 +132,8 @@ public final class BackupWriter {
     if (newest == null || manifest == null) {
       throw new ObjectStore.MissingObjectException(key.format());
     }
-    new StoredSegments(store, key.partition()).resolveManifest(manifest, catalog);
+    new StoredSegments(store, key.partition(), StoredSegments.Check.SUSPECTS)
+        .resolveManifest(manifest, catalog);
     return key;
   }
 }

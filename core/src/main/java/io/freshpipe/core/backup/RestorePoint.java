@@ -10,16 +10,19 @@ import io.freshpipe.core.history.OfflineHistory;
 import io.freshpipe.core.objects.LogTail;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
+import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.partition.SnapshotStateCodec;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -63,8 +66,15 @@ public record RestorePoint(
         new IndexedWatermark(0, sealChunks(files, log, manifest)), LogStart.NONE, manifest);
   }
 
-  /** Throws if {@link #restoreGroup} would not find the segments of {@code log}. */
-  StoredLog verifyLog(StoredLog log) throws IOException {
+  /**
+   * Throws if {@link #restoreGroup} would miss a segment of {@code log}, or a suspect is corrupt.
+   */
+  StoredLog checkListings(StoredLog log, Set<ObjectKey> suspectKeys) throws IOException {
+    for (LogTail.Chunk chunk : log.chunks()) {
+      if (suspectKeys.contains(chunk.key().withKind(ObjectKey.Kind.SUSPECTS))) {
+        chunk.readBatches(store);
+      }
+    }
     ObjectKey key = log.manifestKey();
     try {
       readManifest(key);
@@ -81,9 +91,29 @@ public record RestorePoint(
     return log;
   }
 
+  /** Compares the checksums of all that {@code log} needs, and returns its size in bytes. */
+  long verifyContents(StoredLog log) throws IOException {
+    ObjectKey key = log.manifestKey();
+    ObjectManifest manifest =
+        new StoredSegments(store, key.partition(), StoredSegments.Check.ALL)
+            .resolveManifest(ObjectManifest.readObject(store, key), metadata.catalog());
+    long byteCount = manifest.objects().stream().mapToLong(StoredObject::sizeBytes).sum();
+    for (LogTail.Chunk chunk : log.chunks()) {
+      try {
+        chunk.readBatches(store);
+      } catch (MalformedDataException e) {
+        chunk.key().markSuspect(store);
+        throw e;
+      }
+      byteCount += chunk.length();
+    }
+    return byteCount;
+  }
+
   private ObjectManifest readManifest(ObjectKey key) throws IOException {
     ObjectManifest manifest = ObjectManifest.readObject(store, key);
-    return new StoredSegments(store, key.partition()).resolveManifest(manifest, metadata.catalog());
+    return new StoredSegments(store, key.partition(), StoredSegments.Check.SUSPECTS)
+        .resolveManifest(manifest, metadata.catalog());
   }
 
   private byte[] encodeGroupState(ClusterMetadata groupMetadata) {

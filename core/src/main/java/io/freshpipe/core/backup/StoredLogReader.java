@@ -3,12 +3,14 @@ package io.freshpipe.core.backup;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.objects.LogTail;
 import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,13 +53,25 @@ final class StoredLogReader {
         ObjectKey.listKeys(store, ObjectKey.Kind.PINS), backupId::equals, partitionCount);
   }
 
-  /** Throws if a tail that was read depends on a later version than that of {@code metadata}. */
-  void requireMetadataVersion(ClusterMetadata metadata) throws MissingDataException {
-    long requiredVersion = indexedTails.stream().mapToLong(ObjectKey::lastOffset).max().orElse(0);
+  /** Throws if a tail or manifest depends on a later version than that of {@code metadata}. */
+  void requireMetadataVersion(ClusterMetadata metadata, List<StoredLog> logs) throws IOException {
+    long requiredVersion =
+        Math.max(
+            indexedTails.stream().mapToLong(ObjectKey::lastOffset).max().orElse(0),
+            Collections.max(runner.runRequests(logs, this::readMetadataVersion)));
     if (metadata.version() < requiredVersion) {
       throw new MissingDataException(
           "the object store has lost metadata version %d, which its events need; its newest is %d"
               .formatted(requiredVersion, metadata.version()));
+    }
+  }
+
+  private long readMetadataVersion(StoredLog log) throws IOException {
+    try {
+      return ObjectManifest.readMetadataVersion(store, log.manifestKey());
+    } catch (ObjectStore.MissingObjectException _) {
+      // A running cluster has replaced it, and a restore from it fails.
+      return 0;
     }
   }
 

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.zip.CRC32C;
 
-/** One listing of a partition's segments. It reads only those that a replica has found corrupt. */
+/** One listing of a partition's segments. */
 final class StoredSegments {
   private static final int CHUNK_BYTES = 4 << 20;
 
@@ -23,8 +23,17 @@ final class StoredSegments {
   private final int partition;
   private final Map<ObjectKey, Long> sizes;
   private final Set<ObjectKey> suspectKeys;
+  private final Check check;
 
-  StoredSegments(ObjectStore store, int partition) throws IOException {
+  /** The segments whose checksums are compared. */
+  enum Check {
+    /** Those that were found corrupt before. */
+    SUSPECTS,
+    ALL
+  }
+
+  StoredSegments(ObjectStore store, int partition, Check check) throws IOException {
+    this.check = check;
     this.store = store;
     this.partition = partition;
     sizes = ObjectKey.listSizes(store, ObjectKey.Kind.SEGMENTS, partition);
@@ -64,9 +73,17 @@ final class StoredSegments {
 
   private boolean isIntact(StoredObject object) throws IOException {
     ObjectKey key = object.createKey(partition);
-    return sizes.getOrDefault(key, 0L) == object.sizeBytes()
-        && (!suspectKeys.contains(key.withKind(ObjectKey.Kind.SUSPECTS))
-            || computeChecksum(object) == object.checksum());
+    if (sizes.getOrDefault(key, 0L) != object.sizeBytes()) {
+      return false;
+    }
+    boolean isSuspect = suspectKeys.contains(key.withKind(ObjectKey.Kind.SUSPECTS));
+    if ((check == Check.SUSPECTS && !isSuspect) || computeChecksum(object) == object.checksum()) {
+      return true;
+    }
+    if (!isSuspect) {
+      key.markSuspect(store);
+    }
+    return false;
   }
 
   private long computeChecksum(StoredObject object) throws IOException {

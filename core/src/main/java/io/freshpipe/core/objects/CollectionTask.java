@@ -183,6 +183,7 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
 
   private void listTails(int partition) throws IOException {
     for (ObjectKey key : ObjectKey.listKeys(store, ObjectKey.Kind.TAILS, partition)) {
+      unusedKeys.remove(key.withKind(ObjectKey.Kind.SUSPECTS));
       if (history.isValid(key.owner())) {
         steps.addFirst(() -> checkTail(key));
       } else if (partition == ownKey.partition() && !newestByOwner.containsKey(key.owner())) {

@@ -46,7 +46,7 @@ public record ObjectKey(
     PINS,
     /** Recent log entries of several partitions, under the first of those. */
     TAILS,
-    /** Empty objects, each named like a segment that a replica has found corrupt. */
+    /** Empty objects, each named like a segment or tail that was found corrupt. */
     SUSPECTS,
     /** {@link ObjectRepair}s, each named like its replacement. */
     REPAIRS;
@@ -96,6 +96,11 @@ public record ObjectKey(
 
   public ObjectKey withKind(Kind newKind) {
     return new ObjectKey(newKind, partition, owner, term, sequence, lastOffset);
+  }
+
+  /** Makes backups and restores compare the object's checksums before they rely on it. */
+  public void markSuspect(ObjectStore store) throws IOException {
+    store.writeObject(withKind(Kind.SUSPECTS).format(), Envelope.encodeContents(_ -> {}));
   }
 
   public String format() {

@@ -31,8 +31,23 @@ public record ObjectManifest(List<StoredObject> objects) {
     writer.writeList(objects, object -> object.writeTo(writer));
   }
 
-  public void writeObject(ObjectStore store, ObjectKey key) throws IOException {
-    store.writeObject(key.format(), Envelope.encodeContents(this::writeTo));
+  /** {@code metadataVersion} is the version that the segments need, such as that of a split. */
+  public void writeObject(ObjectStore store, ObjectKey key, long metadataVersion)
+      throws IOException {
+    store.writeObject(
+        key.format(),
+        Envelope.encodeContents(
+            writer -> {
+              writeTo(writer);
+              writer.writeVarLong(metadataVersion);
+            }));
+  }
+
+  /** Returns the version that {@link #writeObject} was given, or 0 if the object has none. */
+  public static long readMetadataVersion(ObjectStore store, ObjectKey key) throws IOException {
+    ByteReader reader = Envelope.readContents(store, key.format());
+    readFrom(reader);
+    return reader.hasRemaining() ? reader.readVarLong() : 0;
   }
 
   public long getLastOffset() {

@@ -2,7 +2,6 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.history.SegmentDownloads;
 import io.freshpipe.core.objects.CollectionTask;
-import io.freshpipe.core.objects.Envelope;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.ObjectRepair;
@@ -186,9 +185,7 @@ final class StoreMaintenance {
       submitTask(
           () -> {
             for (StoredObject suspect : suspects) {
-              ObjectKey key =
-                  suspect.createKey(group.getGroupId()).withKind(ObjectKey.Kind.SUSPECTS);
-              storage.store().writeObject(key.format(), Envelope.encodeContents(_ -> {}));
+              suspect.createKey(group.getGroupId()).markSuspect(storage.store());
             }
             return suspects;
           },
@@ -227,8 +224,7 @@ final class StoreMaintenance {
   private void storeManifest(ObjectManifest manifest, StoredMetadata metadata, ObjectKey key) {
     submitTask(
         () -> {
-          tails.storeMetadata(metadata);
-          manifest.writeObject(storage.store(), key);
+          manifest.writeObject(storage.store(), key, tails.storeMetadata(metadata));
           return key;
         },
         _ -> {

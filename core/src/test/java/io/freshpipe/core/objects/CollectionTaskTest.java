@@ -73,7 +73,7 @@ class CollectionTaskTest {
       throws IOException {
     ObjectKey key =
         new ObjectKey(ObjectKey.Kind.MANIFESTS, partition, owner, TERM, lastOffset, lastOffset);
-    ObjectManifest.EMPTY.writeObject(store, key);
+    ObjectManifest.EMPTY.writeObject(store, key, 0);
     return key;
   }
 

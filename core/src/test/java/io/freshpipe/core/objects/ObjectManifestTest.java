@@ -2,7 +2,10 @@ package io.freshpipe.core.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.runtime.MemoryObjectStore;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.message.HistoryId;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.SplittableRandom;
@@ -34,6 +37,18 @@ class ObjectManifestTest {
         assertThat(countOffsetsWithout(manifest, object)).isLessThan(expectedCount);
       }
     }
+  }
+
+  @Test
+  void metadataVersionIsAnOptionalLastField() throws IOException {
+    ObjectStore store = new MemoryObjectStore();
+    ObjectKey key = new ObjectKey(ObjectKey.Kind.MANIFESTS, 0, HistoryId.INITIAL, 1, 1, 0);
+    store.writeObject(key.format(), Envelope.encodeContents(writer -> writer.writeByte(0)));
+    assertThat(ObjectManifest.readMetadataVersion(store, key)).isZero();
+
+    ObjectManifest.EMPTY.writeObject(store, key, 7);
+    assertThat(store.readObject(key.format())).endsWith(2, 0, 7);
+    assertThat(ObjectManifest.readMetadataVersion(store, key)).isEqualTo(7);
   }
 
   private static long countOffsetsWithout(ObjectManifest manifest, StoredObject omitted) {

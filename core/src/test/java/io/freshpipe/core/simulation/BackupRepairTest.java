@@ -6,30 +6,45 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ClusterKey;
+import io.freshpipe.core.objects.StoredMetadata;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leaders replace the objects that the store loses, and until then backups report the loss. */
 class BackupRepairTest {
   private final ObjectStorage storage = new ObjectStorage(new MemoryObjectStore(), 900_000, true);
   private final SlowStore store = new SlowStore(storage.store(), () -> {});
 
-  @Test
-  void latestFailsUntilTheMetadataOfASplitIsUploadedAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void latestFailsUntilTheMetadataOfASplitIsUploadedAgain(boolean losesTails) throws IOException {
     try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
       original.writeEvents(5);
-      long versionBeforeSplit = original.test.cluster.getNewestMetadata().version();
+      StoredMetadata metadataBeforeSplit =
+          MetadataCodec.toStoredMetadata(original.test.cluster.getNewestMetadata());
       original.test.runCommand(1, new AdminCommand.SplitPartitions(4));
       original.test.waitUntil(
           () -> original.test.cluster.getNewestMetadata().getPartitionCount() == 4);
       original.runSeconds(20);
+      if (losesTails) {
+        // The parents' manifests must name segments from after the split.
+        original.writeEvents(5);
+        original.runSeconds(40);
+        for (FileStore.FileInfo tail : store.listObjects("tails")) {
+          store.deleteObject(tail.name());
+        }
+        metadataBeforeSplit.writeObject(store);
+      }
       for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.METADATA)) {
-        if (key.number() > versionBeforeSplit) {
+        if (key.number() > metadataBeforeSplit.version()) {
           store.deleteObject(key.format());
         }
       }

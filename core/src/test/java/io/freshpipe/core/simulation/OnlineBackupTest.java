@@ -12,6 +12,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.split.PartitionSplit;
@@ -272,6 +273,23 @@ class OnlineBackupTest {
     assertThat(getState(id)).isEqualTo(BackupRepository.State.DAMAGED);
     store.writeObject(key, contents);
     assertThat(getState(id)).isEqualTo(BackupRepository.State.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"segments", "tails"})
+  void verificationFindsACorruptObjectThatNoReplicaHasRead(String directory) throws IOException {
+    original.writeEvents(60);
+    original.runSeconds(10);
+    original.writeEvents(1);
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    assertThat(repository.verifyContents(id)).isPositive();
+
+    for (FileStore.FileInfo object : store.listObjects(directory)) {
+      original.store.objects.files.corruptByte(object.name(), (int) object.sizeBytes() - 1);
+    }
+
+    assertThatThrownBy(() -> repository.verifyContents(id)).hasMessageContaining(directory + "/");
+    assertThat(getState(id)).isEqualTo(BackupRepository.State.DAMAGED);
   }
 
   private BackupRepository.State getState(String id) throws IOException {

@@ -1,12 +1,10 @@
 package io.freshpipe.server.objects;
 
 import io.freshpipe.core.backup.BackupRepository;
-import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.server.config.ConfigException;
 import io.freshpipe.server.config.ObjectStoreConfig;
 import io.freshpipe.server.disk.DirectoryStore;
-import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectStores {
   private ObjectStores() {}
 
-  /** Finds what the backup {@code id} restores, in the store of {@code config}. */
-  public static RestorePoint readRestorePoint(@Nullable ObjectStoreConfig config, String id)
-      throws IOException {
+  /** Opens the backups in the store of {@code config}. */
+  public static BackupRepository openBackups(@Nullable ObjectStoreConfig config) {
     if (config == null) {
-      throw new ConfigException("--backup requires object_store in the node's configuration");
+      throw new ConfigException("backups require object_store in the node's configuration");
     }
-    return new BackupRepository(openStore(config), new ConcurrentRequests()).readRestorePoint(id);
+    return new BackupRepository(openStore(config), new ConcurrentRequests());
   }
 
   /** Sends no request, so it succeeds during an outage. */
