@@ -73,7 +73,7 @@ threads, queue and lock, and the loop submits through a lock-free queue.
 
 Limits on CPU time and on bytes each follow `d ln(limit)/dt = 4 (1 - p²)` a second. The pressure `p` is a delay's excess over
 its baseline, in margins, so a limit settles at `p = 1`. From its minimum it reaches two workers in 0.9 s and 4 GB/s in 1.7 s.
-While an age or backlog sample is above `p = 3`, the allowance is at its minimum. [docs/replay.md](../docs/replay.md) lists the
+While an age or backlog sample is above `p = 3`, the allowance is at its minimum. `AdmissionController` has the
 signals and margins. The first five steps were measured in the simulator or on a busy 32-core machine.
 
 | step | what was wrong | result |

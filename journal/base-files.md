@@ -9,7 +9,7 @@ placeholder key or one inactive version refused every write or ended the nodes.
 ## Design
 
 An immutable base file, sorted by key, replaces the checkpoint. Updates go to per-key chains, and a merge writes the next
-base. [The manual](../docs/rows.md) has the rules. Three choices made it small:
+base. [The manual](../docs/rows.md) has the sizing and limits. Three choices made it small:
 
 - **Cached rows are only a cache.** The first plan stopped chaining a busy key, and wrote its mutable row into the base.
   That needs a snapshot of a row that the event loop is changing. Here every update is chained, and a merge reads only

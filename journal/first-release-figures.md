@@ -52,7 +52,7 @@ Single runs with 5x replays follow. The first two lasted 20 s on a busy machine,
 | ten times the keys and history (03e30e5) | 54 | 0 | 12.6 | 85 |
 
 [The interface timings](interface-timings.md) cover the Java client, HTTP and a key with 12,000 events/s.
-[Replay](../docs/replay.md#policies) compares the admission policies, and [the journal](against-baseline.md) has the runs against the `baseline` tag.
+[Another entry](admission-control-law.md) compares the admission policies, and [the journal](against-baseline.md) has the runs against the `baseline` tag.
 
 ## Beside Kafka, Flink and Redis
 
