@@ -24,6 +24,25 @@ The catalog's propagation rule already keeps a node that lacks a command from pr
 Ids are cluster times, not counts: a restored cluster may meet a segment that the original rewrote later, and a count would make it skip new erasures.
 A restored cluster's metadata leader imports `erasures/`. Doing that in `restore` would give nodes different metadata if an erasure came between their commands.
 
+## Resends with a later time
+
+An erasure covered records by time alone, and the batch deleted the records that duplicate detection needs. So a resend from a fast clock, or a retry with a new time, stored the key again.
+
+| option | verdict |
+| --- | --- |
+| Cover 5 more minutes of event time | It drops later events. |
+| Tombstone records, or hashes in segment summaries | Another entity's partition that lacks the event cannot know it. A split needs the key to route a tombstone. An alias can be rewritten before its event. |
+| **Hashed event ids in the catalog** | `RecordEraser` stays a pure function of a record and the catalog, so replicas, snapshots, splits and rekeys need nothing new. |
+
+Until the batch, the records themselves catch resends. Before it starts, each leader scans for the erased events that are future-dated, were retried with a new time, or are still in their resend window (`ErasedIdSelector`).
+The ids also go to the object store, for a restore from a backup that lacks the events. A daily batch adds almost none. An urgent one adds the key's last 130 s,
+and for 7 minutes each live record costs a SHA-256 for each key. Above 100,000 ids in a partition, it waits for the windows to end, and then omits the excess.
+
+What remains: an event that reaches the erased key's partition only after the erasure has no id there, so its retry with a later time is a later event.
+
+The restore test found a second bug. Applying a catalog delta numbered its erasures anew, so imported ones got their original times as ids.
+A segment that the original had rewritten later would then have counted as erased.
+
 ## Open costs
 
 Not measured: a batch at full scale, which is one replay plus a rewrite of all history, and a catalog with 350,000 erasures. Each node writes its whole metadata for every change, by estimate 16 MB then.

@@ -1,5 +1,8 @@
 package io.freshpipe.core.control;
 
+import java.util.ArrayList;
+import java.util.Objects;
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -24,6 +27,8 @@ final class ErasureImporter {
   private final @Nullable ObjectStore store;
   // One task at a time uses it. A retry keeps what has been read.
   private final Map<String, Erasure> erasuresByKey = new TreeMap<>();
+  private final Map<String, ErasedEvents> eventsByKey = new TreeMap<>();
+  private Map<String, List<String>> eventsKeysByErasureKey = Map.of();
   private @Nullable List<Erasure> imported;
   private long retryNanos = Long.MIN_VALUE;
 
@@ -36,7 +41,7 @@ final class ErasureImporter {
   @Nullable MetadataDelta createDelta(ClusterMetadata metadata, long timeMillis, long nowNanos) {
     Erasures known = metadata.catalog().getErasures();
     if (imported != null && timeMillis != 0) {
-      Erasures all = known.addErasures(imported, timeMillis);
+      Erasures all = addImportedEvents(known.addErasures(imported, timeMillis));
       return MetadataDelta.createCatalogDelta(
           metadata,
           metadata
@@ -63,6 +68,21 @@ final class ErasureImporter {
     return null;
   }
 
+  private Erasures addImportedEvents(Erasures erasures) {
+    List<ErasedEvents> imports = new ArrayList<>();
+    for (Erasure erasure : erasures.listErasuresAfter(erasures.progress().batchId())) {
+      for (String key : listEventsKeys(erasure)) {
+        ErasedEvents events = Objects.requireNonNull(eventsByKey.get(key));
+        imports.add(new ErasedEvents(erasure.id(), events.maxTimeMillis(), events.idHashes()));
+      }
+    }
+    return erasures.withResendFilter(erasures.getResendFilter().addEvents(imports));
+  }
+
+  private List<String> listEventsKeys(Erasure erasure) {
+    return eventsKeysByErasureKey.getOrDefault(StoredErasures.formatKey(erasure), List.of());
+  }
+
   private List<Erasure> readErasures(Erasures known) throws IOException {
     if (store == null) {
       throw new IOException("this node's configuration has no object_store");
@@ -70,6 +90,16 @@ final class ErasureImporter {
     for (String key : StoredErasures.listUnknownKeys(store, known)) {
       if (!erasuresByKey.containsKey(key)) {
         erasuresByKey.put(key, StoredErasures.readErasure(store, key));
+      }
+    }
+    eventsKeysByErasureKey = StoredErasures.listEventsKeys(store);
+    List<Erasure> pending = new ArrayList<>(known.listErasuresAfter(known.progress().batchId()));
+    pending.addAll(erasuresByKey.values());
+    for (Erasure erasure : pending) {
+      for (String key : listEventsKeys(erasure)) {
+        if (!eventsByKey.containsKey(key)) {
+          eventsByKey.put(key, StoredErasures.readEvents(store, key));
+        }
       }
     }
     return List.copyOf(erasuresByKey.values());

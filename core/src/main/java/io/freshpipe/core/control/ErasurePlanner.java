@@ -1,5 +1,10 @@
 package io.freshpipe.core.control;
 
+import java.util.TreeMap;
+import java.util.Map;
+import io.freshpipe.protocol.catalog.ErasedEvents;
+import io.freshpipe.protocol.catalog.ResendFilter;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.core.pipeline.RegroupingPlanner;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -52,18 +57,47 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
           ? catalog.withErasureProgress(progress.finishPurge())
           : null;
     }
-    return isBatchDue(progress, timeMillis)
-        ? catalog.withErasureProgress(
-            progress.startBatch(catalog.getErasures().lastId(), timeMillis))
+    Erasures erasures = catalog.getErasures();
+    ResendFilter filter = erasures.getResendFilter();
+    if (filter.isCollecting()) {
+      return finishCollection(catalog, filter);
+    }
+    if (erasures.isBatchRequested()) {
+      return canStartBatch()
+          ? catalog.withErasureProgress(progress.startBatch(filter.collectedId(), timeMillis))
+          : null;
+    }
+    return isBatchDue(progress, timeMillis) && canStartBatch()
+        ? catalog.withErasures(erasures.withResendFilter(filter.startCollection(erasures.lastId())))
         : removeExpiredErasures(catalog, progress, timeMillis);
   }
 
-  /** No record with one of a batch's keys may be appended after the batch has started. */
+  /** Returns null until a replica of each partition has reported its erased events. */
+  private @Nullable Catalog finishCollection(Catalog catalog, ResendFilter filter) {
+    Map<Integer, List<ErasedEvents>> eventsByPartition = new TreeMap<>();
+    tracker.getReports().values().stream()
+        .flatMap(report -> report.getReport().replicas().stream())
+        .filter(replica -> replica.collectedErasureId() == filter.requestedId())
+        .forEach(replica -> eventsByPartition.put(replica.partition(), replica.erasedEvents()));
+    if (!IntStream.range(0, metadata.getPartitionCount()).allMatch(eventsByPartition::containsKey)) {
+      return null;
+    }
+    List<ErasedEvents> events = eventsByPartition.values().stream().flatMap(List::stream).toList();
+    return catalog.withErasures(
+        catalog.getErasures().withResendFilter(filter.addEvents(events).finishCollection()));
+  }
+
   private boolean isBatchDue(ErasureProgress progress, long timeMillis) {
     return progress.batchId() < metadata.catalog().getErasures().lastId()
         && (progress.urgentId() > progress.batchId()
-            || Math.abs(timeMillis - progress.batchTimeMillis()) >= BATCH_INTERVAL_MILLIS)
-        && Set.of(PartitionSplit.Phase.IDLE, PartitionSplit.Phase.PENDING)
+            || Math.abs(timeMillis - progress.batchTimeMillis()) >= BATCH_INTERVAL_MILLIS);
+  }
+
+  /**
+   * No record that an erasure's time covers may be appended after the collection has started, and none that its resend filter covers after the batch has.
+   */
+  private boolean canStartBatch() {
+    return Set.of(PartitionSplit.Phase.IDLE, PartitionSplit.Phase.PENDING)
             .contains(metadata.getSplit().phase())
         && !metadata.catalog().isRekeying()
         && IntStream.range(0, metadata.getPartitionCount())

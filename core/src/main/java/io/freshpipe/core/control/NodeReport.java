@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.message.Stage;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public record NodeReport(
    * @param rewrittenErasureId the running batch of erasures, once the segments have applied it; or
    *     0
    * @param purgedErasureId the same, once no file or object has its keys
+   * @param collectedErasureId the last erasure of the next batch, once {@code erasedEvents} has the partition's part of its resend filter; or 0
    */
   public record Replica(
       int partition,
@@ -51,7 +53,7 @@ public record NodeReport(
       boolean isWaitingForSpace,
       @Nullable ChildState childState,
       long rewrittenErasureId,
-      long purgedErasureId) {
+      long purgedErasureId, long collectedErasureId, List<ErasedEvents> erasedEvents) {
     /** Describes an index copy, which has no history. */
     public Replica(
         int partition,
@@ -80,9 +82,7 @@ public record NodeReport(
           List.of(),
           List.of(),
           false,
-          null,
-          0,
-          0);
+          null, 0, 0, 0, List.of());
     }
   }
 

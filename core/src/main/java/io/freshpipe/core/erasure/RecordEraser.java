@@ -1,5 +1,8 @@
 package io.freshpipe.core.erasure;
 
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.catalog.ErasedEvents;
+import java.nio.ByteBuffer;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -16,96 +19,104 @@ public record RecordEraser(Catalog catalog, long maxId) {
     return new RecordEraser(catalog, catalog.getErasures().lastId());
   }
 
-  /** Like {@link #eraseRecord}, for a record of the log or of history. */
-  public @Nullable FieldValues eraseStoredRecord(
-      int streamId,
-      int entityId,
-      byte[] keyArray,
-      int keyStart,
-      int keyLength,
-      FieldValues record) {
-    return maxId == 0
-        ? record
-        : eraseRecord(
-            streamId,
-            entityId,
-            keyArray,
-            keyStart,
-            keyLength,
+  /** Like {@link #eraseRecord}, for the record at a cursor. */
+  public @Nullable FieldValues eraseLogRecord(RecordCursor record, long sourceTime) {
+    return mayCover(record, sourceTime)
+        ? eraseRecord(
+            record.getStreamId(),
+            record.getEntityId(),
+            ByteBuffer.wrap(record.getArray(), record.getKeyStart(), record.getKeyLength()),
+            ByteBuffer.wrap(record.getArray(), record.getEventIdStart(), record.getEventIdLength()),
             record,
-            record.getSourceTimeMillis());
+            sourceTime)
+        : record;
   }
 
   /**
    * Returns null for a record of an erased key, {@link ErasedFields} if its fields have one, and
-   * otherwise {@code record}.
+   * otherwise {@code record}. {@code key} and {@code eventId} must wrap arrays.
    */
   public @Nullable FieldValues eraseRecord(
       int streamId,
       int entityId,
-      byte[] keyArray,
-      int keyStart,
-      int keyLength,
+      ByteBuffer key,
+      ByteBuffer eventId,
       FieldValues record,
       long sourceTime) {
-    long time = Math.min(record.getTimeMillis(), sourceTime);
-    StreamSchema stream = time > maxId ? null : catalog.findStream(streamId);
+    StreamSchema stream = mayCover(record, sourceTime) ? catalog.findStream(streamId) : null;
     if (stream == null) {
       return record;
     }
+    long time = Math.min(record.getTimeMillis(), sourceTime);
     ErasedFields erased = null;
-    for (StreamSchema.KeyBinding key : stream.keys()) {
-      if (key.entityId() == entityId) {
-        if (findErasure(key, keyArray, keyStart, keyLength, time) != null) {
-          return null;
-        }
+    for (StreamSchema.KeyBinding binding : stream.keys()) {
+      boolean isRecordKey = binding.entityId() == entityId;
+      ByteBuffer value = isRecordKey ? key : findKeyField(stream, binding.fieldIndex(), record);
+      Erasure erasure = value == null ? null : findErasure(stream, binding, value, eventId, time);
+      if (erasure == null) {
         continue;
       }
-      Erasure erasure = findFieldErasure(stream, key, record, time);
-      if (erasure != null) {
-        erased = erased == null ? new ErasedFields(record) : erased;
-        erased.replaceField(
-            key.fieldIndex(),
-            erasure.surrogate(),
-            erasure.formatSurrogate().getBytes(StandardCharsets.UTF_8));
+      if (isRecordKey) {
+        return null;
       }
+      erased = erased == null ? new ErasedFields(record) : erased;
+      erased.replaceField(
+          binding.fieldIndex(),
+          erasure.surrogate(),
+          erasure.formatSurrogate().getBytes(StandardCharsets.UTF_8));
     }
     return erased == null ? record : erased;
   }
 
-  private @Nullable Erasure findFieldErasure(
-      StreamSchema stream, StreamSchema.KeyBinding key, FieldValues record, long time) {
-    int field = key.fieldIndex();
+  private boolean mayCover(FieldValues record, long sourceTime) {
+    return maxId != 0
+        && Math.min(record.getTimeMillis(), sourceTime)
+            <= Math.max(maxId, catalog.getErasures().getResendFilter().maxTimeMillis());
+  }
+
+  private static @Nullable ByteBuffer findKeyField(
+      StreamSchema stream, int field, FieldValues record) {
     if (record.isNull(field)) {
       return null;
     }
-    if (stream.fields().get(field).type() == FieldType.STRING) {
-      return findErasure(
-          key,
-          record.getStringArray(field),
-          record.getStringStart(field),
-          record.getStringLength(field),
-          time);
-    }
-    byte[] text = Long.toString(record.getLong(field)).getBytes(StandardCharsets.UTF_8);
-    return findErasure(key, text, 0, text.length, time);
+    return stream.fields().get(field).type() == FieldType.STRING
+        ? ByteBuffer.wrap(
+            record.getStringArray(field),
+            record.getStringStart(field),
+            record.getStringLength(field))
+        : ByteBuffer.wrap(Long.toString(record.getLong(field)).getBytes(StandardCharsets.UTF_8));
   }
 
   /**
-   * Returns the key's earliest erasure that covers {@code time}, so that a resend gets the same
+   * Returns the key's earliest erasure that covers the record, so that a resend gets the same
    * surrogate.
    */
   private @Nullable Erasure findErasure(
-      StreamSchema.KeyBinding key, byte[] array, int start, int length, long time) {
+      StreamSchema stream,
+      StreamSchema.KeyBinding binding,
+      ByteBuffer key,
+      ByteBuffer eventId,
+      long time) {
     Erasure earliest = null;
-    for (Erasure erasure : catalog.getErasures().findErasures(array, start, length)) {
+    for (Erasure erasure :
+        catalog.getErasures().findErasures(key.array(), key.position(), key.remaining())) {
       if (erasure.id() <= maxId
-          && time <= erasure.timeMillis()
-          && erasure.entity().equals(key.entity())
-          && (earliest == null || erasure.id() < earliest.id())) {
+          && erasure.entity().equals(binding.entity())
+          && (earliest == null || erasure.id() < earliest.id())
+          && (time <= erasure.timeMillis() || isErasedResend(erasure, stream, eventId, time))) {
         earliest = erasure;
       }
     }
     return earliest;
+  }
+
+  private boolean isErasedResend(
+      Erasure erasure, StreamSchema stream, ByteBuffer eventId, long time) {
+    ErasedEvents events = catalog.getErasures().getResendFilter().findEvents(erasure.id());
+    return events != null
+        && time <= events.maxTimeMillis()
+        && events.containsId(
+            erasure.hashEventId(
+                stream.name(), eventId.array(), eventId.position(), eventId.remaining()));
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import java.nio.ByteBuffer;
 import io.freshpipe.core.erasure.InvalidRecordEraser;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.protocol.PartitionKeys;
@@ -84,13 +85,8 @@ final class SegmentWriter implements Closeable {
       return new InvalidRecordEraser(eraser.catalog().getErasures())::eraseRecord;
     }
     return record ->
-        eraser.eraseStoredRecord(
-            streamId,
-            entityId,
-            record.getKeyArray(),
-            record.getKeyStart(),
-            record.getKeyLength(),
-            record);
+        eraser.eraseRecord(streamId, entityId, ByteBuffer.wrap(record.getKeyArray(), record.getKeyStart(), record.getKeyLength()),
+ ByteBuffer.wrap(record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength()), record, record.getSourceTimeMillis());
   }
 
   /** Records the erasures that all inputs have applied. */

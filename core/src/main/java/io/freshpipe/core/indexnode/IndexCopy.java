@@ -176,8 +176,7 @@ public final class IndexCopy implements ReadSource, ErasedRowSource {
         List.of(),
         false,
         null,
-        0,
-        basePurger.pollPurgedId());
+        0, basePurger.pollPurgedId(), 0, List.of());
   }
 
   NodeReport.ViewPartition createViewReport(ViewLoad view) {

@@ -1,5 +1,8 @@
 package io.freshpipe.core.objects;
 
+import java.util.ArrayList;
+import java.util.Map;
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.catalog.Erasure;
@@ -17,6 +20,9 @@ public final class StoredErasures {
   private static final String DIRECTORY = "erasures";
   private static final Pattern KEY_PATTERN =
       Pattern.compile(DIRECTORY + "/(\\d{1,18})-[0-9a-f]{16}");
+
+  private static final Pattern EVENTS_KEY_PATTERN =
+      Pattern.compile("(" + KEY_PATTERN.pattern() + ")-[0-9a-f]{16}");
 
   private StoredErasures() {}
 
@@ -63,7 +69,50 @@ public final class StoredErasures {
         reader.readLong());
   }
 
-  private static String formatKey(Erasure erasure) {
+  /** An object is named by its contents, so that a restored copy replaces none of the original's. */
+  public static void writeEvents(ObjectStore store, Erasures erasures, List<ErasedEvents> events)
+      throws IOException {
+    Map<Long, ErasedEvents> eventsByErasureId =
+        events.stream().collect(Collectors.toMap(ErasedEvents::erasureId, erased -> erased));
+    for (Erasure erasure : erasures.entries()) {
+      ErasedEvents erased = eventsByErasureId.get(erasure.id());
+      if (erased != null) {
+        byte[] contents =
+            Envelope.encodeContents(
+                writer -> {
+                  writer.writeVarLong(erased.maxTimeMillis());
+                  writer.writeVarLong(erased.idHashes().size());
+                  erased.idHashes().forEach(writer::writeLong);
+                });
+        long contentsHash = Erasure.hashKey(0, contents, 0, contents.length);
+        store.writeObject(
+            formatKey(erasure) + "-" + HexFormat.of().toHexDigits(contentsHash), contents);
+      }
+    }
+  }
+
+  /** Returns the keys of {@link #writeEvents}, by the {@link #formatKey} of their erasure. */
+  public static Map<String, List<String>> listEventsKeys(ObjectStore store) throws IOException {
+    return store.listObjects(DIRECTORY).stream()
+        .map(object -> EVENTS_KEY_PATTERN.matcher(object.name()))
+        .filter(Matcher::matches)
+        .collect(
+            Collectors.groupingBy(
+                key -> key.group(1), Collectors.mapping(Matcher::group, Collectors.toList())));
+  }
+
+  /** Returns events without an erasure id. */
+  public static ErasedEvents readEvents(ObjectStore store, String key) throws IOException {
+    ByteReader reader = Envelope.readContents(store, key);
+    long maxTimeMillis = reader.readVarLong();
+    List<Long> idHashes = new ArrayList<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      idHashes.add(reader.readLong());
+    }
+    return new ErasedEvents(0, maxTimeMillis, List.copyOf(idHashes));
+  }
+
+  public static String formatKey(Erasure erasure) {
     return DIRECTORY
         + "/"
         + erasure.timeMillis()

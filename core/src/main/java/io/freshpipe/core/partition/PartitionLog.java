@@ -53,6 +53,7 @@ public final class PartitionLog implements RaftListener {
   private final SplitParent splitParent;
   private final SplitChild splitChild;
   private final WalPurger purger;
+  private final ErasedIdCollector erasedIds;
   private final @Nullable StoreMaintenance storeMaintenance;
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
@@ -129,6 +130,7 @@ public final class PartitionLog implements RaftListener {
     splitParent = new SplitParent(this, host);
     splitChild = new SplitChild(this, host);
     purger = new WalPurger(this, host);
+    erasedIds = new ErasedIdCollector(this, host);
     recentEntries = new RecentEntries(group);
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
@@ -323,6 +325,7 @@ public final class PartitionLog implements RaftListener {
     sampledProcessedIndex = downstream.getProcessedIndex();
     updateHistoryContext();
     purger.runHousekeeping(nowNanos);
+    erasedIds.runHousekeeping(nowNanos);
     if (storeMaintenance != null) {
       storeMaintenance.runHousekeeping(nowNanos);
     }
@@ -348,6 +351,7 @@ public final class PartitionLog implements RaftListener {
     archiver.endSeal();
     accountMemory(0, 0);
     recentIds.cancelLoad();
+    erasedIds.cancelCollection();
     if (storeMaintenance != null) {
       storeMaintenance.close();
     }
@@ -610,6 +614,10 @@ public final class PartitionLog implements RaftListener {
         ? id
         : 0;
   }
+
+  public ErasedIdCollector getErasedIds() {
+ return erasedIds;
+ }
 
   WalPurger getWalPurger() {
     return purger;

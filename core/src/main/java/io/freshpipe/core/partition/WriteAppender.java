@@ -69,14 +69,7 @@ final class WriteAppender {
         continue;
       }
       FieldValues fields =
-          eraser.eraseRecord(
-              cursor.getStreamId(),
-              cursor.getEntityId(),
-              cursor.getArray(),
-              cursor.getKeyStart(),
-              cursor.getKeyLength(),
-              cursor,
-              sourceTime);
+          eraser.eraseLogRecord(cursor, sourceTime);
       if (fields == null) {
         write.duplicates.addErasedRecord(i);
         continue;

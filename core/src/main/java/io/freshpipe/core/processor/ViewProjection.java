@@ -105,13 +105,7 @@ public final class ViewProjection {
     FieldValues fields =
         program
             .getEraser()
-            .eraseStoredRecord(
-                record.getStreamId(),
-                entityId,
-                record.getArray(),
-                record.getKeyStart(),
-                record.getKeyLength(),
-                record);
+            .eraseLogRecord(record, record.getSourceTimeMillis());
     if (fields != null) {
       projector.projectEvent(
           record.getStreamId(),

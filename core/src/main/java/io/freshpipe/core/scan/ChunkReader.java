@@ -1,5 +1,6 @@
 package io.freshpipe.core.scan;
 
+import java.nio.ByteBuffer;
 import io.freshpipe.core.history.BlockSummary;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.history.SegmentScanner;
@@ -217,8 +218,7 @@ final class ChunkReader implements Closeable {
       boolean isBackfill) {
     FieldValues record =
         pass.getEraser()
-            .eraseStoredRecord(
-                input.schema().id(), pass.getQuery().entityId(), key, 0, key.length, stored);
+            .eraseRecord(input.schema().id(), pass.getQuery().entityId(), ByteBuffer.wrap(key), ByteBuffer.wrap(eventId), stored, stored.getSourceTimeMillis());
     if (record == null) {
       return;
     }

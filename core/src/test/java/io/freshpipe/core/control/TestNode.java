@@ -282,9 +282,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         List.of(),
         List.of(),
         false,
-        null,
-        0,
-        0);
+        null, 0, 0, 0, List.of());
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.freshpipe.core.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.protocol.ByteWriter;
@@ -46,6 +47,21 @@ class InvalidRecordEraserTest {
     StoredErasures.writeErasure(store, createErasure("c-1"));
     assertThat(HexFormat.of().formatHex(store.readObject("erasures/2-0000000000000003")))
         .endsWith("046361726401000000000000007c8888db1fc9ca0c03020300000000000000");
+  }
+
+  @Test
+  void storedEventsKeepTheirFormat() throws IOException {
+    MemoryObjectStore store = new MemoryObjectStore();
+    Erasure erasure = createErasure("c-1");
+    long idHash = erasure.hashEventId("payments", "e-1".getBytes(UTF_8), 0, 3);
+    StoredErasures.writeEvents(
+        store,
+        Erasures.NONE.addErasures(List.of(erasure), 4),
+        List.of(new ErasedEvents(4, 5, List.of(idHash))));
+    String key = StoredErasures.listEventsKeys(store).get("erasures/2-0000000000000003").getFirst();
+    assertThat(HexFormat.of().formatHex(store.readObject(key))).endsWith("0501a02b6f825bf9bade");
+    assertThat(StoredErasures.readEvents(store, key))
+        .isEqualTo(new ErasedEvents(0, 5, List.of(idHash)));
   }
 
   private static Erasure createErasure(String key) {

@@ -122,6 +122,9 @@ class ErasureTest {
     try (ErasureFixture copy =
         new ErasureFixture(2, 0, storage, store.openRepository().readRestorePoint(id))) {
       copy.assertPaymentCounts(0, 30);
+      assertThat(copy.getErasures().entries())
+          .as("a segment that the original has rewritten since may have any earlier id")
+          .allMatch(erasure -> erasure.id() > erasure.timeMillis());
       copy.waitUntilComplete();
       copy.assertPaymentCounts(0, 30);
       assertThat(copy.findCopies(CARD))
@@ -131,7 +134,7 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail(value = "an erasure keeps no event ids", withExceptions = AssertionError.class)
+  
   void resendWithLaterEventTimeStaysErased() throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
       Map<String, Object> event = new HashMap<>(cluster.writePayments(1).getLast());

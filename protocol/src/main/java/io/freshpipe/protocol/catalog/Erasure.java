@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.catalog;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -7,7 +8,7 @@ import java.util.HexFormat;
 
 /**
  * The erasure of one key. It covers each record whose event time or source time is at most {@code
- * timeMillis}.
+ * timeMillis}, and the resends in the {@link ResendFilter}.
  *
  * @param id a cluster time, so that ids also rise across restores
  * @param surrogate the random number that replaces the key under other entities
@@ -29,6 +30,12 @@ public record Erasure(
     digest.update(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
     digest.update(array, start, length);
     return ByteBuffer.wrap(digest.digest()).getLong();
+  }
+
+  /** Hashes an event id of the key, with a secret for each key and stream. */
+  public long hashEventId(String streamName, byte[] array, int start, int length) {
+    byte[] name = streamName.getBytes(StandardCharsets.UTF_8);
+    return hashKey(hashKey(keyHash, name, 0, name.length), array, start, length);
   }
 
   /** Returns the surrogate of a string field. */

@@ -1,5 +1,8 @@
 package io.freshpipe.protocol.catalog;
 
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,10 +16,26 @@ import java.util.Set;
  * @param entries by ascending key hash
  * @param secrets the distinct ones of {@code entries}
  * @param lastId at least the id and the time of every erasure so far
+ * @param resendFilter null in metadata from before it existed
  */
 public record Erasures(
-    List<Erasure> entries, List<Long> secrets, long lastId, ErasureProgress progress) {
-  public static final Erasures NONE = new Erasures(List.of(), List.of(), 0, ErasureProgress.NONE);
+    List<Erasure> entries, List<Long> secrets, long lastId, ErasureProgress progress, @Nullable ResendFilter resendFilter) {
+  public static final Erasures NONE = new Erasures(List.of(), List.of(), 0, ErasureProgress.NONE, null);
+
+  
+
+  public ResendFilter getResendFilter() {
+    return Objects.requireNonNullElse(resendFilter, ResendFilter.NONE);
+  }
+
+  public Erasures withResendFilter(ResendFilter filter) {
+    return new Erasures(entries, secrets, lastId, progress, filter);
+  }
+
+  /** Returns whether the next batch has been requested, and has not yet started. */
+  public boolean isBatchRequested() {
+    return getResendFilter().requestedId() > progress.batchId();
+  }
 
   /** Returns the erasures of a key, in no particular order. */
   public List<Erasure> findErasures(byte[] array, int start, int length) {
@@ -32,26 +51,27 @@ public record Erasures(
 
   /** Gives {@code added} new ids from {@code minId} on. */
   public Erasures addErasures(List<Erasure> added, long minId) {
+    return numberErasures(added, erasure -> minId);
+  }
+
+  private Erasures numberErasures(List<Erasure> added, ToLongFunction<Erasure> getMinId) {
     List<Erasure> all = new ArrayList<>(entries);
     Set<Long> allSecrets = new LinkedHashSet<>(secrets);
     long id = lastId;
     for (Erasure erasure : added) {
-      id = Math.max(id + 1, Math.max(minId, erasure.timeMillis()));
+      id = Math.max(id + 1, Math.max(getMinId.applyAsLong(erasure), erasure.timeMillis()));
       all.add(erasure.withId(id));
       allSecrets.add(erasure.secret());
     }
     all.sort(Comparator.comparingLong(Erasure::keyHash));
-    return new Erasures(List.copyOf(all), List.copyOf(allSecrets), id, progress);
+    return new Erasures(List.copyOf(all), List.copyOf(allSecrets), id, progress, resendFilter);
   }
 
   public Erasures withProgress(ErasureProgress newProgress) {
-    return new Erasures(
-        newProgress.expiredId() == progress.expiredId()
-            ? entries
-            : listErasuresAfter(newProgress.expiredId()),
-        secrets,
-        lastId,
-        newProgress);
+    long expiredId = newProgress.expiredId();
+    return expiredId == progress.expiredId()
+        ? new Erasures(entries, secrets, lastId, newProgress, resendFilter)
+        : new Erasures(listErasuresAfter(expiredId), secrets, lastId, newProgress, getResendFilter().removeThrough(expiredId));
   }
 
   public List<Erasure> listErasuresAfter(long id) {
@@ -62,13 +82,15 @@ public record Erasures(
 
   /** Omits the entries that {@code base} has. */
   Erasures createDelta(Erasures base) {
-    return new Erasures(listErasuresAfter(base.lastId), secrets, lastId, progress);
+    return new Erasures(listErasuresAfter(base.lastId), secrets, lastId, progress, getResendFilter().createDelta(base.getResendFilter()));
   }
 
   Erasures applyDelta(Erasures delta) {
     List<Erasure> added =
         delta.entries.stream().sorted(Comparator.comparingLong(Erasure::id)).toList();
-    return (added.isEmpty() ? this : addErasures(added, 0)).withProgress(delta.progress);
+    // The builds without a resend filter numbered a delta's entries anew, and later deltas rely on it.
+    ToLongFunction<Erasure> getMinId = delta.resendFilter == null ? erasure -> 0 : Erasure::id;
+    return (added.isEmpty() ? this : numberErasures(added, getMinId)).withResendFilter(getResendFilter().applyDelta(delta.getResendFilter())).withProgress(delta.progress);
   }
 
   /** Returns the index of the first entry whose hash is not lower. */

@@ -1,0 +1,177 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.core.erasure.ErasedIdSelector;
+import io.freshpipe.core.history.HistorySnapshot;
+import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.ErasedEvents;
+import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.ResendFilter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Collects a leader's part of the {@link ResendFilter} for the next batch of erasures. */
+public final class ErasedIdCollector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ErasedIdCollector.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Limits what one partition adds to the metadata for one batch, to about 1 MB. */
+  private static final int MAX_ID_COUNT = 100_000;
+
+  private final PartitionLog log;
+  private final PartitionHost host;
+  private long requestedId;
+  // The scan needs a proof after startNanos, and then has all records up to startTimeMillis.
+  private long startNanos;
+  private long startTimeMillis;
+  private TaskExecutor.@Nullable Handle task;
+  private @Nullable List<ErasedEvents> result;
+
+  ErasedIdCollector(PartitionLog log, PartitionHost host) {
+    this.log = log;
+    this.host = host;
+  }
+
+  /** Returns the last erasure for which {@link #getEvents} is complete, or 0. */
+  public long getCollectedId() {
+    return result == null ? 0 : requestedId;
+  }
+
+  public List<ErasedEvents> getEvents() {
+    return result == null ? List.of() : result;
+  }
+
+  void runHousekeeping(long nowNanos) {
+    ResendFilter filter = host.getCatalog().getErasures().getResendFilter();
+    long id = filter.isCollecting() ? filter.requestedId() : 0;
+    if (id != requestedId) {
+      cancelCollection();
+      requestedId = id;
+      startNanos = nowNanos;
+      startTimeMillis = host.getTrustedTimeMillis();
+    }
+    if (id != 0
+        && task == null
+        && result == null
+        && log.getGroup().isLeader()
+        && log.getHistory().isLoaded()
+        && log.getMark().watermark().proofNanos() > startNanos) {
+      startScan();
+    }
+  }
+
+  void cancelCollection() {
+    if (task != null) {
+      task.cancel();
+    }
+    task = null;
+    result = null;
+  }
+
+  private void startScan() {
+    ErasedIdSelector selector = new ErasedIdSelector(host.getCatalog(), startTimeMillis);
+    PartitionHistory history = log.getHistory();
+    long sealedOffset = log.getSealedMark().getOffset();
+    long afterOffset =
+        Math.min(sealedOffset, history.getRecentAfterOffset(selector.computeMinTime()));
+    if (!history.covers(afterOffset, sealedOffset)) {
+      return;
+    }
+    HistorySnapshot snapshot = history.pinSnapshot();
+    List<SegmentRange> ranges = snapshot.getRanges(afterOffset, sealedOffset);
+    submitTask(
+        ranges.stream().anyMatch(SegmentRange::needsObjectStore)
+            ? WorkClass.STORE_TRANSFER
+            : WorkClass.MAINTENANCE,
+        new ErasedIdTask(
+            selector, snapshot, ranges, log.collectBatches(sealedOffset, log.getMark().index())),
+        this::onScanned);
+  }
+
+  private void onScanned(List<ErasedEvents> events) {
+    long idCount = events.stream().mapToLong(erased -> erased.idHashes().size()).sum();
+    // An erasure's id is at least its time.
+    long windowEnd = requestedId + ErasedIdSelector.WINDOW_MILLIS;
+    if (idCount <= MAX_ID_COUNT) {
+      storeEvents(events);
+    } else if (startTimeMillis < windowEnd) {
+      // Only future-dated and retried events remain once the resend windows have ended.
+      long delayMillis = Math.clamp(windowEnd - host.getTrustedTimeMillis(), 0, ErasedIdSelector.WINDOW_MILLIS);
+      startNanos = host.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+      startTimeMillis = host.getTrustedTimeMillis() + delayMillis;
+    } else {
+      LOGGER.warn(
+          "partition {}: {} erased events have a time after their erasure; only the resends of {} are suppressed",
+          log.getGroup().getGroupId(),
+          idCount,
+          MAX_ID_COUNT);
+      storeEvents(truncateEvents(events));
+    }
+  }
+
+  /** Shortens the longest lists, so that a busy key costs no other key its ids. */
+  private static List<ErasedEvents> truncateEvents(List<ErasedEvents> events) {
+    List<ErasedEvents> truncated = new ArrayList<>(events);
+    truncated.sort(Comparator.comparingInt(erased -> erased.idHashes().size()));
+    int remainingCount = MAX_ID_COUNT;
+    for (int i = 0; i < truncated.size(); i++) {
+      ErasedEvents erased = truncated.get(i);
+      List<Long> idHashes = erased.idHashes().stream().limit(remainingCount).toList();
+      remainingCount -= idHashes.size();
+      truncated.set(i, new ErasedEvents(erased.erasureId(), erased.maxTimeMillis(), idHashes));
+    }
+    return truncated;
+  }
+
+  private void storeEvents(List<ErasedEvents> events) {
+    ObjectStorage storage = host.getRuntime().objectStorage();
+    if (storage == null || events.isEmpty()) {
+      result = events;
+      return;
+    }
+    Erasures erasures = host.getCatalog().getErasures();
+    submitTask(
+        WorkClass.STORE_REQUEST,
+        () -> {
+          StoredErasures.writeEvents(storage.store(), erasures, events);
+          return events;
+        },
+        stored -> result = stored);
+  }
+
+  private void submitTask(
+      WorkClass workClass,
+      SlicedTask<List<ErasedEvents>> step,
+      Consumer<List<ErasedEvents>> onSuccess) {
+    int partition = log.getGroup().getGroupId();
+    task =
+        host.getScheduler()
+            .submitTask(
+                workClass,
+                partition,
+                step,
+                events -> {
+                  task = null;
+                  onSuccess.accept(events);
+                },
+                cause -> {
+                  LOGGER.warn(
+                      "partition {}: cannot collect the ids of erased events: {}",
+                      partition,
+                      cause.toString());
+                  task = null;
+                  startNanos = host.getNowNanos() + RETRY_DELAY_NANOS;
+                });
+  }
+}

@@ -1,0 +1,100 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.ErasureFixture.CARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.runtime.ObjectStorage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A resend of an erased event stays erased, even if its event time is after the erasure. */
+class ErasedResendTest {
+  private static final long CLOCK_LEAD_MILLIS = 240_000;
+
+  private final ObjectStorage storage = StoreFixture.createStorage(false);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendsStayErasedAfterTheirWindowAndRestarts(boolean isBatchAfterWindow) throws IOException {
+    try (ErasureFixture cluster =
+        new ErasureFixture(0, 0, new ObjectStorage(storage.store(), 1000, false), null)) {
+      // This batch makes the next one wait for a day.
+      cluster.eraseKey("card", "unknown", false);
+      cluster.waitUntilComplete();
+      Map<String, Object> futureEvent = createEvent(cluster, "future", CLOCK_LEAD_MILLIS);
+      writeEvent(cluster, futureEvent);
+      writeEvent(cluster, createEvent(cluster, "retried", 0));
+      writeEvent(cluster, createEvent(cluster, "punctual", 0));
+      cluster.writePayments(20);
+      cluster.eraseKey("card", CARD, false);
+      Map<String, Object> retry = createEvent(cluster, "retried", 0);
+      assertThat(writeEvent(cluster, retry)).isEqualTo(WriteStatus.DUPLICATE);
+      cluster.runSeconds(isBatchAfterWindow ? 135 : 0);
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+      assertThat(cluster.getErasures().getResendFilter().entries())
+          .singleElement()
+          .satisfies(events -> assertThat(events.idHashes()).hasSize(isBatchAfterWindow ? 2 : 23));
+
+      cluster.runSeconds(isBatchAfterWindow ? 0 : 135);
+      cluster.test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+      cluster.test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+      cluster.runSeconds(10);
+      assertThat(writeEvent(cluster, futureEvent)).isEqualTo(WriteStatus.DUPLICATE);
+      assertThat(writeEvent(cluster, retry)).isEqualTo(WriteStatus.DUPLICATE);
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(430L);
+
+      assertThat(writeEvent(cluster, createEvent(cluster, "later", 0)))
+          .isEqualTo(WriteStatus.ACCEPTED);
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
+    }
+  }
+
+  @Test
+  void restoreOfBackupWithoutTheEventSuppressesItsResend() throws IOException {
+    SlowStore store = new SlowStore(storage.store(), () -> {});
+    String backupId;
+    Map<String, Object> futureEvent;
+    try (ErasureFixture original = new ErasureFixture(1, 0, storage, null)) {
+      backupId = store.tryBackup(original.test.cluster, List.of(), 8);
+      futureEvent = createEvent(original, "future", CLOCK_LEAD_MILLIS);
+      writeEvent(original, futureEvent);
+      original.eraseKey("card", CARD, true);
+      StoredErasures.writeErasure(store, original.getErasures().entries().getFirst());
+      original.waitUntilComplete();
+    }
+    try (ErasureFixture copy =
+        new ErasureFixture(2, 0, storage, store.openRepository().readRestorePoint(backupId))) {
+      copy.waitUntilComplete();
+      copy.runSeconds(30);
+      writeEvent(copy, futureEvent);
+      assertThat(copy.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      assertThat(copy.readFeature("merchants", "7", "total")).isEqualTo(10L);
+      assertThat(copy.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  private static Map<String, Object> createEvent(
+      ErasureFixture cluster, String eventId, long leadMillis) {
+    long eventTime = cluster.test.timeline.getWallMillis() + leadMillis;
+    return Map.of(
+        "event_id", eventId, "event_time", eventTime, "card", CARD, "merchant", 7L, "amount", 10L);
+  }
+
+  private static WriteStatus writeEvent(ErasureFixture cluster, Map<String, Object> event) {
+    WriteResult result =
+        cluster.test.writeEvents(cluster.client, "payments", List.of(event)).getFirst();
+    assertThat(result.isAcknowledged()).as("%s", result).isTrue();
+    return result.status();
+  }
+}

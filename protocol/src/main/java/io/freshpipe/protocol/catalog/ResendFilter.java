@@ -1,0 +1,78 @@
+package io.freshpipe.protocol.catalog;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event ids that replace duplicate detection for erased records. Leaders collect them before a
+ * batch deletes the records.
+ *
+ * @param requestedId the last erasure of the next batch, or else of the last one
+ * @param collectedId {@code entries} is complete for the erasures through this one
+ * @param maxTimeMillis at least that of every entry
+ * @param entries by ascending erasure id. Most erasures have none.
+ */
+public record ResendFilter(
+    long requestedId, long collectedId, long maxTimeMillis, List<ErasedEvents> entries) {
+  static final ResendFilter NONE = new ResendFilter(0, 0, 0, List.of());
+
+  public @Nullable ErasedEvents findEvents(long erasureId) {
+    int index =
+        Collections.binarySearch(
+            entries,
+            new ErasedEvents(erasureId, 0, List.of()),
+            Comparator.comparingLong(ErasedEvents::erasureId));
+    return index < 0 ? null : entries.get(index);
+  }
+
+  public boolean isCollecting() {
+    return collectedId < requestedId;
+  }
+
+  public ResendFilter startCollection(long lastErasureId) {
+    return new ResendFilter(lastErasureId, collectedId, maxTimeMillis, entries);
+  }
+
+  public ResendFilter finishCollection() {
+    return new ResendFilter(requestedId, requestedId, maxTimeMillis, entries);
+  }
+
+
+  public ResendFilter addEvents(List<ErasedEvents> added) {
+    Map<Long, ErasedEvents> eventsByErasureId = new TreeMap<>();
+    Stream.concat(entries.stream(), added.stream())
+        .forEach(
+            events ->
+                eventsByErasureId.merge(events.erasureId(), events, ErasedEvents::mergeEvents));
+    return new ResendFilter(
+        requestedId,
+        collectedId,
+        added.stream().mapToLong(ErasedEvents::maxTimeMillis).reduce(maxTimeMillis, Math::max),
+        List.copyOf(eventsByErasureId.values()));
+  }
+
+  ResendFilter removeThrough(long erasureId) {
+    return filterEntries(events -> events.erasureId() > erasureId);
+  }
+
+  ResendFilter createDelta(ResendFilter base) {
+    return filterEntries(events -> !events.equals(base.findEvents(events.erasureId())));
+  }
+
+  ResendFilter applyDelta(ResendFilter delta) {
+    ResendFilter updated =
+        new ResendFilter(delta.requestedId, delta.collectedId, delta.maxTimeMillis, entries);
+    return delta.entries.isEmpty() ? updated : updated.addEvents(delta.entries);
+  }
+
+  private ResendFilter filterEntries(Predicate<ErasedEvents> isKept) {
+    return new ResendFilter(
+        requestedId, collectedId, maxTimeMillis, entries.stream().filter(isKept).toList());
+  }
+}
