@@ -51,3 +51,8 @@ Not measured: a batch at full scale, which is one replay plus a rewrite of all h
 
 Exports and rekeys take each event from its first key that is not null. A surrogate is not null, so they omitted the events that stay under other entities.
 An independent tester (a model) found that by reading. A scan now skips a key that has a surrogate.
+
+## Invalid Kafka records
+
+A leader read the key fields of an invalid record as if it had the stream's schema, and halted. An independent tester (a model) found that.
+Such records are now masked only in segments: a search of every substring would stall the event loop.

@@ -1,20 +1,20 @@
 package io.freshpipe.core.control;
 
-import java.util.TreeMap;
-import java.util.Map;
-import io.freshpipe.protocol.catalog.ErasedEvents;
-import io.freshpipe.protocol.catalog.ResendFilter;
-import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.core.pipeline.RegroupingPlanner;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ErasureProgress;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.ResendFilter;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -79,7 +79,8 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
         .flatMap(report -> report.getReport().replicas().stream())
         .filter(replica -> replica.collectedErasureId() == filter.requestedId())
         .forEach(replica -> eventsByPartition.put(replica.partition(), replica.erasedEvents()));
-    if (!IntStream.range(0, metadata.getPartitionCount()).allMatch(eventsByPartition::containsKey)) {
+    if (!IntStream.range(0, metadata.getPartitionCount())
+        .allMatch(eventsByPartition::containsKey)) {
       return null;
     }
     List<ErasedEvents> events = eventsByPartition.values().stream().flatMap(List::stream).toList();
@@ -94,7 +95,8 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
   }
 
   /**
-   * No record that an erasure's time covers may be appended after the collection has started, and none that its resend filter covers after the batch has.
+   * No record that an erasure's time covers may be appended after the collection has started, and
+   * none that its resend filter covers after the batch has.
    */
   private boolean canStartBatch() {
     return Set.of(PartitionSplit.Phase.IDLE, PartitionSplit.Phase.PENDING)

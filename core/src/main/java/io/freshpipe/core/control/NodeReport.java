@@ -32,7 +32,8 @@ public record NodeReport(
    * @param rewrittenErasureId the running batch of erasures, once the segments have applied it; or
    *     0
    * @param purgedErasureId the same, once no file or object has its keys
-   * @param collectedErasureId the last erasure of the next batch, once {@code erasedEvents} has the partition's part of its resend filter; or 0
+   * @param collectedErasureId the last erasure of the next batch, once {@code erasedEvents} has the
+   *     partition's part of its resend filter; or 0
    */
   public record Replica(
       int partition,
@@ -53,7 +54,9 @@ public record NodeReport(
       boolean isWaitingForSpace,
       @Nullable ChildState childState,
       long rewrittenErasureId,
-      long purgedErasureId, long collectedErasureId, List<ErasedEvents> erasedEvents) {
+      long purgedErasureId,
+      long collectedErasureId,
+      List<ErasedEvents> erasedEvents) {
     /** Describes an index copy, which has no history. */
     public Replica(
         int partition,
@@ -82,7 +85,11 @@ public record NodeReport(
           List.of(),
           List.of(),
           false,
-          null, 0, 0, 0, List.of());
+          null,
+          0,
+          0,
+          0,
+          List.of());
     }
   }
 

@@ -115,7 +115,8 @@ final class SplitPlanner {
     if (CatalogMigration.isPending(metadata.catalog())) {
       return "the catalog is being migrated";
     }
-    if (metadata.catalog().getErasureProgress().isBatchRunning() || metadata.catalog().getErasures().isBatchRequested()) {
+    if (metadata.catalog().getErasureProgress().isBatchRunning()
+        || metadata.catalog().getErasures().isBatchRequested()) {
       return "a batch of erasures is running";
     }
     if (metadata.catalog().isRekeying()) {

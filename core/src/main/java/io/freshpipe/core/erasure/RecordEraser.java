@@ -1,13 +1,14 @@
 package io.freshpipe.core.erasure;
 
-import io.freshpipe.protocol.record.RecordCursor;
-import io.freshpipe.protocol.catalog.ErasedEvents;
-import java.nio.ByteBuffer;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.rejected.RejectedFormat;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,8 @@ public record RecordEraser(Catalog catalog, long maxId) {
       FieldValues record,
       long sourceTime) {
     StreamSchema stream = mayCover(record, sourceTime) ? catalog.findStream(streamId) : null;
-    if (stream == null) {
+    // An invalid Kafka record lacks the stream's fields. InvalidRecordEraser masks it in segments.
+    if (stream == null || entityId == RejectedFormat.ENTITY_ID) {
       return record;
     }
     long time = Math.min(record.getTimeMillis(), sourceTime);
@@ -99,7 +101,9 @@ public record RecordEraser(Catalog catalog, long maxId) {
       long time) {
     Erasure earliest = null;
     for (Erasure erasure :
-        catalog.getErasures().findErasures(key.array(), key.position(), key.remaining())) {
+        catalog
+            .getErasures()
+            .findErasures(key.array(), key.arrayOffset() + key.position(), key.remaining())) {
       if (erasure.id() <= maxId
           && erasure.entity().equals(binding.entity())
           && (earliest == null || erasure.id() < earliest.id())
@@ -117,6 +121,9 @@ public record RecordEraser(Catalog catalog, long maxId) {
         && time <= events.maxTimeMillis()
         && events.containsId(
             erasure.hashEventId(
-                stream.name(), eventId.array(), eventId.position(), eventId.remaining()));
+                stream.name(),
+                eventId.array(),
+                eventId.arrayOffset() + eventId.position(),
+                eventId.remaining()));
   }
 }

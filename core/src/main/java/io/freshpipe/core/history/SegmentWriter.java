@@ -1,6 +1,5 @@
 package io.freshpipe.core.history;
 
-import java.nio.ByteBuffer;
 import io.freshpipe.core.erasure.InvalidRecordEraser;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.protocol.PartitionKeys;
@@ -8,6 +7,7 @@ import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -85,8 +85,14 @@ final class SegmentWriter implements Closeable {
       return new InvalidRecordEraser(eraser.catalog().getErasures())::eraseRecord;
     }
     return record ->
-        eraser.eraseRecord(streamId, entityId, ByteBuffer.wrap(record.getKeyArray(), record.getKeyStart(), record.getKeyLength()),
- ByteBuffer.wrap(record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength()), record, record.getSourceTimeMillis());
+        eraser.eraseRecord(
+            streamId,
+            entityId,
+            ByteBuffer.wrap(record.getKeyArray(), record.getKeyStart(), record.getKeyLength()),
+            ByteBuffer.wrap(
+                record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength()),
+            record,
+            record.getSourceTimeMillis());
   }
 
   /** Records the erasures that all inputs have applied. */

@@ -176,7 +176,10 @@ public final class IndexCopy implements ReadSource, ErasedRowSource {
         List.of(),
         false,
         null,
-        0, basePurger.pollPurgedId(), 0, List.of());
+        0,
+        basePurger.pollPurgedId(),
+        0,
+        List.of());
   }
 
   NodeReport.ViewPartition createViewReport(ViewLoad view) {

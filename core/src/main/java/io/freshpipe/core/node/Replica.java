@@ -515,7 +515,9 @@ final class Replica implements PartitionLog.Downstream {
                     context.getServices().getSettings().replacementDelayMillis())),
         findChildState(),
         log.getRewrittenErasureId(),
-        Math.min(log.getPurgedErasureId(), basePurger.pollPurgedId()), log.getErasedIds().getCollectedId(), log.getErasedIds().getEvents());
+        Math.min(log.getPurgedErasureId(), basePurger.pollPurgedId()),
+        log.getErasedIds().getCollectedId(),
+        log.getErasedIds().getEvents());
   }
 
   private boolean canExcludeEvents(Map<Integer, Long> startTimesByStreamId) {

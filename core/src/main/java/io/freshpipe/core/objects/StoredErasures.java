@@ -1,15 +1,15 @@
 package io.freshpipe.core.objects;
 
-import java.util.ArrayList;
-import java.util.Map;
-import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -69,7 +69,9 @@ public final class StoredErasures {
         reader.readLong());
   }
 
-  /** An object is named by its contents, so that a restored copy replaces none of the original's. */
+  /**
+   * An object is named by its contents, so that a restored copy replaces none of the original's.
+   */
   public static void writeEvents(ObjectStore store, Erasures erasures, List<ErasedEvents> events)
       throws IOException {
     Map<Long, ErasedEvents> eventsByErasureId =

@@ -107,7 +107,8 @@ public final class ErasedIdCollector {
       storeEvents(events);
     } else if (startTimeMillis < windowEnd) {
       // Only future-dated and retried events remain once the resend windows have ended.
-      long delayMillis = Math.clamp(windowEnd - host.getTrustedTimeMillis(), 0, ErasedIdSelector.WINDOW_MILLIS);
+      long delayMillis =
+          Math.clamp(windowEnd - host.getTrustedTimeMillis(), 0, ErasedIdSelector.WINDOW_MILLIS);
       startNanos = host.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
       startTimeMillis = host.getTrustedTimeMillis() + delayMillis;
     } else {

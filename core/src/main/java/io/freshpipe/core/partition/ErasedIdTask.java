@@ -1,9 +1,9 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.history.SegmentScanner;
-import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.StreamSchema;

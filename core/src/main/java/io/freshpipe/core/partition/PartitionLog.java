@@ -616,8 +616,8 @@ public final class PartitionLog implements RaftListener {
   }
 
   public ErasedIdCollector getErasedIds() {
- return erasedIds;
- }
+    return erasedIds;
+  }
 
   WalPurger getWalPurger() {
     return purger;

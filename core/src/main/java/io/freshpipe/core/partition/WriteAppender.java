@@ -68,8 +68,7 @@ final class WriteAppender {
       if (write.deferred.get(i)) {
         continue;
       }
-      FieldValues fields =
-          eraser.eraseLogRecord(cursor, sourceTime);
+      FieldValues fields = eraser.eraseLogRecord(cursor, sourceTime);
       if (fields == null) {
         write.duplicates.addErasedRecord(i);
         continue;

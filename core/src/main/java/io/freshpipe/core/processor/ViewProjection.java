@@ -102,10 +102,7 @@ public final class ViewProjection {
     Projector projector = program.getThreadProjector();
     projector.setEvictionTime(evictionTime);
     long previousCount = projector.getFailedEventCount();
-    FieldValues fields =
-        program
-            .getEraser()
-            .eraseLogRecord(record, record.getSourceTimeMillis());
+    FieldValues fields = program.getEraser().eraseLogRecord(record, record.getSourceTimeMillis());
     if (fields != null) {
       projector.projectEvent(
           record.getStreamId(),

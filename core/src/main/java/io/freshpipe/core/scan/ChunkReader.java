@@ -1,6 +1,5 @@
 package io.freshpipe.core.scan;
 
-import java.nio.ByteBuffer;
 import io.freshpipe.core.history.BlockSummary;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.history.SegmentScanner;
@@ -15,6 +14,7 @@ import io.freshpipe.protocol.record.RecordWriter;
 import io.freshpipe.protocol.scan.ScanQuery;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -218,7 +218,13 @@ final class ChunkReader implements Closeable {
       boolean isBackfill) {
     FieldValues record =
         pass.getEraser()
-            .eraseRecord(input.schema().id(), pass.getQuery().entityId(), ByteBuffer.wrap(key), ByteBuffer.wrap(eventId), stored, stored.getSourceTimeMillis());
+            .eraseRecord(
+                input.schema().id(),
+                pass.getQuery().entityId(),
+                ByteBuffer.wrap(key),
+                ByteBuffer.wrap(eventId),
+                stored,
+                stored.getSourceTimeMillis());
     if (record == null) {
       return;
     }

@@ -282,7 +282,11 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         List.of(),
         List.of(),
         false,
-        null, 0, 0, 0, List.of());
+        null,
+        0,
+        0,
+        0,
+        List.of());
   }
 
   @Override

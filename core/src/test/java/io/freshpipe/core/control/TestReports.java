@@ -31,7 +31,11 @@ final class TestReports {
         List.of(),
         List.of(),
         false,
-        null, 0, 0, 0, List.of());
+        null,
+        0,
+        0,
+        0,
+        List.of());
   }
 
   static IndexedReport createReport(List<NodeReport.Replica> replicas, long freeDiskBytes) {

@@ -3,10 +3,10 @@ package io.freshpipe.core.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.record.FieldValues;

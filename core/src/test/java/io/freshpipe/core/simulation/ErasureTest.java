@@ -2,13 +2,20 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.RejectedRecordEncoder;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An erased key leaves all answers at once and all files later, and other entities keep their sums.
@@ -134,7 +140,6 @@ class ErasureTest {
   }
 
   @Test
-  
   void resendWithLaterEventTimeStaysErased() throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
       Map<String, Object> event = new HashMap<>(cluster.writePayments(1).getLast());
@@ -142,6 +147,29 @@ class ErasureTest {
       cluster.waitUntilComplete();
       event.put("event_time", cluster.test.timeline.getWallMillis());
       cluster.test.writeEvents(cluster.client, "payments", List.of(event));
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @Test
+  void invalidKafkaRecordIsStoredAfterErasureAndMaskedByTheNext() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.writePayments(1);
+      cluster.eraseKey("card", "unknown", false);
+      RoutingCore core = cluster.client.getCore();
+      List<EncodedEvent> events =
+          new RejectedRecordEncoder(
+                  core.getEncoder(), core.getRoutingTable().catalog().findStream("payments"), 0)
+              .encodeRecords(
+                  List.of(new RejectedRecord(1, "client", "reason", CARD.getBytes(UTF_8))),
+                  cluster.test.timeline.getWallMillis());
+      List<WriteResult> results = new ArrayList<>();
+      cluster.client.runOnLoop(() -> core.write(events, WriteOptions.DEFAULT, results::addAll));
+      cluster.runSeconds(2);
+      assertThat(results).extracting(WriteResult::status).containsExactly(WriteStatus.ACCEPTED);
+
+      cluster.eraseKey("card", CARD, true);
+      cluster.waitUntilComplete();
       assertThat(cluster.findCopies(CARD)).isEmpty();
     }
   }

@@ -1,14 +1,14 @@
 package io.freshpipe.protocol.catalog;
 
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The erasures that have not expired.
@@ -19,10 +19,13 @@ import java.util.Set;
  * @param resendFilter null in metadata from before it existed
  */
 public record Erasures(
-    List<Erasure> entries, List<Long> secrets, long lastId, ErasureProgress progress, @Nullable ResendFilter resendFilter) {
-  public static final Erasures NONE = new Erasures(List.of(), List.of(), 0, ErasureProgress.NONE, null);
-
-  
+    List<Erasure> entries,
+    List<Long> secrets,
+    long lastId,
+    ErasureProgress progress,
+    @Nullable ResendFilter resendFilter) {
+  public static final Erasures NONE =
+      new Erasures(List.of(), List.of(), 0, ErasureProgress.NONE, null);
 
   public ResendFilter getResendFilter() {
     return Objects.requireNonNullElse(resendFilter, ResendFilter.NONE);
@@ -71,7 +74,12 @@ public record Erasures(
     long expiredId = newProgress.expiredId();
     return expiredId == progress.expiredId()
         ? new Erasures(entries, secrets, lastId, newProgress, resendFilter)
-        : new Erasures(listErasuresAfter(expiredId), secrets, lastId, newProgress, getResendFilter().removeThrough(expiredId));
+        : new Erasures(
+            listErasuresAfter(expiredId),
+            secrets,
+            lastId,
+            newProgress,
+            getResendFilter().removeThrough(expiredId));
   }
 
   public List<Erasure> listErasuresAfter(long id) {
@@ -82,15 +90,23 @@ public record Erasures(
 
   /** Omits the entries that {@code base} has. */
   Erasures createDelta(Erasures base) {
-    return new Erasures(listErasuresAfter(base.lastId), secrets, lastId, progress, getResendFilter().createDelta(base.getResendFilter()));
+    return new Erasures(
+        listErasuresAfter(base.lastId),
+        secrets,
+        lastId,
+        progress,
+        getResendFilter().createDelta(base.getResendFilter()));
   }
 
   Erasures applyDelta(Erasures delta) {
     List<Erasure> added =
         delta.entries.stream().sorted(Comparator.comparingLong(Erasure::id)).toList();
-    // The builds without a resend filter numbered a delta's entries anew, and later deltas rely on it.
+    // The builds without a resend filter numbered a delta's entries anew, and later deltas rely on
+    // it.
     ToLongFunction<Erasure> getMinId = delta.resendFilter == null ? erasure -> 0 : Erasure::id;
-    return (added.isEmpty() ? this : numberErasures(added, getMinId)).withResendFilter(getResendFilter().applyDelta(delta.getResendFilter())).withProgress(delta.progress);
+    return (added.isEmpty() ? this : numberErasures(added, getMinId))
+        .withResendFilter(getResendFilter().applyDelta(delta.getResendFilter()))
+        .withProgress(delta.progress);
   }
 
   /** Returns the index of the first entry whose hash is not lower. */

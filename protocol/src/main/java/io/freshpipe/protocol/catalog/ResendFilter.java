@@ -43,7 +43,6 @@ public record ResendFilter(
     return new ResendFilter(requestedId, requestedId, maxTimeMillis, entries);
   }
 
-
   public ResendFilter addEvents(List<ErasedEvents> added) {
     Map<Long, ErasedEvents> eventsByErasureId = new TreeMap<>();
     Stream.concat(entries.stream(), added.stream())
