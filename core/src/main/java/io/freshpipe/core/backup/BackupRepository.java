@@ -121,11 +121,13 @@ public final class BackupRepository {
         return;
       }
     }
-    ClusterHistory history = findHistory(id).metadata().history();
+    UploadHistory upload = findHistory(id);
+    ClusterHistory history = upload.metadata().history();
     if (ownHistory.isValid(history.getCurrentId())) {
       throw new IllegalArgumentException(
           id + " is this cluster's own history, and cannot be deleted");
     }
+    HistoryDependencies.requireIndependence(store, ownHistory, upload);
     Predicate<HistoryId> isOwner = owner -> history.isValid(owner) && !ownHistory.isValid(owner);
     deleteObjects(ObjectKey.Kind.MANIFESTS, isOwner);
     deleteObjects(ClusterKey.Kind.POSITIONS, isOwner);

@@ -204,9 +204,10 @@ final class Controller {
       historyDeadlineNanos = nowNanos + metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS;
       delta = history.createReportDelta(metadata);
     }
-    if (delta == null) {
-      delta = readiness.createReadyDelta(metadata, nowNanos);
+    if (delta != null) {
+      return erasureImporter.requireImportAfterLoss(metadata, delta);
     }
+    delta = readiness.createReadyDelta(metadata, nowNanos);
     if (delta == null && nowNanos >= scanDeadlineNanos) {
       // Every delta costs several messages for each node, so large clusters batch more changes.
       scanDeadlineNanos =

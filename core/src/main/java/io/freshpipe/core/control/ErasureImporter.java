@@ -4,9 +4,11 @@ import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.message.ClusterHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Adds the erasures since a backup to the restored catalog, before the cluster serves. */
+/** Adds the erasures that a backup or an old disk lacks to the catalog, before reads go on. */
 final class ErasureImporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ErasureImporter.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -35,6 +37,21 @@ final class ErasureImporter {
   ErasureImporter(TaskExecutor executor, @Nullable ObjectStore store) {
     this.executor = executor;
     this.store = store;
+  }
+
+  /** Adds the start of an import to {@code historyDelta} if that records a loss or a restore. */
+  MetadataDelta requireImportAfterLoss(ClusterMetadata metadata, MetadataDelta historyDelta) {
+    ClusterHistory history = historyDelta.history();
+    if (store == null || history == null || history.isValid(metadata.history().getCurrentId())) {
+      return historyDelta;
+    }
+    imported = null;
+    erasuresByKey.clear();
+    retryNanos = Long.MIN_VALUE;
+    Catalog catalog = metadata.catalog();
+    return historyDelta.withCatalog(
+        metadata,
+        catalog.withErasureProgress(catalog.getErasureProgress().withImportPending(true)));
   }
 
   /** Returns null until the store has been read. */

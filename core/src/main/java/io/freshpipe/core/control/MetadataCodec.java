@@ -30,6 +30,10 @@ public final class MetadataCodec {
         () -> encodeMetadata(metadata));
   }
 
+  public static StoredMetadata decodeStoredMetadata(byte[] bytes) {
+    return toStoredMetadata(decodeMetadata(bytes));
+  }
+
   /** Decodes metadata, or throws {@link MalformedDataException}. */
   public static ClusterMetadata decodeMetadata(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);

@@ -98,6 +98,25 @@ record MetadataDelta(
         version, List.of(), Map.of(), null, Map.of(), null, 0, 0, 0, history, starts, null, null);
   }
 
+  /** Returns this history delta with a change of the catalog of {@code base}. */
+  MetadataDelta withCatalog(ClusterMetadata base, Catalog newCatalog) {
+    CatalogDelta change = CatalogDelta.between(base.catalog(), newCatalog);
+    return new MetadataDelta(
+        version,
+        List.of(),
+        Map.of(),
+        null,
+        Map.of(),
+        null,
+        0,
+        0,
+        0,
+        history,
+        recordedStarts,
+        change,
+        null);
+  }
+
   static MetadataDelta createSplitDelta(ClusterMetadata base, PartitionSplit split) {
     return new MetadataDelta(
         base.version() + 1,

@@ -57,10 +57,14 @@ public final class DamagedObjects {
 
   /** Records a failed read, unless the store has not answered. */
   void recordFailure(StoredObject object, Exception cause) {
-    if (cause instanceof MalformedDataException
-        || cause instanceof ObjectStore.MissingObjectException) {
+    if (isDamage(cause)) {
       objects.put(object, cause instanceof MalformedDataException);
     }
+  }
+
+  static boolean isDamage(@Nullable Throwable cause) {
+    return cause instanceof MalformedDataException
+        || cause instanceof ObjectStore.MissingObjectException;
   }
 
   void recordVerified(StoredObject object) {

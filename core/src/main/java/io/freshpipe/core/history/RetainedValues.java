@@ -21,6 +21,12 @@ record RetainedValues(
     BitSet fields,
     boolean keepsNewestRecord,
     LegacyOrder legacyOrder) {
+  boolean containsValues(RetainedValues other) {
+    return groupBy.equals(other.groupBy)
+        && (keepsNewestRecord || !other.keepsNewestRecord)
+        && other.fields.stream().allMatch(fields::get);
+  }
+
   boolean isEmpty() {
     return !keepsNewestRecord && fields.isEmpty();
   }

@@ -31,6 +31,12 @@ record RetentionRule(
     return !retainedValues.isEmpty();
   }
 
+  /** Returns whether this rule keeps every expired value that {@code other} keeps. */
+  boolean retainsValuesOf(RetentionRule other) {
+    return other.retainedValues.stream()
+        .allMatch(needed -> retainedValues.stream().anyMatch(kept -> kept.containsValues(needed)));
+  }
+
   long hashRetainedFields() {
     return retainedValues.stream().mapToLong(RetainedValues::computeHash).sum();
   }

@@ -2,10 +2,16 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +27,8 @@ final class RewriteTask implements SlicedTask<Segment> {
   private final List<SegmentFile> files = new ArrayList<>();
   private long maxSourceTime = Long.MIN_VALUE;
   private long maxLiveSourceTime = Long.MIN_VALUE;
+  // Null unless the inputs are from another history.
+  private @Nullable Function<SegmentRange, PartitionKeys> importedKeys;
   private @Nullable SegmentWriter writer;
   private @Nullable RetentionSearch search;
 
@@ -50,6 +58,24 @@ final class RewriteTask implements SlicedTask<Segment> {
     }
   }
 
+  /**
+   * Creates a task that joins the ranges of several partitions of another history.
+   *
+   * @param ranges for each partition in turn, the same offsets
+   * @param importedKeys the keys to take from a range
+   */
+  RewriteTask(
+      SegmentDirectory directory,
+      List<SegmentRange> ranges,
+      long sequence,
+      long sourceTimeLimit,
+      Function<SegmentRange, PartitionKeys> importedKeys) {
+    this(directory, ranges, new RetentionRules(Catalog.EMPTY), sequence);
+    this.importedKeys = importedKeys;
+    maxSourceTime = Math.min(maxSourceTime, sourceTimeLimit);
+    maxLiveSourceTime = Math.min(maxLiveSourceTime, sourceTimeLimit);
+  }
+
   @Override
   public @Nullable Segment runSlice() throws IOException {
     if (writer == null) {
@@ -62,8 +88,12 @@ final class RewriteTask implements SlicedTask<Segment> {
     } else if (!writer.runStep()) {
       Long sectionId = remainingSectionIds.pollFirst();
       if (sectionId == null) {
-        if (inputs.size() == 1) {
-          writer.keepRetentionState(inputs.getFirst().getSegment().getSummary());
+        if (inputs.size() == 1 || importedKeys != null) {
+          writer.keepRetentionState(
+              id ->
+                  findSections(id)
+                      .max(Comparator.comparingLong(SectionSummary::purgedBeforeTime))
+                      .orElseThrow());
         }
         writer.raiseErasureId(
             inputs.stream()
@@ -95,6 +125,9 @@ final class RewriteTask implements SlicedTask<Segment> {
 
   /** After a restart, the node's metadata can be older than an input. */
   private PartitionKeys selectKeys() {
+    if (importedKeys != null) {
+      return directory.getKeys();
+    }
     int partitionCount =
         inputs.stream()
             .mapToInt(range -> range.getSegment().getSummary().partitionCount())
@@ -140,7 +173,26 @@ final class RewriteTask implements SlicedTask<Segment> {
             .anyMatch(
                 section -> section.minTime() < rule.cutoffTime() || section.purgedBeforeTime() > 0);
     output.startSection(
-        sectionId, isPurged ? rule : RetentionRule.KEEP_ALL, scanners, retained::isKept);
+        sectionId,
+        isPurged ? rule : RetentionRule.KEEP_ALL,
+        scanners,
+        importedKeys == null
+            ? retained::isKept
+            : createKeyFilter(sectionId, scanners, importedKeys));
+  }
+
+  /** After a split, a parent's object may still have its child's keys. */
+  private Predicate<SortedRecords> createKeyFilter(
+      long sectionId, List<SegmentScanner> scanners, Function<SegmentRange, PartitionKeys> keys) {
+    IdentityHashMap<SortedRecords, PartitionKeys> keysByScanner = new IdentityHashMap<>();
+    for (int i = 0; i < scanners.size(); i++) {
+      keysByScanner.put(scanners.get(i), keys.apply(inputs.get(i)));
+    }
+    int entityId = SegmentFormat.getEntityId(sectionId);
+    return record ->
+        Objects.requireNonNull(keysByScanner.get(record))
+            .containsKey(
+                entityId, record.getKeyArray(), record.getKeyStart(), record.getKeyLength());
   }
 
   private Stream<SectionSummary> findSections(long sectionId) {

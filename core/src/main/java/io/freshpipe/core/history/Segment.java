@@ -51,6 +51,18 @@ final class Segment {
     return segment;
   }
 
+  /** Reads the footer of an object, and returns a segment that has no local file. */
+  static Segment openObject(SegmentDirectory directory, StoredObject object) throws IOException {
+    SegmentName name = new SegmentName(object.firstOffset(), object.lastOffset(), 0);
+    SegmentFooter footer = SegmentFooter.read(new ObjectReader(directory, object), name);
+    return new Segment(
+        directory, name, 0, footer.summary().withStub(new Stub(object, footer.version())));
+  }
+
+  boolean hasFile() {
+    return sizeBytes > 0;
+  }
+
   SegmentName getName() {
     return name;
   }

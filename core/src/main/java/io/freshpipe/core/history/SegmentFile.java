@@ -58,7 +58,7 @@ final class SegmentFile implements Closeable {
     StoredObject object = segment.findObject();
     if (object != null) {
       long localPosition = Stub.findLocalPosition(segment.getSummary(), position, length);
-      if (localPosition < 0) {
+      if (localPosition < 0 || !segment.hasFile()) {
         readFromStore(object, position, destination, start, length);
       } else {
         readFromDisk(localPosition, destination, start, length);
@@ -95,12 +95,7 @@ final class SegmentFile implements Closeable {
   /** The stub stays in use, since no peer has a better one. */
   private IOException reportStoreFailure(StoredObject object, Exception cause) {
     segment.getDirectory().getDamagedObjects().recordFailure(object, cause);
-    return new IOException(
-        "cannot read object "
-            + object.formatKey(segment.getDirectory().getPartition())
-            + ": "
-            + cause.getMessage(),
-        cause);
+    return new ObjectReadException(object, segment.getDirectory().getPartition(), cause);
   }
 
   private void readFromDisk(long position, byte[] destination, int start, int length)

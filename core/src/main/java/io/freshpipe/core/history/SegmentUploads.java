@@ -2,10 +2,12 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
+import io.freshpipe.core.objects.RelatedManifests;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ErasureProgress;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -28,6 +30,7 @@ public final class SegmentUploads {
   private final HistoryResources resources;
   private final Set<StoredObject> unequalObjects = new HashSet<>();
   private final Map<StoredObject, Long> erasureIds = new HashMap<>();
+  private @Nullable ImportPlanner importPlanner;
   private long searchEndOffset = Long.MAX_VALUE;
   private Coverage searchedCoverage = Coverage.EMPTY;
 
@@ -37,15 +40,42 @@ public final class SegmentUploads {
     this.resources = resources;
   }
 
+  /** Sets where to look for the records of damaged objects; null while that is unknown. */
+  public void setRelatedManifests(@Nullable List<RelatedManifests> related) {
+    importPlanner = related == null ? null : new ImportPlanner(segments, related);
+  }
+
+  /**
+   * Returns why history is lost for good, if a damaged object with no replacement has caused {@code
+   * failure} or leaves a gap. Otherwise returns null.
+   */
+  public @Nullable String findLossReason(@Nullable Exception failure) {
+    if (importPlanner == null) {
+      return null;
+    }
+    for (Map.Entry<StoredObject, String> loss : importPlanner.getLossReasons().entrySet()) {
+      StoredObject object = loss.getKey();
+      OffsetRange offsets = new OffsetRange(object.firstOffset() - 1, object.lastOffset());
+      if (segments.getDirectory().getDamagedObjects().containsObject(object)
+          && (!segments.refreshCoverage().covers(offsets)
+              || (failure instanceof ObjectReadException read
+                  && read.getObject().equals(object)))) {
+        return loss.getValue();
+      }
+    }
+    return null;
+  }
+
   /**
    * Starts the next upload, or returns false if none is due.
    *
-   * @param erasureId objects that lack this erasure are replaced
+   * @param timeMillis cluster time, or 0 if it is unknown
    * @param createKey takes the last offset, and returns a new key
    */
   public boolean tryStartUpload(
       ObjectManifest manifest,
-      long erasureId,
+      Catalog catalog,
+      long timeMillis,
       LongFunction<ObjectKey> createKey,
       Consumer<StoredObject> onVerified,
       Consumer<Exception> onFailure) {
@@ -75,6 +105,11 @@ public final class SegmentUploads {
       return true;
     }
     List<SegmentRange> inputs = findRepairInputs(manifest);
+    if (inputs.isEmpty() && tryStartImport(manifest, catalog, timeMillis, upload, onFailure)) {
+      return true;
+    }
+    ErasureProgress erasures = catalog.getErasureProgress();
+    long erasureId = erasures.isBatchRunning() ? erasures.batchId() : 0;
     StoredObject unerased = findUnerasedObject(manifest, erasureId);
     // The rewrites of local segments replace most objects, but not those with another leader's
     // boundaries.
@@ -103,6 +138,49 @@ public final class SegmentUploads {
           onFailure);
     }
     return !inputs.isEmpty();
+  }
+
+  /** Copies the records of damaged objects from a related history. */
+  private boolean tryStartImport(
+      ObjectManifest manifest,
+      Catalog catalog,
+      long timeMillis,
+      Consumer<Segment> upload,
+      Consumer<Exception> onFailure) {
+    SegmentDirectory directory = segments.getDirectory();
+    ImportPlanner planner = importPlanner;
+    if (planner == null || timeMillis == 0) {
+      return false;
+    }
+    ImportTask.Plan plan =
+        planner.planImport(
+            directory.getDamagedObjects().listObjects(manifest),
+            resources.getRetentionRules(catalog),
+            timeMillis);
+    // Evictions free the space of earlier imports.
+    if (plan == null || directory.getFiles().getFreeBytes() < resources.getMinFreeBytes()) {
+      return false;
+    }
+    LOGGER.info(
+        "Partition {} copies offsets {} to {} from the objects of an earlier history",
+        directory.getPartition(),
+        plan.offsets().afterOffset() + 1,
+        plan.offsets().throughOffset());
+    tasks.submitTask(
+        resources.getRewriteExecutor(),
+        WorkClass.MAINTENANCE,
+        new ImportTask(directory, plan, segments.allocateSequence()),
+        imported -> {
+          segments.addSegment(imported);
+          upload.accept(imported);
+        },
+        cause -> {
+          if (DamagedObjects.isDamage(cause) || DamagedObjects.isDamage(cause.getCause())) {
+            planner.recordUnreadableInputs(plan);
+          }
+          onFailure.accept(cause);
+        });
+    return true;
   }
 
   /**

@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -114,14 +114,13 @@ final class SegmentWriter implements Closeable {
     return true;
   }
 
-  /** Gives the sections that were copied without retention the state of {@code original}'s. */
-  void keepRetentionState(SegmentSummary original) {
+  /** Gives the sections that were copied without retention the state of their originals. */
+  void keepRetentionState(LongFunction<SectionSummary> findOriginal) {
     sections.replaceAll(
         section ->
             section.purgedBeforeTime() > 0
                 ? section
-                : section.withRetentionOf(
-                    Objects.requireNonNull(original.findSection(section.sectionId()))));
+                : section.withRetentionOf(findOriginal.apply(section.sectionId())));
   }
 
   /** {@code maxPrecedingTime} bounds the event times of all offsets before the segment. */

@@ -51,7 +51,7 @@ final class ControlLink {
   void onTick() {
     LocalHistory.Report report = context.getLocalHistory().takeReport();
     if (report != null) {
-      runOnControlLoop(() -> report.starts().forEach(service.getLocalHistory()::reportStart));
+      runOnControlLoop(() -> service.getLocalHistory().addReport(report));
     }
     if (context.getShardId().hasControlPlane()) {
       service.onTick();

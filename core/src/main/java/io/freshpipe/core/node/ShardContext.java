@@ -128,7 +128,8 @@ final class ShardContext implements PartitionHost, ServingHost {
             : new TailUploader(
                 this,
                 storage,
-                () -> metadata == null ? null : MetadataCodec.toStoredMetadata(metadata));
+                () -> metadata == null ? null : MetadataCodec.toStoredMetadata(metadata),
+                MetadataCodec::decodeStoredMetadata);
     rowStores =
         new RowStoreManager(
             rowMemory,

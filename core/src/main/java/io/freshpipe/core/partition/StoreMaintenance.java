@@ -5,6 +5,7 @@ import io.freshpipe.core.objects.CollectionTask;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.ObjectRepair;
+import io.freshpipe.core.objects.RelatedManifests;
 import io.freshpipe.core.objects.StoredMetadata;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.raft.RaftGroup;
@@ -40,17 +41,25 @@ final class StoreMaintenance {
    */
   private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final ObjectPurge purge = new ObjectPurge();
   private final PartitionLog log;
   private final RaftGroup group;
   private final PartitionHost host;
   private final TailUploader tails;
   private final ObjectStorage storage;
+  private final ManifestFence fence;
   private final LongSupplier restartOffset;
   private final Map<ObjectKey, Long> unusedSinceNanos = new LinkedHashMap<>();
   private List<StoredObject> storedSuspects = List.of();
   private @Nullable ObjectKey storedKey;
   private ObjectManifest storedManifest = ObjectManifest.EMPTY;
+  // The manifest when the current damage was found. Uploads then replace its evidence of shared
+  // offsets.
+  private @Nullable ObjectManifest damagedManifest;
+  private long nextSearchNanos;
+  private long firstValidVersion;
   private boolean isBusy;
   private long uploadCount;
   private long retryNanos;
@@ -66,6 +75,7 @@ final class StoreMaintenance {
     this.tails = tails;
     group = log.getGroup();
     storage = tails.getStorage();
+    fence = new ManifestFence(group, host);
     this.restartOffset = storage.keepsRestartInput() ? restartOffset : () -> Long.MAX_VALUE;
     nextCollectionNanos =
         host.getNowNanos()
@@ -120,7 +130,11 @@ final class StoreMaintenance {
       ObjectManifest committed = log.getManifests().findLastManifest(group.getCommitIndex());
       StoredMetadata metadata = tails.findCurrentMetadata();
       if (committed != null && metadata != null) {
-        startLeaderStep(committed, metadata, nowNanos);
+        if (fence.needsListing()) {
+          listManifests(metadata.history());
+        } else if (fence.tryPass(metadata.history())) {
+          startLeaderStep(committed, metadata, nowNanos);
+        }
       }
     }
   }
@@ -135,7 +149,8 @@ final class StoreMaintenance {
   }
 
   private void startLeaderStep(ObjectManifest manifest, StoredMetadata metadata, long nowNanos) {
-    HistoryId historyId = metadata.history().getCurrentId();
+    ClusterHistory history = metadata.history();
+    HistoryId historyId = history.getCurrentId();
     ObjectKey key = storedKey;
     ErasureProgress erasures = host.getCatalog().getErasureProgress();
     long erasureId = erasures.isBatchRunning() ? erasures.batchId() : 0;
@@ -145,6 +160,16 @@ final class StoreMaintenance {
             && !purge.isFinished(erasureId)
             && manifest.getLastOffset() >= log.getWalPurger().getPurgeOffset()
             && log.getHistory().getUploads().findUnerasedObject(manifest, erasureId) == null;
+    if (history.firstValidVersion() != firstValidVersion) {
+      firstValidVersion = history.firstValidVersion();
+      // A collection finds the objects that were deleted since the disks were copied.
+      nextCollectionNanos = nowNanos;
+      forgetRelatedManifests();
+    }
+    boolean isDamaged = !log.getHistory().getDamagedObjects().listObjects(manifest).isEmpty();
+    if (!isDamaged) {
+      forgetRelatedManifests();
+    }
     boolean isCollectionDue =
         nowNanos >= nextCollectionNanos || (isPurging && nowNanos >= nextPurgeNanos);
     if (key == null
@@ -164,19 +189,47 @@ final class StoreMaintenance {
     } else if (isCollectionDue) {
       nextCollectionNanos = nowNanos + storage.getCollectionIntervalNanos();
       nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
-      startCollection(key, metadata.history(), isPurging ? erasureId : 0, nowNanos);
+      startCollection(key, history, isPurging ? erasureId : 0, nowNanos);
+    } else if (isDamaged && nowNanos >= nextSearchNanos) {
+      nextSearchNanos = nowNanos + SEARCH_INTERVAL_NANOS;
+      readRelatedManifests(manifest, metadata);
     } else {
       isBusy =
           log.getHistory()
               .getUploads()
               .tryStartUpload(
                   manifest,
-                  erasureId,
+                  host.getCatalog(),
+                  host.getTrustedTimeMillis(),
                   lastOffset ->
                       createKey(ObjectKey.Kind.SEGMENTS, historyId, ++uploadCount, lastOffset),
                   object -> handleUpload(object, manifest, metadata),
                   this::handleFailure);
     }
+  }
+
+  private void listManifests(ClusterHistory history) {
+    long term = group.getTerm();
+    forgetRelatedManifests();
+    submitTask(
+        () -> ObjectKey.listKeys(storage.store(), ObjectKey.Kind.MANIFESTS, group.getGroupId()),
+        manifests -> fence.recordListing(term, manifests, history));
+  }
+
+  private void readRelatedManifests(ObjectManifest manifest, StoredMetadata metadata) {
+    ObjectManifest evidence = damagedManifest == null ? manifest : damagedManifest;
+    damagedManifest = evidence;
+    RelatedManifests.Reader reader =
+        new RelatedManifests.Reader(storage.store(), tails.getMetadataDecoder(), metadata);
+    submitTask(
+        () -> reader.readManifests(group.getGroupId(), evidence),
+        log.getHistory().getUploads()::setRelatedManifests);
+  }
+
+  private void forgetRelatedManifests() {
+    damagedManifest = null;
+    nextSearchNanos = 0;
+    log.getHistory().getUploads().setRelatedManifests(null);
   }
 
   private void storeSuspects() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ public final class TailUploader {
   private final PartitionHost host;
   private final ObjectStorage storage;
   private final Supplier<@Nullable StoredMetadata> metadataSource;
+  private final Function<byte[], StoredMetadata> metadataDecoder;
   private final long writerId;
   // The offset up to which each log is in a tail, least recently uploaded first.
   private final LinkedHashMap<PartitionLog, Long> uploadedOffsets = new LinkedHashMap<>();
@@ -62,7 +64,9 @@ public final class TailUploader {
   public TailUploader(
       PartitionHost host,
       ObjectStorage storage,
-      Supplier<@Nullable StoredMetadata> metadataSource) {
+      Supplier<@Nullable StoredMetadata> metadataSource,
+      Function<byte[], StoredMetadata> metadataDecoder) {
+    this.metadataDecoder = metadataDecoder;
     this.host = host;
     this.storage = storage;
     this.metadataSource = metadataSource;
@@ -71,6 +75,10 @@ public final class TailUploader {
 
   ObjectStorage getStorage() {
     return storage;
+  }
+
+  Function<byte[], StoredMetadata> getMetadataDecoder() {
+    return metadataDecoder;
   }
 
   void addLog(PartitionLog log) {

@@ -119,6 +119,11 @@ public final class RaftGroup {
     return followership == null ? NodeAddress.NO_NODE : followership.getLeaderId();
   }
 
+  /** Returns the index of a leader's first entry in its term. */
+  public long getTermStartIndex() {
+    return Objects.requireNonNull(leadership).getFirstIndex();
+  }
+
   public long getCommitIndex() {
     return commitIndex;
   }

@@ -18,7 +18,7 @@ public final class LocalHistory {
   private final long nonce;
   private final Map<Integer, LogStart> unrecordedStarts = new TreeMap<>();
 
-  // The recorded loss count of each partition when an operator trusted this node's disk.
+  // The recorded loss count of each partition when this node reported a loss.
   private final Map<Integer, Integer> unrecordedLosses = new TreeMap<>();
   private Map<Integer, RecordedStart> recordedStarts = Map.of();
   private HistoryId id = HistoryId.INITIAL;
@@ -65,7 +65,15 @@ public final class LocalHistory {
     isMarkedRestored =
         MetadataVersions.getRestoreEpoch(version)
             != MetadataVersions.getRestoreEpoch(id.metadataVersion());
-    recordedStarts = newRecordedStarts;
+    setRecordedStarts(newRecordedStarts);
+  }
+
+  private void setRecordedStarts(Map<Integer, RecordedStart> starts) {
+    recordedStarts = starts;
+    removeRecordedLosses();
+  }
+
+  private void removeRecordedLosses() {
     unrecordedLosses
         .entrySet()
         .removeIf(loss -> loss.getValue() != getRecordedStart(loss.getKey()).lossCount());
@@ -79,7 +87,7 @@ public final class LocalHistory {
   public void applyState(State state) {
     isSuperseded = state.isSuperseded() || (isSuperseded && id.equals(state.id()));
     id = state.id();
-    recordedStarts = state.recordedStarts();
+    setRecordedStarts(state.recordedStarts());
     isOpen |= state.isOpen();
     isStored = state.isStored();
     isMarkedRestored = state.isMarkedRestored();
@@ -119,6 +127,15 @@ public final class LocalHistory {
   /** Reports, until it is recorded, that a partition may have lost committed entries. */
   public void reportLoss(int partition) {
     unrecordedLosses.put(partition, getRecordedStart(partition).lossCount());
+  }
+
+  /** Takes over the report of a shard's copy. */
+  public void addReport(Report report) {
+    unrecordedStarts.putAll(report.starts());
+    report
+        .lossCounts()
+        .forEach((partition, count) -> unrecordedLosses.merge(partition, count, Math::max));
+    removeRecordedLosses();
   }
 
   /** Returns what the metadata leader has yet to record, or null. */

@@ -27,6 +27,7 @@ final class ReplayJob {
   private volatile double capShare;
   // The rest belongs to the event loop.
   private final Map<Integer, Integer> copyCountsByPeer = new HashMap<>();
+  private @Nullable String failure;
   private double inputShare;
   private boolean isActive;
   private boolean hasLagged;
@@ -85,6 +86,15 @@ final class ReplayJob {
 
   ViewState getState() {
     return state;
+  }
+
+  /** Returns why the replay cannot finish, or null. */
+  @Nullable String findFailure() {
+    return state == ViewState.REPLAYING ? failure : null;
+  }
+
+  void setFailure(String reason) {
+    failure = reason;
   }
 
   /** Returns whether an active version reads the rows. */

@@ -350,7 +350,7 @@ public final class ViewManager {
                   view.job().getViewId(),
                   reports,
                   isServed ? null : findThrottleReason(view, admissionThrottleReason),
-                  programs.findFailure(view.job().getViewId()));
+                  findFailure(view.job()));
             })
         .toList();
   }
@@ -364,13 +364,18 @@ public final class ViewManager {
     for (LocalView view : views.values()) {
       if (view.job().getState() != ViewState.READY) {
         int viewId = view.job().getViewId();
-        stream.putInt(viewId).putBoolean(programs.findFailure(viewId) != null);
+        stream.putInt(viewId).putBoolean(findFailure(view.job()) != null);
         if (view.job().getAttachedCount() + blockedReplicaCount >= view.replicas().size()) {
           view.replicas().values().forEach(replica -> stream.putBoolean(replica.isCaughtUp()));
         }
       }
     }
     return stream.getAsLong();
+  }
+
+  private @Nullable String findFailure(ReplayJob job) {
+    String failure = programs.findFailure(job.getViewId());
+    return failure == null ? job.findFailure() : failure;
   }
 
   private @Nullable String findThrottleReason(

@@ -49,6 +49,7 @@ final class ViewReplica implements LiveRows.Owner {
   private boolean hasStartedEarly;
   private long retryNanos;
   private long failureCount;
+  private @Nullable Exception lastFailure;
   private long nextPeerQueryNanos;
 
   private sealed interface State {}
@@ -221,7 +222,19 @@ final class ViewReplica implements LiveRows.Owner {
     if (!job.isShared()) {
       sharing.reset();
     } else if (!isAttached()) {
+      checkHistoryLoss();
       sharing.measurePeers(getInputCount(), input.estimateCountAfter(getProgress().baseOffset()));
+    }
+  }
+
+  /** Only the leader replaces damaged objects, and so knows that it cannot. */
+  private void checkHistoryLoss() {
+    String reason =
+        log.getGroup().isLeader() && isWaiting()
+            ? log.getHistory().getUploads().findLossReason(lastFailure)
+            : null;
+    if (reason != null) {
+      job.setFailure(reason);
     }
   }
 
@@ -528,6 +541,7 @@ final class ViewReplica implements LiveRows.Owner {
                     job.getViewId(),
                     failure.toString());
               }
+              lastFailure = failure;
               setState(new Unlocated());
               retryNanos = host.getNowNanos() + RETRY_NANOS;
             });

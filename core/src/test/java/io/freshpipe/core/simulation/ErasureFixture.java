@@ -53,7 +53,7 @@ final class ErasureFixture implements AutoCloseable {
       """;
 
   final DirectedCluster test;
-  final SimulatedClient client;
+  SimulatedClient client;
   private final SplittableRandom random;
 
   ErasureFixture(long seed, int indexNodeCount, ObjectStorage storage, RestorePoint point) {
@@ -81,6 +81,10 @@ final class ErasureFixture implements AutoCloseable {
       test.applyPipeline(1, PIPELINE);
     }
     runSeconds(10);
+    client = test.connectClient();
+  }
+
+  void reconnectClient() {
     client = test.connectClient();
   }
 

@@ -3,7 +3,6 @@ package io.freshpipe.core.simulation;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code recover --trust-disk} on disks whose objects the cluster has merged and deleted since. */
 class RecoveredHistoryTest {
@@ -13,7 +12,6 @@ class RecoveredHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the stubs name deleted objects", withExceptions = AssertionError.class)
   void oldDisksReplayHistoryThatWasMergedSince() {
     assertReplayAfterRecovery(true);
   }
