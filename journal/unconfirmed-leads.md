@@ -35,7 +35,6 @@ so a timeout is only suspected. The test now prints it.
 
 ## Splits, erasures and exports
 
-- `erase` is untested under load, with Kafka topics, and during a split or rekey.
 - A cluster that was recovered from old disks deletes its predecessor's newer objects, which may damage that `latest`.
 - A training set of 4.2 million rows exhausted DuckDB's memory with eight threads. Four pass, and larger outputs are untested.
 - Refuted: in simulator seed 336 with append rounds forced on, a `before_write` answer seemed to precede no event. It named a child that was still copying, and the parent had the event at that offset.

@@ -155,7 +155,8 @@ class ErasureTest {
   void invalidKafkaRecordIsStoredAfterErasureAndMaskedByTheNext() throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
       cluster.writePayments(1);
-      cluster.eraseKey("card", "unknown", false);
+      // The invalid record has this value at the index of the field `merchant`.
+      cluster.eraseKey("merchant", "0", false);
       RoutingCore core = cluster.client.getCore();
       List<EncodedEvent> events =
           new RejectedRecordEncoder(
