@@ -56,3 +56,6 @@ An independent tester (a model) found that by reading. A scan now skips a key th
 
 A leader read the key fields of an invalid record as if it had the stream's schema, and halted. An independent tester (a model) found that.
 Such records are now masked only in segments: a search of every substring would stall the event loop.
+
+An erasure between two scans of an export moved events from one first key to the next, so they were repeated or lost, and a resumed export kept the key.
+A command now applies the erasures from before its start. Restarting it at each erasure would never end at 10,000 a day, so only a batch does, and a resume after any erasure.

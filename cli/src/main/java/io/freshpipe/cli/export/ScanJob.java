@@ -7,6 +7,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.HistoryId;
+import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import io.freshpipe.server.scan.ParallelScans;
@@ -44,13 +45,16 @@ final class ScanJob implements AutoCloseable {
   private final Map<String, PageFile> filesByTable = new HashMap<>();
   private final long startTime;
   private final int partitionCount;
+  // An erasure changes the key from which an event is read, so all scans must apply the same ones.
+  private final long erasureId;
   private boolean isComplete;
 
   /** {@code description} has all that determines the rows, apart from the time. */
   ScanJob(FreshpipeClient client, OutputFile output, String description, ProgressLine progress)
-      throws IOException, SQLException {
+      throws IOException, SQLException, InterruptedException {
     this.client = client;
     partitionCount = client.getRoutingTable().replicas().size();
+    erasureId = fetchLastErasureId(client, partitionCount);
     this.progress = progress;
     directory = output.resolveSibling(".freshpipe-job");
     Files.createDirectories(
@@ -132,6 +136,18 @@ final class ScanJob implements AutoCloseable {
     }
   }
 
+  private static long fetchLastErasureId(FreshpipeClient client, int partitionCount)
+      throws InterruptedException {
+    ScanQuery query =
+        new ScanQuery(ScanQuery.Kind.LAST_ERASURE, 0, List.of(), EventSelection.NONE, List.of());
+    return client
+        .openScan(new PartitionKeys(0, partitionCount), query, new byte[0])
+        .fetchPage()
+        .decodeRows()
+        .getFirst()
+        .time();
+  }
+
   private Path getPageDirectory() {
     return directory.resolve("pages");
   }
@@ -148,7 +164,8 @@ final class ScanJob implements AutoCloseable {
   }
 
   private String quoteDescription(String description) {
-    return WorkDatabase.quoteText(getPartitionCount() + " partitions, page files, " + description);
+    return WorkDatabase.quoteText(
+        partitionCount + " partitions, page files, erasure " + erasureId + ", " + description);
   }
 
   private void resetDatabase(String description) throws IOException, SQLException {
@@ -177,7 +194,9 @@ final class ScanJob implements AutoCloseable {
     HistoryScan.Page page = file.getLastPage(name);
     HistoryScan pages =
         client.openScan(
-            new PartitionKeys(scan.partition(), partitionCount), scan.query(), page.position());
+            new PartitionKeys(scan.partition(), partitionCount),
+            scan.query().withErasureId(erasureId),
+            page.position());
     while (!page.isLast()) {
       page = pages.fetchPage();
       List<ScanRow> rows = page.decodeRows().stream().filter(scan.isRowKept()).toList();

@@ -33,6 +33,13 @@ class ErasureIntegrationTest {
       cluster.writePayments(
           payment, ClusterFixture.createPayment("e2", System.currentTimeMillis(), "c2"));
       assertThat(findFilesWithKey()).isNotEmpty();
+      Path output = directory.resolve("export.jsonl");
+      // The export then fails after its scans, and keeps their rows.
+      Path obstacle =
+          Files.createDirectories(directory.resolve("export.jsonl.freshpipe-job/output"));
+      assertThat(cluster.runCommand("export", "payments", "--output", output.toString()).errors())
+          .contains("run the command again");
+      Files.deleteIfExists(obstacle);
       assertThat(cluster.runCommand("erase", CARD, "card").errors()).contains("unknown entity");
 
       assertThat(
@@ -45,6 +52,8 @@ class ErasureIntegrationTest {
       assertThat(cluster.writePayments(payment)).containsExactly("DUPLICATE");
       assertThat(cluster.readFeatures(CARD).path("count_1d").asInt()).isZero();
       assertThat(cluster.readFeatures("c2").path("count_1d").asInt()).isOne();
+      cluster.runSuccessfully("export", "payments", "--output", output.toString());
+      assertThat(output).content().contains("c2");
       assertThat(findFilesWithKey()).isEmpty();
       assertThat(directory.resolve("store/erasures")).isNotEmptyDirectory();
     }

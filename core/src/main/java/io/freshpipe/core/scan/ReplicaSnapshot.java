@@ -2,11 +2,15 @@ package io.freshpipe.core.scan;
 
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.ScanQuery;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
@@ -50,5 +54,28 @@ public record ReplicaSnapshot(
       }
     }
     return false;
+  }
+
+  /** Throws {@link MalformedDataException} if the segments may have applied a later erasure. */
+  ReplicaSnapshot limitErasures(long erasureId) throws IOException {
+    if (erasureId == ScanQuery.LATEST_ERASURE) {
+      return this;
+    }
+    Erasures erasures = catalog.getErasures();
+    if (erasureId > erasures.lastId()) {
+      throw new IOException("the catalog lacks erasure " + erasureId);
+    }
+    if (erasureId < erasures.progress().batchId()) {
+      throw new MalformedDataException(
+          "a batch of erasures started during the command; run it again");
+    }
+    return new ReplicaSnapshot(
+        ranges,
+        tail,
+        offset,
+        release,
+        catalog.withErasures(erasures.withLastId(erasureId)),
+        programs,
+        keys);
   }
 }

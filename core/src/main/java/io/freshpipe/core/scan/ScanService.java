@@ -10,13 +10,16 @@ import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.view.ViewPrograms;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -238,9 +241,16 @@ public final class ScanService {
     @Override
     public PartitionScan.@Nullable Page runSlice() throws IOException {
       if (scan == null) {
+        ScanQuery query = ScanQuery.decode(request.query());
+        if (query.kind() == ScanQuery.Kind.LAST_ERASURE) {
+          ByteWriter row = new ByteWriter();
+          new ScanRow(new byte[0], 0, snapshot.catalog().getErasures().lastId(), List.of())
+              .writeTo(row);
+          return new PartitionScan.Page(row.toByteArray(), new byte[0], true);
+        }
         scan =
             new PartitionScan(
-                ScanQuery.decode(request.query()), request.position(), snapshot, limits);
+                query, request.position(), snapshot.limitErasures(query.erasureId()), limits);
         description = scan.describeQuery();
       }
       return scan.runSlice();

@@ -33,7 +33,7 @@ import java.util.function.IntUnaryOperator;
 final class ErasureFixture implements AutoCloseable {
   static final String CARD = "4111-forgotten-card";
   static final String OTHER_CARD = "5500-other-card";
-  private static final int PARTITION_COUNT = 2;
+  static final int PARTITION_COUNT = 2;
   private static final String PIPELINE =
       """
       streams:

@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.RejectedRecordEncoder;
@@ -13,13 +14,19 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.rejected.RejectedRecord;
+import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,6 +180,50 @@ class ErasureTest {
       cluster.waitUntilComplete();
       assertThat(cluster.findCopies(CARD)).isEmpty();
     }
+  }
+
+  @Test
+  void scansOfOneCommandReadEachEventOnceDespiteAnErasure() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      // This batch makes the next one wait for a day.
+      cluster.eraseKey("card", "unknown", false);
+      cluster.waitUntilComplete();
+      cluster.writePayments(3);
+      long erasureId =
+          scanRows(cluster, ScanQuery.Kind.LAST_ERASURE, 0, ScanQuery.LATEST_ERASURE)
+              .getFirst()
+              .time();
+      assertThat(scanRows(cluster, ScanQuery.Kind.FIRST_KEY_EVENTS, 1, erasureId)).hasSize(6);
+      cluster.eraseKey("card", CARD, false);
+      assertThat(scanRows(cluster, ScanQuery.Kind.FIRST_KEY_EVENTS, 2, erasureId)).isEmpty();
+      assertThat(scanRows(cluster, ScanQuery.Kind.FIRST_KEY_EVENTS, 2, ScanQuery.LATEST_ERASURE))
+          .hasSize(3);
+
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+      assertThatThrownBy(() -> scanRows(cluster, ScanQuery.Kind.FIRST_KEY_EVENTS, 2, erasureId))
+          .hasMessageContaining("a batch of erasures started during the command");
+    }
+  }
+
+  private static List<ScanRow> scanRows(
+      ErasureFixture cluster, ScanQuery.Kind kind, int entityId, long erasureId) {
+    byte[] query =
+        new ScanQuery(
+                kind, entityId, List.of(), new EventSelection(1, 0, Long.MAX_VALUE), List.of())
+            .withErasureId(erasureId)
+            .encode();
+    List<ScanRow> rows = new ArrayList<>();
+    for (int partition = 0; partition < ErasureFixture.PARTITION_COUNT; partition++) {
+      PartitionKeys keys = new PartitionKeys(partition, ErasureFixture.PARTITION_COUNT);
+      CompletableFuture<Response> page = new CompletableFuture<>();
+      cluster.client.runOnLoop(
+          () -> cluster.client.getCore().openScan(keys, query, new byte[0]).fetchPage(page));
+      cluster.test.waitUntil(page::isDone);
+      assertThat(page.join()).isInstanceOf(Response.ScanPage.class);
+      rows.addAll(ScanRow.decodeRows(((Response.ScanPage) page.join()).rows()));
+    }
+    return rows;
   }
 
   static LongStream listSeeds() {

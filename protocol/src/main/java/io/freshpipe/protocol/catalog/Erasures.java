@@ -35,6 +35,11 @@ public record Erasures(
     return new Erasures(entries, secrets, lastId, progress, filter);
   }
 
+  /** Returns the erasures for a reader that applies only those through {@code id}. */
+  public Erasures withLastId(long id) {
+    return new Erasures(entries, secrets, id, progress, resendFilter);
+  }
+
   /** Returns whether the next batch has been requested, and has not yet started. */
   public boolean isBatchRequested() {
     return getResendFilter().requestedId() > progress.batchId();

@@ -16,6 +16,7 @@ import java.util.List;
  * @param minOffset earlier records are ignored
  * @param maxOffset later records are ignored
  * @param evaluatedAt the time of a {@link Kind#LOOKUP}'s answers
+ * @param erasureId the last erasure to apply, so that all scans of a command agree
  */
 public record ScanQuery(
     Kind kind,
@@ -25,7 +26,11 @@ public record ScanQuery(
     List<Key> keys,
     long minOffset,
     long maxOffset,
-    long evaluatedAt) {
+    long evaluatedAt,
+    long erasureId) {
+  /** The {@code erasureId} that covers every erasure before the scan. */
+  public static final long LATEST_ERASURE = Long.MAX_VALUE;
+
   /** The {@code maxOffset} that covers every record acknowledged before the scan. */
   public static final long LATEST_OFFSET = Long.MAX_VALUE;
 
@@ -56,7 +61,9 @@ public record ScanQuery(
     /** Like {@link #FIRST_KEY_EVENTS}, but the row of an imported event has the time 0. */
     REKEYED_EVENTS(6),
     /** The selected aliases that a rekey must copy. */
-    ALIASES(7);
+    ALIASES(7),
+    /** One row, whose time is the id of the cluster's last erasure, or 0. */
+    LAST_ERASURE(8);
 
     private final int code;
 
@@ -92,10 +99,27 @@ public record ScanQuery(
     this(kind, entityId, viewIds, events, keys, 0, maxOffset, evaluatedAt);
   }
 
+  public ScanQuery(
+      Kind kind,
+      int entityId,
+      List<Integer> viewIds,
+      EventSelection events,
+      List<Key> keys,
+      long minOffset,
+      long maxOffset,
+      long evaluatedAt) {
+    this(kind, entityId, viewIds, events, keys, minOffset, maxOffset, evaluatedAt, LATEST_ERASURE);
+  }
+
   /** Creates a query of all records that have been acknowledged. */
   public ScanQuery(
       Kind kind, int entityId, List<Integer> viewIds, EventSelection events, List<Key> keys) {
     this(kind, entityId, viewIds, events, keys, LATEST_OFFSET, 0);
+  }
+
+  public ScanQuery withErasureId(long id) {
+    return new ScanQuery(
+        kind, entityId, viewIds, events, keys, minOffset, maxOffset, evaluatedAt, id);
   }
 
   public boolean isLookup() {
@@ -117,8 +141,11 @@ public record ScanQuery(
     output.writeLong(maxOffset);
     output.writeLong(evaluatedAt);
     // Earlier builds ignore this, but refuse the kinds that use it.
-    if (minOffset != 0) {
+    if (minOffset != 0 || erasureId != LATEST_ERASURE) {
       output.writeLong(minOffset);
+    }
+    if (erasureId != LATEST_ERASURE) {
+      output.writeLong(erasureId);
     }
     return output.toByteArray();
   }
@@ -139,6 +166,8 @@ public record ScanQuery(
     long maxOffset = input.readLong();
     long evaluatedAt = input.readLong();
     long minOffset = input.hasRemaining() ? input.readLong() : 0;
-    return new ScanQuery(kind, entityId, viewIds, events, keys, minOffset, maxOffset, evaluatedAt);
+    long erasureId = input.hasRemaining() ? input.readLong() : LATEST_ERASURE;
+    return new ScanQuery(
+        kind, entityId, viewIds, events, keys, minOffset, maxOffset, evaluatedAt, erasureId);
   }
 }

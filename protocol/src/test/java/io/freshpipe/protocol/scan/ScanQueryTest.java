@@ -25,6 +25,14 @@ class ScanQueryTest {
     assertThat(ScanQuery.decode(encoded).minOffset()).isEqualTo(5);
   }
 
+  @Test
+  void erasureIdFollowsMinOffset() {
+    byte[] encoded = createQuery(0).withErasureId(3).encode();
+    assertThat(HexFormat.of().formatHex(encoded))
+        .isEqualTo(FIRST_ENCODING + "0000000000000000" + "0300000000000000");
+    assertThat(ScanQuery.decode(encoded).erasureId()).isEqualTo(3);
+  }
+
   private static ScanQuery createQuery(long minOffset) {
     return new ScanQuery(
         ScanQuery.Kind.EVENTS, 1, List.of(), EventSelection.NONE, List.of(), minOffset, 9, 7);
