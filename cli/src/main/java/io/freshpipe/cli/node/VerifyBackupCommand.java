@@ -31,7 +31,7 @@ public final class VerifyBackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     long byteCount =
-        ObjectStores.openBackups(NodeConfigFile.readConfig(configOption.path).objectStore())
+        ObjectStores.openBackups(NodeConfigFile.readObjectStore(configOption.path))
             .verifyContents(id);
     spec.commandLine().getOut().printf("Backup %s is intact: %d bytes were read.%n", id, byteCount);
     return ExitCode.OK;

@@ -101,6 +101,12 @@ class ObjectStoreIntegrationTest {
           .contains("no complete backup", backupId);
     }
 
+    Path configFile = Files.writeString(directory.resolve("node.yaml"), nodeConfig);
+    assertThat(
+            Main.createCommandLine()
+                .execute("backup", "verify", backupId, "--config=" + configFile))
+        .isZero();
+
     Path restoredDirectory = directory.resolve("restored");
     if (!usesLatest) {
       ClusterOptions options =
@@ -113,10 +119,6 @@ class ObjectStoreIntegrationTest {
                 Main.createCommandLine()
                     .execute("restore", "--config", node.configFile(), "--backup", backupId))
             .isZero();
-        assertThat(
-                Main.createCommandLine()
-                    .execute("backup", "verify", backupId, "--config", node.configFile()))
-            .isZero();
       }
     }
     String[] arguments = {
@@ -124,7 +126,7 @@ class ObjectStoreIntegrationTest {
       "up",
       "--data-dir=" + restoredDirectory,
       "--base-port=" + LocalCluster.findFreeBasePort(3),
-      "--node-config=" + Files.writeString(directory.resolve("node.yaml"), nodeConfig),
+      "--node-config=" + configFile,
       "--backup=latest"
     };
     int exitCode = usesLatest ? Main.createCommandLine().execute(arguments) : 0;
