@@ -29,6 +29,23 @@ then adopts its ids. Two take no part, which keeps the evidence through any rest
 
 **Wrong guess.** At first, every peer synced an id before it reported. One full disk would then have blocked every start after a full stop.
 
-**Limits.** A copy of a running node has its current id. A restored pair that restarts 16 times before the third replica returns has evicted the evidence.
+**Eviction.** A replica kept its newest 16 ids, so a restored pair that restarted 16 times had evicted the evidence, and the third replica rejoined it.
+A replica now removes ids only at a start to which two other voters have reported, since their ids have then been compared. A pair's list grows by up to 9 bytes a start.
+
+## Copies of running disks
+
+Such a copy has the current id. No system that acknowledges a write on two replicas, and restarts by itself after a power loss, can detect it:
+
+1. In run A, replica 3 is cut off at time T, and replicas 1 and 2 lose power. They start later.
+2. In run B, replica 3 is cut off at T, and the disks of 1 and 2 are copied. They acknowledge and serve more events, while their messages to all other nodes are lost. They then start from the copies.
+3. Every node has the same state and messages in both runs. Run A is inside the fault model, so the partition must serve and reuse its offsets. It thus does so in B, and a new session misses acknowledged events.
+
+Only a session that saw those events has evidence, and no bounded token can keep it. Take more partitions than a token has bits, on disjoint nodes, and for each subset a session that
+reads those partitions after T. Two sessions share a token, and only one of them has read some partition P. Let P's nodes follow run B. For the other session, that is run A, in which
+its token must be accepted. So the first session is accepted too, and moves backward.
+
+That argument needs a very large cluster. In a smaller one, or in a Java `Session`, a session could keep an identity of each partition's log.
+That is not built: it would report the loss to those sessions, but not prevent step 3.
+With an object store, [the stored manifest](bug-recover-loses-merged-history.md) is a witness if it changed after T, and every session is then refused once.
 
 **Tests.** `MajorityRestoreTest`, `PairRestoreTest`; `scripts/mutate rollback`.

@@ -113,10 +113,15 @@ public final class GroupStorage {
     return startIds;
   }
 
-  /** Adds start ids by node id, and returns whether any is new. */
+  void setOwnStartIds(int nodeId, StartIds ids) {
+    startIds.put(nodeId, ids);
+    wal.writeStartIds(this);
+  }
+
+  /** Adds the newest start ids of peers by node id, and returns whether any is new. */
   boolean mergeStartIds(Map<Integer, StartIds> addedIds) {
     Map<Integer, StartIds> previousIds = Map.copyOf(startIds);
-    addedIds.forEach((nodeId, ids) -> startIds.merge(nodeId, ids, StartIds::mergeWith));
+    addedIds.forEach((nodeId, ids) -> startIds.put(nodeId, startIds.getOrDefault(nodeId, StartIds.NONE).mergeWith(ids).removeOldIds()));
     boolean isChanged = !startIds.equals(previousIds);
     if (isChanged) {
       wal.writeStartIds(this);

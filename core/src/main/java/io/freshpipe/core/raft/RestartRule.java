@@ -140,7 +140,11 @@ final class RestartRule {
       requestId++;
       expireRound();
       if (!membership.isVoter(nodeId) || !rollbackCheck.isRolledBack(getReports())) {
-        rollbackCheck.addStart(getReports(), () -> {});
+        List<Integer> otherVoters = membership.listVotersExcept(nodeId);
+        rollbackCheck.addStart(
+            getReports(),
+            otherVoters.size() >= 2 && reports.keySet().containsAll(otherVoters),
+            () -> {});
       }
     }
   }

@@ -69,10 +69,16 @@ final class RollbackCheck {
     return !getStoredIds(nodeId).containsAll(mergeOwnIds(reports));
   }
 
-  /** Adopts the ids that {@code reports} have for this replica, and adds a new one. */
-  void addStart(Collection<Report> reports, Runnable onDurable) {
-    StartIds ids = mergeOwnIds(reports).withNextId(host.getRandom().nextInt());
-    storage.mergeStartIds(Map.of(nodeId, ids));
+  /**
+   * Adopts the ids that {@code reports} have for this replica, and adds a new one.
+   *
+   * @param isComplete whether the reports are those of both other replicas. Otherwise, an old id
+   *     may be the only evidence against the absent one's, so none is removed.
+   */
+  void addStart(Collection<Report> reports, boolean isComplete, Runnable onDurable) {
+    StartIds allIds = mergeOwnIds(reports).withNextId(host.getRandom().nextInt());
+    StartIds ids = isComplete ? allIds.removeOldIds() : allIds;
+    storage.setOwnStartIds(nodeId, ids);
     storage.runWhenDurable(
         () -> {
           durableIds = ids;

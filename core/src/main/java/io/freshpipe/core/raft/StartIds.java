@@ -1,5 +1,6 @@
 package io.freshpipe.core.raft;
 
+import java.util.Collections;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.List;
@@ -15,7 +16,8 @@ import java.util.stream.Stream;
 public record StartIds(List<Long> ids) {
   public static final StartIds NONE = new StartIds(List.of());
 
-  static final int MAX_ID_COUNT = 16;
+  /** A list with fewer ids has all that the replica has had. */
+  private static final int RETAINED_ID_COUNT = 16;
 
   static StartIds readFrom(ByteReader reader) {
     return new StartIds(reader.readList(reader::readVarLong));
@@ -48,14 +50,25 @@ public record StartIds(List<Long> ids) {
         new StartIds(List.of((sequence << Integer.SIZE) | Integer.toUnsignedLong(nonce))));
   }
 
+  /** Adds the ids that {@link #containsAll} would miss. */
   StartIds mergeWith(StartIds other) {
-    List<Long> union = Stream.concat(ids.stream(), other.ids.stream()).distinct().sorted().toList();
-    return new StartIds(union.subList(Math.max(0, union.size() - MAX_ID_COUNT), union.size()));
+    return new StartIds(
+        Stream.concat(ids.stream(), other.ids.stream().filter(id -> !containsId(id)))
+            .sorted()
+            .toList());
+  }
+
+  StartIds removeOldIds() {
+    return new StartIds(ids.subList(Math.max(0, ids.size() - RETAINED_ID_COUNT), ids.size()));
   }
 
   /** Returns whether every id of {@code other} is in this list, or too old to be. */
   boolean containsAll(StartIds other) {
-    long oldestId = ids.size() < MAX_ID_COUNT ? 0 : ids.getFirst();
-    return other.ids.stream().allMatch(id -> id < oldestId || ids.contains(id));
+    return other.ids.stream().allMatch(this::containsId);
+  }
+
+  private boolean containsId(long id) {
+    return (ids.size() >= RETAINED_ID_COUNT && id < ids.getFirst())
+        || Collections.binarySearch(ids, id) >= 0;
   }
 }

@@ -140,6 +140,25 @@ class MajorityRestoreTest {
   }
 
   @Test
+  void outdatedNodeRejoinsAfterManyRestartsOfTheOthers() {
+    takeBackupAndWriteEvent();
+    fixture.stopNodes(UNRESTORED_IDS);
+    fixture.test.timeline.runFor(2 * Timeline.SECOND);
+    for (int restartIndex = 0; restartIndex < 20; restartIndex++) {
+      fixture.stopNodes(RESTORED_IDS);
+      fixture.startNodes(RESTORED_IDS);
+    }
+    fixture.startNodes(UNRESTORED_IDS);
+    // These starts remove the old ids.
+    fixture.restartAllNodes();
+    fixture.restartAllNodes();
+
+    assertThat(getGroup(3).getMembership().voters()).hasSize(3);
+    assertThat(fixture.listNodeIds()).allMatch(id -> getGroup(id).isLogRecovered());
+    writeAndReadLastEvents();
+  }
+
+  @Test
   void lateStarterWaitsUntilItsStartIsDurableOnBothPeers() {
     backup = fixture.takeBackup();
     fixture.listNodeIds().forEach(nodeId -> fixture.getMachine(nodeId).startProcess());

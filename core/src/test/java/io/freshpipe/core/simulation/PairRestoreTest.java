@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.ReadResult;
@@ -65,8 +66,8 @@ class PairRestoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void thirdReplicaStaysOutOfAPairThatHasContinued(boolean isThirdRestarted) {
+  @CsvSource({"false, 1", "true, 1", "false, 20", "true, 20"})
+  void thirdReplicaStaysOutOfAPairThatHasContinued(boolean isThirdRestarted, int restartCount) {
     fixture.stopNodes(RESTORED_IDS);
     List<Runnable> rollbacks =
         IntStream.range(0, PARTITION_COUNT)
@@ -79,8 +80,10 @@ class PairRestoreTest {
     fixture.test.cutLinks(thirdIds, RESTORED_IDS);
     fixture.startNodes(RESTORED_IDS);
     // The pair now has more starts than the third replica has stored for it.
-    fixture.stopNodes(RESTORED_IDS);
-    fixture.startNodes(RESTORED_IDS);
+    for (int restartIndex = 0; restartIndex < restartCount; restartIndex++) {
+      fixture.stopNodes(RESTORED_IDS);
+      fixture.startNodes(RESTORED_IDS);
+    }
     for (int writeIndex = 0; writeIndex < 10; writeIndex++) {
       fixture.writeEvents(new Session(), key, 1);
     }
