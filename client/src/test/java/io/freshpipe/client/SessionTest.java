@@ -64,6 +64,25 @@ class SessionTest {
   }
 
   @Test
+  void tokenVersionFourEndsWithThePartitionCount() {
+    String token = "BAACB1oAAAAAAAAAAAAACA";
+    Session session = new Session();
+    session.enterPartitionCount(8);
+    session.recordWrite(7, 90);
+
+    assertThat(session.toToken()).isEqualTo(token);
+    assertThat(Session.fromToken(token).enterPartitionCount(4)).isEqualTo(8);
+  }
+
+  @Test
+  void tokenVersionThreeKeepsItsOffsets() {
+    Session session = Session.fromToken("AwACB1oAAAAAAAAAAAAA");
+
+    assertThat(session.getOffset(7)).hasValue(90);
+    assertThat(session.takeUnreportedReset()).isFalse();
+  }
+
+  @Test
   void tokenWithoutAHistoryIdIsResetOnce() {
     // Offset 90 of partition 7, in token versions 1 and 2.
     for (String token : List.of("AQACB1o", "AgACB1oHAA")) {

@@ -121,7 +121,11 @@ public final class GroupStorage {
   /** Adds the newest start ids of peers by node id, and returns whether any is new. */
   boolean mergeStartIds(Map<Integer, StartIds> addedIds) {
     Map<Integer, StartIds> previousIds = Map.copyOf(startIds);
-    addedIds.forEach((nodeId, ids) -> startIds.put(nodeId, startIds.getOrDefault(nodeId, StartIds.NONE).mergeWith(ids).removeOldIds()));
+    addedIds.forEach(
+        (nodeId, ids) ->
+            startIds.put(
+                nodeId,
+                startIds.getOrDefault(nodeId, StartIds.NONE).mergeWith(ids).removeOldIds()));
     boolean isChanged = !startIds.equals(previousIds);
     if (isChanged) {
       wal.writeStartIds(this);

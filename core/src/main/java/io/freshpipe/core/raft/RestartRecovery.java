@@ -183,8 +183,8 @@ final class RestartRecovery {
   /** Ends the replica's rolled-back state, and announces its new start id. */
   private void recordRepair(RestartRule satisfiedRule, List<Integer> hostPeerIds) {
     rollbackCheck.addStart(
- satisfiedRule.getReports(),
- /* isComplete= */ false,
+        satisfiedRule.getReports(),
+        /* isComplete= */ false,
         () ->
             requestReports(
                 satisfiedRule.listPeers(storage, hostPeerIds), satisfiedRule.getRequestId()));

@@ -1,8 +1,8 @@
 package io.freshpipe.core.raft;
 
-import java.util.Collections;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
