@@ -1,6 +1,6 @@
 # A rekey's copy follows a later live event
 
-**Found by** an independent tester (a model). **Open.**
+**Found by** an independent tester (a model). **Fixed.**
 
 Producers write an added key from the `apply` on, and the [copies](rekeying.md) of earlier events arrive later. Counts and sums do not depend on that order, with one exception.
 

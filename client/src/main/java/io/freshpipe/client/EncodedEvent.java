@@ -5,6 +5,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordOrigin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,9 +34,21 @@ public final class EncodedEvent {
   // The entities that a write of the event reaches, or null for all.
   private final @Nullable Predicate<String> selection;
 
-  /** The event's copy for one key, in the format of {@code RecordCursor}. */
+  /**
+   * The event's copy for one key, in the format of {@code RecordCursor}.
+   *
+   * @param origin null unless a rekey has copied the record
+   */
   @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
-  public record KeyRecord(String entity, int partition, int partitionCount, byte[] bytes) {
+  public record KeyRecord(
+      String entity,
+      int partition,
+      int partitionCount,
+      byte[] bytes,
+      @Nullable RecordOrigin origin) {
+    public KeyRecord(String entity, int partition, int partitionCount, byte[] bytes) {
+      this(entity, partition, partitionCount, bytes, null);
+    }
 
     /** Returns the partition under {@code currentCount}, which a split raises. */
     public int computePartition(int currentCount) {
@@ -144,10 +157,31 @@ public final class EncodedEvent {
             layout,
             hasConvertedValue,
             false,
-            i == 0 ? selectWithNewKeys(entity, layout) : entity::equals);
+            i == 0 ? selectWithNewKeys(entity, countWrittenKeys()) : entity::equals);
       }
     }
     return error == null ? createInvalid("the event has no key of entity '" + entity + "'") : this;
+  }
+
+  /** Returns how many keys of its stream producers wrote when a valid event was encoded. */
+  public int countWrittenKeys() {
+    return layout == null ? 0 : layout.getSchema().countWrittenKeys();
+  }
+
+  /**
+   * Returns the event's parts, as {@link #selectEntity} does. The keys after the stream's first
+   * {@code keyCount} go with the first record.
+   */
+  public List<EncodedEvent> splitByKey(int keyCount) {
+    if (layout == null || keyCount >= countWrittenKeys()) {
+      return records.stream().map(record -> selectEntity(record.entity())).toList();
+    }
+    Predicate<String> isInFirstPart = selectWithNewKeys(records.get(0).entity(), keyCount);
+    List<EncodedEvent> parts = new ArrayList<>(List.of(withSelection(isInFirstPart)));
+    records.stream()
+        .filter(record -> !isInFirstPart.test(record.entity()))
+        .forEach(record -> parts.add(selectEntity(record.entity())));
+    return parts;
   }
 
   /** Applies this event's {@link #selectEntity} to {@code newEncoding}. */
@@ -191,11 +225,12 @@ public final class EncodedEvent {
         selection);
   }
 
-  private static Predicate<String> selectWithNewKeys(String entity, @Nullable EventLayout layout) {
+  private Predicate<String> selectWithNewKeys(String entity, int keyCount) {
+    List<StreamSchema.KeyBinding> keys = layout == null ? null : layout.getSchema().keys();
     return other ->
         other.equals(entity)
-            || (layout != null
-                && layout.getSchema().keys().stream().noneMatch(key -> key.entity().equals(other)));
+            || (keys != null
+                && keys.stream().limit(keyCount).noneMatch(key -> key.entity().equals(other)));
   }
 
   /** Returns whether the event is invalid because it is older than its stream's retention. */
@@ -237,7 +272,14 @@ public final class EncodedEvent {
   /** Returns the event's stream, or null if it names none of {@code catalog}. */
   public @Nullable StreamSchema findStream(Catalog catalog) {
     if (layout != null) {
-      return layout.getSchema();
+      StreamSchema schema = layout.getSchema();
+      StreamSchema current = catalog.findStream(schema.id());
+      // The encoding lacks the keys that producers do not write yet.
+      return current != null
+              && current.keys().size() > schema.keys().size()
+              && matchesCatalog(catalog)
+          ? schema.withKeys(current.keys())
+          : schema;
     }
     return input == null ? null : catalog.findStream(input.stream());
   }
@@ -250,6 +292,10 @@ public final class EncodedEvent {
   /** Returns the fingerprint of the schema that encoded a valid event. */
   public StreamFingerprint getFingerprint() {
     return Objects.requireNonNull(layout).getFingerprint();
+  }
+
+  public boolean hasRecord(String entity) {
+    return records.stream().anyMatch(record -> record.entity().equals(entity));
   }
 
   @Nullable EventLayout getLayout() {

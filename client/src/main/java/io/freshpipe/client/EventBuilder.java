@@ -135,7 +135,8 @@ public final class EventBuilder {
         encodeField(i);
       }
       return encoder.addNewKeys(
-          EncodedEvent.createValid(encodeRecords(), eventTime, layout, hasConvertedValue));
+          EncodedEvent.createValid(
+              encodeRecords(schema.countWrittenKeys()), eventTime, layout, hasConvertedValue));
     } catch (IllegalArgumentException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }
@@ -193,7 +194,7 @@ public final class EventBuilder {
         encodeField(i);
       }
     }
-    return encodeRecords();
+    return encodeRecords(schema.keys().size());
   }
 
   private void setValue(int fieldIndex, @Nullable Object value) {
@@ -283,10 +284,12 @@ public final class EventBuilder {
     }
   }
 
-  private List<EncodedEvent.KeyRecord> encodeRecords() {
+  /** Validates every key, and returns the records of the first {@code keyCount}, or else one. */
+  private List<EncodedEvent.KeyRecord> encodeRecords(int keyCount) {
     int partitionCount = encoder.getPartitionCount();
     List<EncodedEvent.KeyRecord> records = new ArrayList<>(schema.keys().size());
-    for (StreamSchema.KeyBinding binding : schema.keys()) {
+    for (int i = 0; i < schema.keys().size(); i++) {
+      StreamSchema.KeyBinding binding = schema.keys().get(i);
       if (!isPresent[binding.fieldIndex()]) {
         continue;
       }
@@ -299,6 +302,9 @@ public final class EventBuilder {
                 + output.getSize()
                 + " bytes; the limit is "
                 + Limits.MAX_EVENT_BYTES);
+      }
+      if (i >= keyCount && !records.isEmpty()) {
+        continue;
       }
       int partition = Partitioner.computePartition(binding.entityId(), key, partitionCount);
       records.add(

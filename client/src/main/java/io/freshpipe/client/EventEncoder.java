@@ -6,6 +6,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.record.RecordWriter;
 import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.rejected.RejectedFormat;
@@ -17,7 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,10 @@ public final class EventEncoder {
     EncodedEvent.Input input = event.getInput();
     EventLayout layout = event.getLayout();
     if (layout != null) {
+      if (event.getRecords().get(0).origin() != null) {
+        // A rekey's copy keeps the encoding of its original.
+        return event;
+      }
       Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
       if (layout.matchesCatalog(catalog)
           && !(input == null
@@ -107,7 +112,7 @@ public final class EventEncoder {
   }
 
   /**
-   * Returns {@code event} with a record for each key that its stream has gained since its encoding.
+   * Returns {@code event} with a record for each key that has become written since its encoding.
    */
   public EncodedEvent addNewKeys(EncodedEvent event) {
     EventLayout layout = event.getLayout();
@@ -116,40 +121,52 @@ public final class EventEncoder {
     }
     Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
     StreamSchema current = catalog.findStream(layout.getSchema().id());
-    int keyCount = layout.getSchema().keys().size();
-    if (current == null || current.keys().size() == keyCount || !layout.matchesCatalog(catalog)) {
+    int keyCount = event.countWrittenKeys();
+    if (current == null
+        || current.countWrittenKeys() == keyCount
+        || !layout.matchesCatalog(catalog)) {
       return event;
     }
+    return event.withAddedRecords(
+        layout.withKeysOf(current),
+        encodeMissingKeys(event, current, keyCount, current.countWrittenKeys()));
+  }
+
+  private List<EncodedEvent.KeyRecord> encodeMissingKeys(
+      EncodedEvent event, StreamSchema stream, int startIndex, int endIndex) {
     RecordCursor source = RecordCursor.openRecord(event.getRecords().get(0).bytes());
-    List<EncodedEvent.KeyRecord> newRecords = new ArrayList<>(1);
-    for (StreamSchema.KeyBinding key : current.keys().subList(keyCount, current.keys().size())) {
-      EncodedEvent.KeyRecord record = copyRecord(source, current, key);
+    List<EncodedEvent.KeyRecord> records = new ArrayList<>(1);
+    for (StreamSchema.KeyBinding key : stream.keys().subList(startIndex, endIndex)) {
+      EncodedEvent.KeyRecord record =
+          event.hasRecord(key.entity()) ? null : copyRecord(source, stream, key, null);
       if (record != null) {
-        newRecords.add(record);
+        records.add(record);
       }
     }
-    return event.withAddedRecords(layout.withKeysOf(current), newRecords);
+    return records;
   }
 
   /**
    * Returns a function from a stored record to its event for {@code key} alone, or null if it lacks
    * that key.
    */
-  public Function<RecordCursor, @Nullable EncodedEvent> createRekeyEncoder(
+  public BiFunction<RecordCursor, RecordOrigin, @Nullable EncodedEvent> createRekeyEncoder(
       StreamSchema stream, StreamSchema.KeyBinding key) {
     EventLayout layout = new EventLayout(getMapping(stream), OptionalLong.empty());
-    return source -> {
-      EncodedEvent.KeyRecord record = copyRecord(source, stream, key);
+    return (source, origin) -> {
+      EncodedEvent.KeyRecord record = copyRecord(source, stream, key, origin);
       return record == null
           ? null
-          : EncodedEvent.createValid(List.of(record), source.getTimeMillis(), layout, false)
-              .withSelection(key.entity()::equals);
+          : EncodedEvent.createValid(List.of(record), source.getTimeMillis(), layout, false);
     };
   }
 
   /** Returns null for a value that is null, or that a field can hold and a key cannot. */
   private EncodedEvent.@Nullable KeyRecord copyRecord(
-      RecordCursor source, StreamSchema stream, StreamSchema.KeyBinding binding) {
+      RecordCursor source,
+      StreamSchema stream,
+      StreamSchema.KeyBinding binding,
+      @Nullable RecordOrigin origin) {
     int index = binding.fieldIndex();
     if (source.getEntityId() == RejectedFormat.ENTITY_ID || source.isNull(index)) {
       return null;
@@ -169,7 +186,8 @@ public final class EventEncoder {
         binding.entity(),
         Partitioner.computePartition(binding.entityId(), key, partitionCount),
         partitionCount,
-        output.toByteArray());
+        output.toByteArray(),
+        origin);
   }
 
   /**
@@ -180,7 +198,7 @@ public final class EventEncoder {
     EncodedEvent.Input input = event.getError() == null ? null : event.getInput();
     StreamSchema schema = input == null ? null : findStream(input.stream());
     if (input == null || schema == null) {
-      return event.getRecords();
+      return addUnwrittenKeys(event);
     }
     InputMapping mapping = getMapping(schema);
     try {
@@ -190,6 +208,21 @@ public final class EventEncoder {
       // The event has no usable key, and its result says why.
       return List.of();
     }
+  }
+
+  /** A view of another stream can be read by a key that is still being rekeyed. */
+  private List<EncodedEvent.KeyRecord> addUnwrittenKeys(EncodedEvent event) {
+    EventLayout layout = event.getLayout();
+    StreamSchema stream = layout == null ? null : findStream(layout.getSchema().name());
+    if (stream == null
+        || stream.countWrittenKeys() == stream.keys().size()
+        || !event.matchesCatalog(Objects.requireNonNull(tableSupplier.get()).catalog())) {
+      return event.getRecords();
+    }
+    List<EncodedEvent.KeyRecord> records = new ArrayList<>(event.getRecords());
+    records.addAll(
+        encodeMissingKeys(event, stream, stream.countWrittenKeys(), stream.keys().size()));
+    return records;
   }
 
   /** Throws {@link IllegalArgumentException} if the catalog has no such stream. */

@@ -152,6 +152,7 @@ final class EventLayout {
   private boolean isExtendedBy(StreamSchema other) {
     if (!other.name().equals(schema.name())
         || other.keys().size() < schema.keys().size()
+        || other.countWrittenKeys() < schema.countWrittenKeys()
         || !IntStream.range(0, schema.keys().size())
             .allMatch(i -> other.keys().get(i).hasSameDefinition(schema.keys().get(i)))
         || !other.eventIdField().equals(schema.eventIdField())

@@ -56,6 +56,11 @@ class RekeyIntegrationTest {
           .isEqualTo("amount");
       assertThat(fixture.runSuccessfully("status").output())
           .contains("NEW KEY", "rekeying by amount");
+      assertThat(fixture.getText(1, "/metrics"))
+          .contains(
+              "freshpipe_rekey_progress_ratio{entity=\"amount\",stream=\"payments\"} 0.",
+              "freshpipe_rekey_copied_events{entity=\"amount\"",
+              "freshpipe_rekey_holds_writes{entity=\"amount\",stream=\"payments\"} 0.0");
       Path output = directory.resolve("rows.parquet");
       assertThat(
               fixture

@@ -185,7 +185,7 @@ final class DecisionWrite implements RecordListener {
     if (record != null && storedKey.equals(findKey(entity))) {
       read.setEventRecord(new EventRecord(record));
       read.requireLatest();
-      if (event.getError() == null && !isStarted()) {
+      if (event.hasRecord(entity) && !isStarted()) {
         positionReads.add(new EntityRead(entity, read.createPositionRead(readDeadline)));
       }
     } else if (!records.isEmpty()) {

@@ -11,6 +11,7 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.StreamFingerprint;
+import io.freshpipe.protocol.record.RecordOrigin;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -111,6 +112,7 @@ final class PartitionWriter {
     final long metadataVersion;
     final boolean dropsFields;
     final List<StreamFingerprint> streams;
+    final List<RecordOrigin> origins = new ArrayList<>(0);
     final NodeIdSet pendingForwarders = new NodeIdSet();
     final NodeIdSet pendingNodes = new NodeIdSet();
 
@@ -160,6 +162,10 @@ final class PartitionWriter {
         StreamFingerprint fingerprint = record.getEvent().getFingerprint();
         if (!streams.contains(fingerprint)) {
           streams.add(fingerprint);
+        }
+        RecordOrigin origin = record.getCopyOrigin();
+        if (origin != null) {
+          origins.add(origin);
         }
       }
       dropsFields = hasProvisionalRecord;
@@ -423,7 +429,7 @@ final class PartitionWriter {
                     sentBatch.computeId(),
                     profile.isDecision(),
                     minBacklogCount,
-                    profile.isAliasOnly()),
+                    sentBatch.origins),
             handler);
   }
 

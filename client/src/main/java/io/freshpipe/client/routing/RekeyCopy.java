@@ -1,29 +1,28 @@
 package io.freshpipe.client.routing;
 
 import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.protocol.catalog.ViewDefinition;
-import io.freshpipe.protocol.catalog.ViewEntry;
-import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
+import io.freshpipe.protocol.record.RecordOrigin;
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.RekeyRange;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,19 +39,15 @@ final class RekeyCopy {
   private final RekeyRange range;
   private final Consumer<RekeyRange.Result> callback;
   private final Iterator<StreamSchema.KeyBinding> sourceKeys;
-  private final Function<RecordCursor, @Nullable EncodedEvent> encoder;
-  private final RekeyResends resends;
-  private final long startVersion;
+  private final BiFunction<RecordCursor, RecordOrigin, @Nullable EncodedEvent> encoder;
   private AliasFilters.Filter aliasFilter = new AliasFilters.Filter();
   private long eventCount;
 
   /** A scanned row, and its event for the added key. */
-  record Event(ScanRow row, EncodedEvent copy) {}
-
-  enum WriteKind {
-    LIVE,
-    BACKFILL,
-    ALIAS
+  record Event(ScanRow row, RecordOrigin origin, EncodedEvent copy) {
+    RecordCursor openSource() {
+      return RecordCursor.openRecord(row.record());
+    }
   }
 
   RekeyCopy(
@@ -66,10 +61,8 @@ final class RekeyCopy {
     this.range = range;
     this.callback = callback;
     StreamSchema.KeyBinding key = Objects.requireNonNull(stream.findKey(range.entityId()));
-    startVersion = key.progress() == null ? 0 : key.progress().startVersion();
     sourceKeys = stream.keys().subList(0, stream.keys().indexOf(key)).iterator();
     encoder = core.getEncoder().createRekeyEncoder(stream, key);
-    resends = new RekeyResends(this, core::getClusterTimeMillis, scheduler, range, key.addedTime());
   }
 
   void scanNextKey() {
@@ -78,9 +71,13 @@ final class RekeyCopy {
       return;
     }
     int entityId = sourceKeys.next().entityId();
+    if (!range.isHistory()) {
+      scanEvents(entityId);
+      return;
+    }
     AliasFilters.Id id =
-        new AliasFilters.Id(range.streamId(), startVersion, entityId, range.partition());
-    AliasFilters.Filter cached = startVersion == 0 ? null : core.getAliasFilters().findFilter(id);
+        new AliasFilters.Id(range.streamId(), range.startVersion(), entityId, range.partition());
+    AliasFilters.Filter cached = core.getAliasFilters().findFilter(id);
     if (cached != null) {
       aliasFilter = cached;
       scanEvents(entityId);
@@ -136,8 +133,7 @@ final class RekeyCopy {
   }
 
   /** Runs {@code onStored} once all events are acknowledged. A failure ends the copy. */
-  void writeEvents(List<Event> events, WriteKind kind, WriteOptions options, Runnable onStored) {
-    List<EncodedEvent> copies = events.stream().map(Event::copy).toList();
+  private void writeEvents(List<EncodedEvent> copies, Runnable onStored) {
     Consumer<List<WriteResult>> onResults =
         results ->
             results.stream()
@@ -146,19 +142,26 @@ final class RekeyCopy {
                 .ifPresentOrElse(result -> failCopy(String.valueOf(result.error())), onStored);
     if (copies.isEmpty()) {
       onStored.run();
-      return;
-    }
-    switch (kind) {
-      case LIVE -> core.write(copies, options, deferCallback(onResults));
-      case BACKFILL -> core.writeBackfill(copies, options, deferCallback(onResults));
-      case ALIAS -> core.writeAliases(copies, options, deferCallback(onResults));
+    } else {
+      core.writeCopies(copies, deferCallback(onResults));
     }
   }
 
   /** Returns null if the row's event has no value for the added key. */
-  @Nullable Event createEvent(ScanRow row) {
-    EncodedEvent copy = encoder.apply(RecordCursor.openRecord(row.record()));
-    return copy == null ? null : new Event(row, copy);
+  private @Nullable Event createEvent(ScanRow row) {
+    RecordCursor source = RecordCursor.openRecord(row.record());
+    ByteReader suffix = new ByteReader(row.record());
+    suffix.skipBytes(source.getRecordLength());
+    RecordOrigin origin = RecordOrigin.readFrom(suffix);
+    EncodedEvent copy = encoder.apply(source, origin);
+    return copy == null ? null : new Event(row, origin, copy);
+  }
+
+  private EncodedEvent createAlias(Event event) {
+    RecordOrigin origin =
+        new RecordOrigin(
+            RecordKind.RETRY_ALIAS, false, event.origin().sourceTime(), RecordTimes.NO_ORDER_CAP);
+    return Objects.requireNonNull(encoder.apply(event.openSource(), origin));
   }
 
   /** A write's callback runs inside the writers, and also when the client closes. */
@@ -185,24 +188,40 @@ final class RekeyCopy {
   }
 
   private void copyRows(List<ScanRow> rows, Runnable onCopied) {
-    List<Event> events = rows.stream().map(this::createEvent).filter(Objects::nonNull).toList();
-    eventCount += events.size();
-    Map<Boolean, List<Event>> eventsByRecency =
-        events.stream().collect(Collectors.partitioningBy(this::mayHaveResend));
-    runWhenAllowed(
-        events.size(),
-        scheduler.getNow(),
-        () ->
+    // Copies with close source times share a log entry.
+    List<Event> events =
+        rows.stream()
+            .sorted(Comparator.comparingLong(ScanRow::offset))
+            .map(this::createEvent)
+            .filter(Objects::nonNull)
+            .toList();
+    eventCount += events.stream().filter(event -> !event.origin().kind().isAlias()).count();
+    if (range.isHistory()) {
+      runWhenAllowed(events.size(), scheduler.getNow(), () -> copyHistory(events, onCopied));
+    } else {
+      writeEvents(events.stream().map(Event::copy).toList(), onCopied);
+    }
+  }
+
+  private void copyHistory(List<Event> events, Runnable onCopied) {
+    RekeyResends.findResentEvents(
+        this,
+        range,
+        events.stream().filter(this::mayHaveResend).toList(),
+        resentOffsets ->
             writeEvents(
-                eventsByRecency.getOrDefault(false, List.of()),
-                WriteKind.BACKFILL,
-                WriteOptions.DEFAULT,
-                () -> resends.copyEvents(eventsByRecency.getOrDefault(true, List.of()), onCopied)));
+                events.stream()
+                    .map(
+                        event ->
+                            resentOffsets.contains(event.row().offset())
+                                ? createAlias(event)
+                                : event.copy())
+                    .toList(),
+                onCopied));
   }
 
   private boolean mayHaveResend(Event event) {
-    return resends.mayHaveResend(event)
-        || aliasFilter.mayContainEventId(RecordCursor.openRecord(event.row().record()));
+    return !event.origin().kind().isAlias() && aliasFilter.mayContainEventId(event.openSource());
   }
 
   private void runWhenAllowed(int count, long startNanos, Runnable action) {
@@ -221,26 +240,8 @@ final class RekeyCopy {
    */
   private double computeMaxRate() {
     RoutingTable table = core.getRoutingTable();
-    double rate =
-        table.catalog().views().stream()
-            .filter(view -> view.state() != ViewState.FAILED && readsKey(view.definition()))
-            .mapToDouble(RekeyCopy::getMaxRate)
-            .max()
-            .orElse(Double.POSITIVE_INFINITY);
-    return rate
+    return table.catalog().computeMaxRekeyRate(range.streamId(), range.entityId())
         / Math.min(table.replicas().size(), RekeyRange.MAX_COUNT_PER_NODE * table.nodes().size());
-  }
-
-  private boolean readsKey(ViewDefinition view) {
-    return view.entityId() == range.entityId()
-        && view.features().stream().anyMatch(feature -> feature.streamId() == range.streamId());
-  }
-
-  private static double getMaxRate(ViewEntry view) {
-    if (view.state() == ViewState.PAUSED) {
-      return 0;
-    }
-    return view.maxReplayRate() == 0 ? Double.POSITIVE_INFINITY : (double) view.maxReplayRate();
   }
 
   private void failCopy(String reason) {

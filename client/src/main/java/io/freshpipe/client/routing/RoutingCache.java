@@ -3,6 +3,8 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.client.routing.Scheduler.SECOND;
 
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
@@ -56,6 +58,7 @@ final class RoutingCache {
   private final Map<Integer, String> zonesByNode = new HashMap<>();
   private final Map<FingerprintKey, Long> fingerprints = new HashMap<>();
   private final List<Runnable> partitionCountListeners = new ArrayList<>();
+  private final List<Runnable> writtenKeyListeners = new ArrayList<>();
   private volatile @Nullable RoutingTable table;
   private volatile long clockOffsetMillis;
   private boolean isRefreshing;
@@ -95,6 +98,11 @@ final class RoutingCache {
   /** Runs {@code listener} after a split, or a restore that changes the partition count. */
   void addPartitionCountListener(Runnable listener) {
     partitionCountListeners.add(listener);
+  }
+
+  /** Runs {@code listener} whenever a stream has more written keys than in the previous table. */
+  void addWrittenKeyListener(Runnable listener) {
+    writtenKeyListeners.add(listener);
   }
 
   List<Integer> getReplicas(int partition) {
@@ -228,14 +236,28 @@ final class RoutingCache {
       }
       fingerprints.clear();
       boolean changesCount = table != null && newTable.replicas().size() != getPartitionCount();
+      boolean addsKey = table != null && addsWrittenKey(table.catalog(), newTable.catalog());
       table = newTable;
       if (changesCount) {
         partitionCountListeners.forEach(Runnable::run);
+      }
+      if (addsKey) {
+        writtenKeyListeners.forEach(Runnable::run);
       }
     }
     if (routing.confirmed()) {
       selector.recordConfirmation();
     }
+  }
+
+  private static boolean addsWrittenKey(Catalog previous, Catalog current) {
+    for (StreamSchema stream : current.streams()) {
+      StreamSchema former = previous.findStream(stream.id());
+      if (former != null && former.countWrittenKeys() < stream.countWrittenKeys()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isNewer(RoutingTable newTable) {

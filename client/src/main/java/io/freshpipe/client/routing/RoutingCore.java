@@ -56,7 +56,7 @@ public final class RoutingCore {
   private final EventEncoder encoder;
   private final WriteRouter liveWrites;
   private final WriteRouter backfillWrites;
-  private final WriteRouter aliasWrites;
+  private final WriteRouter copyWrites;
   private final AliasFilters aliasFilters = new AliasFilters();
   private final WriteRouter decisionWrites;
   private final WriteForwarder forwarder;
@@ -122,7 +122,7 @@ public final class RoutingCore {
     liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
     liveWrites.enableRelays(new RelayGroups(context, random));
     forwarder = new WriteForwarder(context);
-    aliasWrites = new WriteRouter(context, WriteRouter.ALIAS, encoder, config.maxLinger());
+    copyWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());
     backfillWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());
     decisionWrites = new WriteRouter(context, WriteRouter.DECISION, encoder, Duration.ZERO);
     selector = new ReplicaSelector(context, random, config.preferredNodeId(), config.zone());
@@ -219,10 +219,10 @@ public final class RoutingCore {
     backfillWrites.write(events, options, scheduler.getNow(), RecordListener.NONE, callback);
   }
 
-  /** Stores only what makes later copies of {@code events} duplicates. */
-  void writeAliases(
-      List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
-    aliasWrites.write(events, options, scheduler.getNow(), RecordListener.NONE, callback);
+  /** Writes a rekey's copies, which share no batch with other records. */
+  void writeCopies(List<EncodedEvent> events, Consumer<List<WriteResult>> callback) {
+    copyWrites.write(
+        events, WriteOptions.DEFAULT, scheduler.getNow(), RecordListener.NONE, callback);
   }
 
   AliasFilters getAliasFilters() {
@@ -359,9 +359,7 @@ public final class RoutingCore {
               && range.partition() < table.replicas().size();
         };
     Consumer<String> onFailure = reason -> callback.accept(new RekeyRange.Result(0, reason));
-    refreshRouting(
-        hasKey,
-        Limits.STALENESS_BUDGET,
+    Consumer<RoutingTable> onTable =
         table -> {
           if (hasKey.test(table)) {
             StreamSchema stream =
@@ -370,8 +368,17 @@ public final class RoutingCore {
           } else {
             onFailure.accept("the client's catalog lacks the key");
           }
-        },
-        onFailure);
+        };
+    RoutingTable knownTable = context.routing().findTable();
+    // Only history needs the current rate, and writes may be waiting for any other range.
+    if (!range.isHistory()
+        && knownTable != null
+        && knownTable.metadataVersion() >= range.startVersion()
+        && hasKey.test(knownTable)) {
+      onTable.accept(knownTable);
+    } else {
+      refreshRouting(hasKey, Limits.STALENESS_BUDGET, onTable, onFailure);
+    }
   }
 
   /** The callback gets {@link Response.RejectedRecords} or a {@link Response.Failure}. */

@@ -12,6 +12,7 @@ import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordOrigin;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ final class WriteOperation {
   private static final String EARLIER_FAILURE_ERROR =
       "the event was not sent, since it would overtake an earlier event of its key: ";
 
+  // The number of earlier operations of its router.
+  private final long index;
   private List<EncodedEvent> events;
   private WriteOptions options;
   private final Counters counters;
@@ -87,6 +90,18 @@ final class WriteOperation {
       return event;
     }
 
+    long getOperationIndex() {
+      return index;
+    }
+
+    int getEventIndex() {
+      return eventIndex;
+    }
+
+    @Nullable RecordOrigin getCopyOrigin() {
+      return record.origin();
+    }
+
     @Nullable Object getProducer() {
       return options.producer();
     }
@@ -106,14 +121,24 @@ final class WriteOperation {
       } else if (lastAcknowledgedId != null && !table.history().isValid(lastAcknowledgedId)) {
         fail(RESTORED_ERROR, false);
       } else if (metadataVersion != table.metadataVersion()) {
-        metadataVersion = table.metadataVersion();
-        if (!event.matchesCatalog(table.catalog())) {
-          failOutdatedRecord(table.catalog());
-        } else {
-          encodeAgain();
-        }
+        // The caller is forming a batch, perhaps of an added record's partition.
+        updateEncoding(
+            table,
+            added -> scheduler.createTimer(() -> sink.accept(List.of(added))).scheduleAfter(0));
       }
       return error == null;
+    }
+
+    /**
+     * Encodes the record for {@code table}, or fails it. {@code addedSink} gets new keys' records.
+     */
+    void updateEncoding(RoutingTable table, Consumer<PendingRecord> addedSink) {
+      metadataVersion = table.metadataVersion();
+      if (!event.matchesCatalog(table.catalog())) {
+        failOutdatedRecord(table.catalog());
+      } else {
+        encodeAgain(addedSink);
+      }
     }
 
     /** The former stream may have taken the event's other keys, so the whole event is resent. */
@@ -130,7 +155,7 @@ final class WriteOperation {
     }
 
     /** Encodes the event with the fields and keys that its stream has gained. */
-    private void encodeAgain() {
+    private void encodeAgain(Consumer<PendingRecord> addedSink) {
       EncodedEvent newEvent = encoder.encodeAgain(events.get(eventIndex));
       if (newEvent.equals(event)) {
         return;
@@ -144,7 +169,7 @@ final class WriteOperation {
           events.set(eventIndex, newEvent);
           event = newEvent;
           record = newRecord;
-          addRecords(eventIndex, addedRecords, metadataVersion);
+          addedRecords.forEach(added -> addedSink.accept(addRecord(added)));
           return;
         }
       }
@@ -153,6 +178,13 @@ final class WriteOperation {
               newEvent.getError(),
               "a new field of the stream changed the event's keys during the write; send it again"),
           newEvent.getError() != null);
+    }
+
+    private PendingRecord addRecord(EncodedEvent.KeyRecord added) {
+      PendingRecord pending = new PendingRecord(eventIndex, added, metadataVersion);
+      records.add(pending);
+      unresolvedCount++;
+      return pending;
     }
 
     /** Returns an error if an earlier event of the same key and call must be resent, or null. */
@@ -242,6 +274,7 @@ final class WriteOperation {
   }
 
   WriteOperation(
+      long index,
       List<EncodedEvent> events,
       WriteOptions options,
       CoreContext context,
@@ -249,6 +282,7 @@ final class WriteOperation {
       RecordListener recordListener,
       Consumer<WriteOperation> timeoutHandler,
       Consumer<List<WriteResult>> callback) {
+    this.index = index;
     this.events = new ArrayList<>(events);
     this.options = options;
     this.callback = callback;
@@ -380,17 +414,6 @@ final class WriteOperation {
       }
     }
     return newRecords.subList(oldRecords.size(), newRecords.size());
-  }
-
-  private void addRecords(
-      int eventIndex, List<EncodedEvent.KeyRecord> addedRecords, long metadataVersion) {
-    for (EncodedEvent.KeyRecord added : addedRecords) {
-      PendingRecord record = new PendingRecord(eventIndex, added, metadataVersion);
-      records.add(record);
-      unresolvedCount++;
-      // The caller is forming a batch, perhaps of the same partition.
-      scheduler.createTimer(() -> sink.accept(List.of(record))).scheduleAfter(0);
-    }
   }
 
   private void rejectAllIfAnyIsInvalid() {

@@ -12,6 +12,7 @@ import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -26,13 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class WriteRouter {
   // A partition moves one batch in each round trip, so the size limits the rate of a busy key.
   static final Profile LIVE =
-      new Profile(false, false, false, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
-  static final Profile ALIAS =
-      new Profile(false, false, true, 1 << 20, 1 << 20, 1 << 20, 250 * MILLISECOND);
+      new Profile(false, false, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
   static final Profile DECISION =
-      new Profile(false, true, false, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
+      new Profile(false, true, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
   static final Profile BACKFILL =
-      new Profile(true, false, false, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
+      new Profile(true, false, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
 
   // Concurrent decisions have no order, so none waits for another's batch, up to this many.
   private static final int MAX_DECISION_WRITERS_PER_PARTITION = 32;
@@ -48,6 +47,7 @@ final class WriteRouter {
   private BooleanSupplier isBufferHalfFull = () -> false;
   // The records of the operations that have no result yet.
   private long pendingRecordCount;
+  private long operationCount;
   private long lastAcknowledgedAt = Scheduler.DISTANT_PAST;
   private final Scheduler.Timer evictionTimer;
   private long lastBlockedAt = Scheduler.DISTANT_PAST;
@@ -63,7 +63,6 @@ final class WriteRouter {
   record Profile(
       boolean isBackfill,
       boolean isDecision,
-      boolean isAliasOnly,
       int minBatchBytes,
       int maxBatchBytes,
       int targetNodeBytes,
@@ -109,19 +108,43 @@ final class WriteRouter {
     nodeQueues = new NodeQueues(context, profile.targetNodeBytes(), maxLinger);
     evictionTimer = context.scheduler().createTimer(this::runEviction);
     context.routing().addPartitionCountListener(this::rerouteRecords);
+    context.routing().addWrittenKeyListener(this::addNewKeys);
   }
 
   /** Sends the unacknowledged records to their keys' new partitions, in each key's order. */
   private void rerouteRecords() {
+    drainRecords().forEach(this::routeRecord);
+  }
+
+  /**
+   * Adds the records of the keys whose rekey has ended to the unacknowledged events, in submission
+   * order, so that no later event of such a key overtakes one.
+   */
+  private void addNewKeys() {
+    List<PendingRecord> records = drainRecords();
+    records.sort(
+        Comparator.comparingLong(PendingRecord::getOperationIndex)
+            .thenComparingInt(PendingRecord::getEventIndex));
+    for (PendingRecord record : records) {
+      if (!record.isSettled()) {
+        record.updateEncoding(context.routing().getTable(), this::routeRecord);
+      }
+      routeRecord(record);
+    }
+  }
+
+  private List<PendingRecord> drainRecords() {
     List<PendingRecord> records = new ArrayList<>();
     writersByPartition
         .values()
         .forEach(writers -> writers.forEach(writer -> writer.drainRecords(records)));
-    for (PendingRecord record : records) {
-      record.writer = null;
-      if (!record.isSettled()) {
-        getWriter(record).addRecord(record);
-      }
+    return records;
+  }
+
+  private void routeRecord(PendingRecord record) {
+    record.writer = null;
+    if (!record.isSettled()) {
+      getWriter(record).addRecord(record);
     }
   }
 
@@ -135,6 +158,7 @@ final class WriteRouter {
     pendingRecordCount += recordCount;
     WriteOperation operation =
         new WriteOperation(
+            operationCount++,
             events,
             options,
             context,

@@ -274,6 +274,11 @@ public final class ControlPlane {
     return reporter.getLeaderId() != NodeAddress.NO_NODE;
   }
 
+  /** Makes the next tick send a report to the metadata leader. */
+  public void requestReport() {
+    reporter.requestReport();
+  }
+
   /** Returns, by view id, the event count of each replay whose size the leader has announced. */
   public Map<Integer, Long> getReplayTotals() {
     return replayTotals;

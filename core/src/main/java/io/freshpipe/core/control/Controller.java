@@ -14,6 +14,7 @@ import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -227,6 +228,13 @@ final class Controller {
       Catalog catalog =
           CatalogMigration.migrateCatalog(metadata.catalog(), metadata.secondLevelTimeMillis());
       delta = MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
+    }
+    // A stream's writes wait for these steps.
+    if (delta == null
+        && metadata.catalog().streams().stream().anyMatch(StreamSchema::holdsWrites)) {
+      Catalog catalog = rekeys.advanceRekeys(metadata, timeMillis, nowNanos);
+      delta =
+          catalog == null ? null : MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
     }
     // Horizons precede commands, so that an apply after an upgrade finds one.
     if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {

@@ -119,10 +119,15 @@ final class NodeReporter {
       if (round > Controller.FIRST_ROUND) {
         host.onConfirmationRound();
       }
-      reportDeadlineNanos = 0;
-      pollDeadlineNanos = 0;
+      requestReport();
       onTick(metadata, nowNanos);
     }
+  }
+
+  /** Makes the next tick send a report. */
+  void requestReport() {
+    reportDeadlineNanos = 0;
+    pollDeadlineNanos = 0;
   }
 
   void onLeaderHint(int senderId, LeaderHint hint) {
@@ -240,8 +245,7 @@ final class NodeReporter {
             sendReport(metadata, nowNanos);
           } else {
             // The parts are older than the round or the version that the report would name.
-            reportDeadlineNanos = 0;
-            pollDeadlineNanos = 0;
+            requestReport();
           }
         });
   }

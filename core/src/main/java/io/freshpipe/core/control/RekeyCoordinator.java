@@ -1,13 +1,16 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.rekey.RekeyReport;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.RekeyProgress.Partition;
+import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -20,8 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the metadata leader, starts the copies to each added key, commits their progress, and ends
- * them. See journal/rekeying.md.
+ * On the metadata leader, starts the copies to each added key and commits their progress. Once they
+ * have caught up, it holds the stream's writes for the last ones, and ends the rekey. See
+ * journal/rekeying.md.
  */
 public final class RekeyCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(RekeyCoordinator.class);
@@ -31,10 +35,42 @@ public final class RekeyCoordinator {
   private static final long CHECKPOINT_INTERVAL_PER_PARTITION_NANOS =
       TimeUnit.MILLISECONDS.toNanos(10);
 
+  // The limit on a hold grows by its initial value in each interval without an end, up to a factor.
+  private static final long MIN_HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long HOLD_TIMEOUT_PER_PARTITION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long HOLD_GROWTH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long MAX_HOLD_FACTOR = 4;
+  private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final NodeTracker tracker;
-  // By stream id and entity id, a metadata version that has the key.
-  private final Map<List<Integer>, Long> keyVersions = new HashMap<>();
+  // By stream id and entity id.
+  private final Map<List<Integer>, HoldSchedule> schedules = new HashMap<>();
   private long checkpointDeadlineNanos = Long.MIN_VALUE;
+
+  /** The timing of a rekey's holds, from when this leader found its history copied. */
+  private static final class HoldSchedule {
+    private final long startNanos;
+    private long holdStartNanos;
+    private long retryDeadlineNanos;
+    private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+
+    HoldSchedule(long nowNanos) {
+      startNanos = nowNanos;
+      holdStartNanos = nowNanos;
+      retryDeadlineNanos = nowNanos;
+    }
+
+    long computeTimeoutNanos(int partitionCount, long nowNanos) {
+      return (MIN_HOLD_TIMEOUT_NANOS + partitionCount * HOLD_TIMEOUT_PER_PARTITION_NANOS)
+          * Math.min(MAX_HOLD_FACTOR, 1 + (nowNanos - startNanos) / HOLD_GROWTH_INTERVAL_NANOS);
+    }
+
+    void recordTimeout(long nowNanos) {
+      retryDeadlineNanos = nowNanos + retryDelayNanos;
+      retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, 2 * retryDelayNanos);
+    }
+  }
 
   RekeyCoordinator(NodeTracker tracker) {
     this.tracker = tracker;
@@ -44,10 +80,13 @@ public final class RekeyCoordinator {
   public static String describeProgress(KeyBinding key) {
     RekeyProgress progress = key.progress();
     return progress == null
-        ? "waiting until every partition's replicas have stored the key " + key.entity()
-        : "rekeying by %s: %d%%, %d events"
+        ? "waiting to start the rekey by " + key.entity()
+        : "rekeying by %s: %d%%, %d events%s"
             .formatted(
-                key.entity(), (int) (100 * progress.computeFraction()), progress.countEvents());
+                key.entity(),
+                (int) (100 * progress.computeFraction()),
+                progress.countEvents(),
+                progress.isHistoryCopied() ? "; catching up with the producers" : "");
   }
 
   /**
@@ -88,17 +127,14 @@ public final class RekeyCoordinator {
    * Returns the catalog after the steps that are due, or null if none is. A time of 0 is unknown.
    */
   @Nullable Catalog advanceRekeys(ClusterMetadata metadata, long timeMillis, long nowNanos) {
-    if (timeMillis == 0 || !metadata.catalog().isRekeying()) {
+    if (!metadata.catalog().isRekeying()) {
       return null;
     }
-    boolean isCheckpointDue = nowNanos >= checkpointDeadlineNanos;
     Catalog catalog =
         mapKeys(
             metadata.catalog(),
             (stream, key) ->
-                key.isRekeying()
-                    ? advanceKey(stream, key, metadata, timeMillis, isCheckpointDue)
-                    : key);
+                key.isRekeying() ? advanceKey(stream, key, metadata, timeMillis, nowNanos) : key);
     if (catalog.streams().equals(metadata.catalog().streams())) {
       return null;
     }
@@ -115,34 +151,98 @@ public final class RekeyCoordinator {
       KeyBinding key,
       ClusterMetadata metadata,
       long timeMillis,
-      boolean isCheckpointDue) {
+      long nowNanos) {
     RekeyProgress progress = key.progress();
+    List<Integer> id = List.of(stream.id(), key.entityId());
+    long version = metadata.version() + 1;
     // After a loss of events or a split, the offsets have another meaning.
     if (progress == null
+        || progress.phase() == null
         || progress.startVersion() < metadata.history().firstValidVersion()
         || progress.partitions().size() != metadata.getPartitionCount()) {
-      long version =
-          keyVersions.computeIfAbsent(
-              List.of(stream.id(), key.entityId()), _ -> metadata.version());
-      return isFenced(metadata, version) && !metadata.getSplit().hasChildren()
-          ? key.withRekeyState(
-              0,
-              new RekeyProgress(
-                  metadata.version() + 1,
-                  Collections.nCopies(metadata.getPartitionCount(), Partition.UNSTARTED)))
-          : key;
+      schedules.remove(id);
+      List<Partition> partitions =
+          Collections.nCopies(metadata.getPartitionCount(), Partition.UNSTARTED);
+      return key.withRekeyState(
+          0,
+          metadata.getSplit().hasChildren()
+              ? null
+              : new RekeyProgress(version, partitions, Phase.COPYING, version));
     }
-    RekeyProgress merged =
-        new RekeyProgress(progress.startVersion(), mergeReports(stream, key, progress));
-    if (merged.isComplete()) {
+    RekeyProgress merged = progress.withPartitions(mergeReports(stream, key, progress));
+    KeyBinding checkpoint =
+        nowNanos >= checkpointDeadlineNanos ? key.withRekeyState(0, merged) : key;
+    if (!progress.isHistoryCopied()) {
+      return merged.isHistoryCopied() ? key.withRekeyState(0, merged) : checkpoint;
+    }
+    HoldSchedule schedule = schedules.computeIfAbsent(id, _ -> new HoldSchedule(nowNanos));
+    long timeoutNanos = schedule.computeTimeoutNanos(metadata.getPartitionCount(), nowNanos);
+    long lagNanos = findMaxLagNanos(stream, key, progress, nowNanos);
+    if (!progress.holdsWrites()) {
+      if (lagNanos > timeoutNanos / 2
+          || nowNanos < schedule.retryDeadlineNanos
+          || timeMillis == 0
+          || stream.keys().indexOf(key) != stream.countWrittenKeys()) {
+        return checkpoint;
+      }
+      schedule.holdStartNanos = nowNanos;
+      return key.withRekeyState(0, merged.withPhase(Phase.FENCING, version));
+    }
+    long heldMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - schedule.holdStartNanos);
+    if (progress.phase() == Phase.FINISHING && lagNanos < Long.MAX_VALUE && timeMillis != 0) {
       LOGGER.info(
-          "Rekeyed {} events of stream {} by {}",
+          "Rekeyed {} events of stream {} by {}; its writes were held for {} ms",
           merged.countEvents(),
           stream.name(),
-          key.entity());
+          key.entity(),
+          heldMillis);
+      schedules.remove(id);
       return key.withRekeyState(timeMillis, null);
     }
-    return isCheckpointDue ? key.withRekeyState(0, merged) : key;
+    if (nowNanos - schedule.holdStartNanos > timeoutNanos) {
+      LOGGER.warn(
+          "The last copies of stream {} by {} took over {} ms, so its writes continue without the key",
+          stream.name(),
+          key.entity(),
+          heldMillis);
+      schedule.recordTimeout(nowNanos);
+      return key.withRekeyState(0, merged.withPhase(Phase.COPYING, version));
+    }
+    return progress.phase() == Phase.FENCING && isFenced(metadata, progress.phaseVersion())
+        ? key.withRekeyState(0, merged.withPhase(Phase.FINISHING, version))
+        : key;
+  }
+
+  /**
+   * Returns the highest lag of any partition's copies, or {@code Long.MAX_VALUE} if one has no
+   * report from the current phase.
+   */
+  private long findMaxLagNanos(
+      StreamSchema stream, KeyBinding key, RekeyProgress progress, long nowNanos) {
+    long[] lags = new long[progress.partitions().size()];
+    Arrays.fill(lags, Long.MAX_VALUE);
+    tracker
+        .getReports()
+        .forEach(
+            (nodeId, nodeReport) -> {
+              // Only a node that has missed its messages is assumed to have fallen behind since.
+              long silenceNanos = tracker.getSilenceNanos(nodeId, nowNanos);
+              long ageNanos = silenceNanos > MIN_HOLD_TIMEOUT_NANOS ? silenceNanos : 0;
+              for (RekeyReport report : nodeReport.getReport().health().rekeys()) {
+                if (report.describesKey(stream, key)
+                    && report.phaseVersion() == progress.phaseVersion()) {
+                  report
+                      .lagMillis()
+                      .forEach(
+                          (partition, millis) ->
+                              lags[partition] =
+                                  Math.min(
+                                      lags[partition],
+                                      TimeUnit.MILLISECONDS.toNanos(millis) + ageNanos));
+                }
+              }
+            });
+    return Arrays.stream(lags).max().orElse(0);
   }
 
   /**

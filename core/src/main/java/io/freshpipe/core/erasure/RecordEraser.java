@@ -10,6 +10,7 @@ import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the erasures of {@code catalog} through {@code maxId} to records. Thread-safe. */
@@ -68,6 +69,14 @@ public record RecordEraser(Catalog catalog, long maxId) {
           erasure.formatSurrogate().getBytes(StandardCharsets.UTF_8));
     }
     return erased == null ? record : erased;
+  }
+
+  /** Returns {@code record} with the {@code fields} that its erasure has given. */
+  public RecordCursor encodeRecord(RecordCursor record, FieldValues fields) {
+    return fields instanceof ErasedFields erased
+        ? erased.encodeRecord(
+            record, Objects.requireNonNull(catalog.findStream(record.getStreamId())))
+        : record;
   }
 
   private boolean mayCover(FieldValues record, long sourceTime) {

@@ -12,9 +12,9 @@ import java.util.PriorityQueue;
  * The values of a {@code first}, {@code last} or {@code last_n} whose order time is capped by their
  * source time. An answer merges them with the feature's main section.
  *
- * <p>Source times never decrease, so capped values arrive in their order, and precede any other
- * value of the same rank. They leave the window by event time, so a value is removed only when
- * {@code limit} preferred ones stay in the window at least as long.
+ * <p>Capped values arrive in their order, except for a rekey's copies, and precede any other value
+ * of the same rank. They leave the window by event time, so a value is removed only when {@code
+ * limit} preferred ones stay in the window at least as long.
  *
  * <p>The section also keeps the rank of the newest live value that was displaced from the main
  * section. Otherwise the backfill row that displaced it could rank below an older capped value. In
@@ -35,7 +35,7 @@ final class CappedValues extends RowSection {
   private final Window window;
   private final int limit;
   private final boolean prefersOldest;
-  // In log order.
+  // By rank, and then in log order.
   private List<Entry> entries = new ArrayList<>(0);
   private int prunedCount;
   private long valueBytes;
@@ -190,7 +190,11 @@ final class CappedValues extends RowSection {
   }
 
   private void addEntry(Entry entry) {
-    entries.add(entry);
+    int index = entries.size();
+    while (index > 0 && entries.get(index - 1).rank() > entry.rank()) {
+      index--;
+    }
+    entries.add(index, entry);
     valueBytes += entry.taggedValue().length;
   }
 }

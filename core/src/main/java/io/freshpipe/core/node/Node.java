@@ -145,11 +145,24 @@ public class Node {
     monitor.setTopicReaders(statuses);
   }
 
-  /** Lets the node copy history to added keys, in ranges of {@code rangeOffsets}. Call it once. */
+  /**
+   * Lets the node copy events to added keys, and history in ranges of {@code rangeOffsets}. Call it
+   * once.
+   */
   public void startRekeyWorker(RekeyWorker.Copier copier, long rangeOffsets) {
-    RekeyWorker worker =
-        new RekeyWorker(
-            this::collectProvenOffsets, controlService.getEventLoop(), copier, rangeOffsets);
+    RekeyWorker.Host host =
+        new RekeyWorker.Host() {
+          @Override
+          public void collectProvenOffsets(long sinceNanos, Consumer<Map<Integer, Long>> reply) {
+            Node.this.collectProvenOffsets(sinceNanos, reply);
+          }
+
+          @Override
+          public void requestReport() {
+            control.requestReport();
+          }
+        };
+    RekeyWorker worker = new RekeyWorker(host, controlService.getEventLoop(), copier, rangeOffsets);
     controlService.setRekeyWorker(worker);
     monitor.setRekeyReports(worker::createReports);
   }

@@ -57,7 +57,7 @@ final class RequestFencing {
       boolean isForeign =
           (stream != null && stream.fields().size() >= fingerprint.fieldCount())
               ? (!fingerprint.equals(StreamFingerprint.of(stream, fingerprint.fieldCount()))
-                  && !fingerprint.lacksAddedKey(stream))
+                  && !fingerprint.hasOtherWrittenKeys(stream))
               : (write.metadataVersion() <= context.getMetadataVersion()
                   && !catalog.isStreamDropped(fingerprint.streamId()));
       if (isForeign) {

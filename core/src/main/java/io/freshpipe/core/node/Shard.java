@@ -321,10 +321,13 @@ public final class Shard {
     Map<Integer, Long> offsets = new TreeMap<>();
     for (Replica replica : replicaSet.getReplicas()) {
       Watermark watermark = replica.getLog().getMark().watermark();
-      if (replica.isListed()
-          && replica.getGroup().isLeader()
-          && watermark.proofNanos() > sinceNanos) {
+      if (!replica.isListed() || !replica.getGroup().isLeader()) {
+        continue;
+      }
+      if (watermark.proofNanos() > sinceNanos) {
         offsets.put(replica.getGroup().getGroupId(), watermark.offset());
+      } else {
+        replica.getGroup().requestProof();
       }
     }
     return offsets;

@@ -41,8 +41,19 @@ public final class CatalogCheck {
       StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
       if (stream != null
           && ((isOlder && stream.hasIdentityFieldFrom(fingerprint.fieldCount()))
-              || fingerprint.lacksAddedKey(stream))) {
+              || fingerprint.hasOtherWrittenKeys(stream))) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a producer's write must wait for the last copies of a rekey. */
+  static boolean isHeldByRekey(PartitionHost host, Write request) {
+    for (StreamFingerprint fingerprint : request.streams()) {
+      StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
+      if (stream != null && stream.holdsWrites()) {
+        return !request.hasCopies();
       }
     }
     return false;

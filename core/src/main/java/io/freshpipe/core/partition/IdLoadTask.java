@@ -33,7 +33,13 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
       RecordBatch batch = batches.next();
       batch.resetCursor(cursor);
       for (int i = 0; cursor.next(); i++) {
-        if (keys.containsKeyOf(cursor)) {
+        if (!keys.containsKeyOf(cursor)) {
+          continue;
+        }
+        if (batch.hasLag()) {
+          ids.selectIdentity(cursor);
+          ids.addLaggedRecord(cursor.getTimeMillis(), batch.recordSourceTime(), batch.sourceTime());
+        } else {
           ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime(), batch.getBatchIdOrTag(i));
         }
       }

@@ -18,7 +18,7 @@ final class OpenEntry {
   final long sourceTime;
   private final PartitionLog log;
   private final OrderCaps orderCaps;
-  private final boolean isBackfill;
+  private boolean isBackfill;
 
   private final List<PendingWrite> writes = new ArrayList<>();
   private final ByteWriter records;
@@ -69,6 +69,24 @@ final class OpenEntry {
       selectOrderCap(record);
       options.addBatchTag((char) computeBatchIdOrTag(write));
     }
+    writeRecord(record);
+  }
+
+  /** Adds a rekey's copy of an event. Other attributes than the last one's start a new entry. */
+  void addCopy(RecordCursor record, boolean isBackfillRow, long recordSourceTime) {
+    if (isBackfillRow != isBackfill || sourceTime - recordSourceTime != options.lagMillis) {
+      appendToLog();
+      isBackfill = isBackfillRow;
+      options.lagMillis = sourceTime - recordSourceTime;
+    }
+    if (!isBackfill) {
+      orderCaps.raiseKeyCap(
+          record, Math.min(record.getTimeMillis() + 1, recordSourceTime + MAX_ORDER_LEAD_MILLIS));
+    }
+    writeRecord(record);
+  }
+
+  private void writeRecord(RecordCursor record) {
     records.writeRaw(record.getArray(), record.getRecordStart(), record.getRecordLength());
     if (++recordCount == WriteQueue.MAX_ENTRY_RECORDS) {
       appendToLog();

@@ -391,7 +391,7 @@ public final class PartitionLog implements RaftListener {
       idTable.setEvictionLimit(writes.getLookups().computeEvictionLimit());
     }
     boolean isCopy = splits.getLastPoint().isCopying();
-    if (!batch.backfill() && !isCopy) {
+    if (!batch.backfill() && !batch.hasLag() && !isCopy) {
       host.getLimits().getIdPacer().addIds(batch.recordCount(), host.getNowNanos());
     }
     // A leader has added the ids while it searched for duplicates.

@@ -391,6 +391,25 @@ final class RecentIds {
     addSlot(eventTime, isLive, sourceTime, batchId, /* isRetryAlias= */ false);
   }
 
+  /**
+   * Adds a live record of an entry with a later source time. One slot lasts until that entry is
+   * sealed, and a second has a recent record's resend window. A backfill slot for a recent record
+   * would raise the horizon, and make current events need history lookups.
+   */
+  void addLaggedRecord(long eventTime, long sourceTime, long entryTime) {
+    boolean isRecent = hasTwoSlots(eventTime, sourceTime, entryTime);
+    addSlot(eventTime, isRecent, entryTime, RecordBatch.NO_BATCH_ID, isRecent);
+    if (isRecent) {
+      addRecord(eventTime, /* isLive= */ true, sourceTime);
+    }
+  }
+
+  /** Returns whether {@link #addLaggedRecord} fills two slots. */
+  static boolean hasTwoSlots(long eventTime, long sourceTime, long entryTime) {
+    return sourceTime < entryTime
+        && Math.max(eventTime, sourceTime) + RESEND_WINDOW_MILLIS >= entryTime;
+  }
+
   private void addSlot(
       long eventTime, boolean isLive, long sourceTime, int batchId, boolean isRetryAlias) {
     if (sourceTime < evictionLimit.sealedBeforeMillis()) {

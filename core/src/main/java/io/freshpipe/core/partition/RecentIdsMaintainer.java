@@ -137,6 +137,10 @@ final class RecentIdsMaintainer {
     while (ids != null && cursor.next()) {
       ids.selectIdentity(cursor);
       ids.discardRecord(cursor.getTimeMillis());
+      if (RecentIds.hasTwoSlots(
+          cursor.getTimeMillis(), batch.recordSourceTime(), batch.sourceTime())) {
+        ids.discardRecord(cursor.getTimeMillis());
+      }
     }
   }
 

@@ -29,7 +29,12 @@ final class WriteAppender {
 
   /** Appends one write in entries of its own. */
   void appendWrite(PendingWrite write) {
-    if (guard.checkWritable(write)) {
+    if (!guard.checkWritable(write)) {
+      return;
+    }
+    if (write.request.hasCopies()) {
+      new CopyAppender(log, host, orderCaps, write).appendCopies(commitQueue);
+    } else {
       OpenEntry entry =
           new OpenEntry(
               log, host, orderCaps, write.request.backfill(), write.getByteCount(), List.of(write));
@@ -73,16 +78,8 @@ final class WriteAppender {
         write.duplicates.addErasedRecord(i);
         continue;
       }
-      RecordCursor record =
-          fields instanceof ErasedFields erased
-              ? erased.encodeRecord(
-                  cursor,
-                  Objects.requireNonNull(host.getCatalog().findStream(cursor.getStreamId())))
-              : cursor;
+      RecordCursor record = eraser.encodeRecord(cursor, fields);
       StoredCopy recentCopy = recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime);
-      if (recentCopy == null && write.request.isAliasOnly()) {
-        recentCopy = new StoredCopy(false, sourceTime);
-      }
       StoredCopy copy =
           write.duplicates.checkRecord(
               i, recentCopy, sourceTime, write.request, fields instanceof ErasedFields);
@@ -92,9 +89,7 @@ final class WriteAppender {
         }
         if (isLive && !copy.hasExactLiveCopy()) {
           RecordKind kind =
-              RecordKind.selectAliasKind(
-                  copy.isConflict(),
-                  write.request.isAliasOnly() || recentIds.isInResendWindow(sourceTime));
+              RecordKind.selectAliasKind(copy.isConflict(), recentIds.isInResendWindow(sourceTime));
           recentIds.addAlias(cursor.getTimeMillis(), sourceTime, kind);
           entry.addAlias(record, kind);
         }

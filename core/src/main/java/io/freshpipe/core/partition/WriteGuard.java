@@ -32,7 +32,7 @@ final class WriteGuard {
     } else if (exceededLimit != null) {
       refuseForLoad(write, exceededLimit);
     } else {
-      // A rekey copies only what was appended before the leader had the new key.
+      // A rekey copies only what was appended before the leader held the stream's writes.
       return write.validatedVersion == 0
           || write.validatedVersion == host.getMetadataVersion()
           || checkEncoding(write);
@@ -40,9 +40,13 @@ final class WriteGuard {
     return false;
   }
 
-  /** Returns whether the write's encoding is current; otherwise fails it. */
+  /** Returns whether the write's encoding is current, and no rekey holds it; otherwise fails it. */
   boolean checkEncoding(PendingWrite write) {
-    if (!CatalogCheck.hasOutdatedEncoding(host, write.request)) {
+    if (CatalogCheck.isHeldByRekey(host, write.request)) {
+      failWrite(write, ErrorCode.THROTTLED, "a rekey of the stream is copying its last events");
+      return false;
+    }
+    if (write.request.hasCopies() || !CatalogCheck.hasOutdatedEncoding(host, write.request)) {
       return true;
     }
     failWrite(

@@ -52,6 +52,7 @@ final class WriteQueue {
     allWrites =
         List.of(
             validator.getWaitingWrites(),
+            validator.getHeldWrites(),
             liveAdmission.getWaitingWrites(),
             backfill.getWaitingWrites(),
             stagedWrites,
@@ -94,12 +95,14 @@ final class WriteQueue {
   /** Returns whether a write waits for something that a tick must check or time out. */
   boolean hasWaitingWrites() {
     return !(validator.getWaitingWrites().isEmpty()
+        && validator.getHeldWrites().isEmpty()
         && liveAdmission.getWaitingWrites().isEmpty()
         && backfill.getWaitingWrites().isEmpty()
         && lookups.getLookupCount() == 0);
   }
 
   void onTick() {
+    validator.releaseHeldWrites();
     liveAdmission.admitWrites();
     backfill.admitWrites();
     lookups.onTick();

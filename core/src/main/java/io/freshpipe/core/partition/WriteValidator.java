@@ -9,7 +9,8 @@ import java.util.function.Consumer;
 
 /**
  * Validates a write's records against the catalog. One that drops fields, or whose new leader may
- * be outdated, waits for a {@link CatalogCheck}.
+ * be outdated, waits for a {@link CatalogCheck}. One that a rekey holds waits here too, so that its
+ * client learns of the end at once.
  */
 final class WriteValidator {
 
@@ -19,6 +20,7 @@ final class WriteValidator {
   private final Consumer<PendingWrite> nextStage;
   private final RecordCursor cursor = new RecordCursor();
   private final WriteDeque waiting = new WriteDeque();
+  private final WriteDeque heldWrites = new WriteDeque();
   // The last term in which this node had all metadata that its voters had when they voted.
   private long confirmedTerm;
 
@@ -32,6 +34,10 @@ final class WriteValidator {
 
   WriteDeque getWaitingWrites() {
     return waiting;
+  }
+
+  WriteDeque getHeldWrites() {
+    return heldWrites;
   }
 
   /** Returns whether the write is valid; otherwise fails it. */
@@ -67,13 +73,40 @@ final class WriteValidator {
           String.valueOf(e.getMessage()));
       return false;
     }
+    if (request.hasCopies()
+        && (!request.backfill() || request.origins().size() != write.recordCount)) {
+      guard.failWrite(
+          write,
+          ErrorCode.INVALID_REQUEST,
+          "a write of copies must be a backfill with an origin for each of its %d records, but has %d"
+              .formatted(write.recordCount, request.origins().size()));
+      return false;
+    }
     write.validatedVersion = host.getMetadataVersion();
     write.validatedPartitionCount = host.getPartitionCount();
     write.arrivalIndex = log.getGroup().getLastIndex();
+    if (CatalogCheck.isHeldByRekey(host, request)) {
+      heldWrites.addLast(write);
+      log.requestTicks();
+      return true;
+    }
+    return forwardWrite(write);
+  }
+
+  /** Passes on or refuses the writes whose hold has ended or timed out. */
+  void releaseHeldWrites() {
+    while (!heldWrites.isEmpty()
+        && (!CatalogCheck.isHeldByRekey(host, heldWrites.getFirst().request)
+            || heldWrites.getFirst().hasTimedOut(host.getNowNanos()))) {
+      forwardWrite(heldWrites.removeFirst());
+    }
+  }
+
+  private boolean forwardWrite(PendingWrite write) {
     if (!guard.checkEncoding(write)) {
       return false;
     }
-    if (request.dropsFields() || !hasMetadataOfVoters()) {
+    if (write.request.dropsFields() || !hasMetadataOfVoters()) {
       waiting.addLast(write);
       log.getGroup().requestProof();
       log.requestTicks();

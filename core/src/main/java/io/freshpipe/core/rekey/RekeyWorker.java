@@ -3,6 +3,7 @@ package io.freshpipe.core.rekey;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.RekeyProgress.Partition;
+import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.scan.RekeyRange;
 import java.util.Comparator;
@@ -21,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has the history of the partitions that a node leads copied to added keys, one range of offsets at
- * a time. A new leader continues from the progress in the catalog. It runs on the control loop.
+ * Has the events of the partitions that a node leads copied to added keys, one range of offsets at
+ * a time: first the history, then the later events, and the last ones while writes are held. A new
+ * leader continues from the progress in the catalog. It runs on the control loop.
  */
 public final class RekeyWorker {
   /**
@@ -34,6 +36,9 @@ public final class RekeyWorker {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The ranges after the history are usually short, and held writes wait for all of them. */
+  private static final int MAX_RECENT_RANGE_COUNT = 16;
+
   private final Host host;
   private final Executor eventLoop;
   private final Copier copier;
@@ -41,7 +46,6 @@ public final class RekeyWorker {
   private final Map<JobId, Job> jobs = new LinkedHashMap<>();
   private long metadataVersion;
   private long nowNanos;
-  private long pollDeadlineNanos = Long.MIN_VALUE;
 
   /** Copies a range with a client. Any thread may call {@code callback}. */
   public interface Copier {
@@ -55,6 +59,9 @@ public final class RekeyWorker {
      * record that the log accepted before {@code sinceNanos}.
      */
     void collectProvenOffsets(long sinceNanos, Consumer<Map<Integer, Long>> reply);
+
+    /** Sends the node's report without waiting for its interval. */
+    void requestReport();
   }
 
   private record JobId(int streamId, int entityId, long startVersion) {}
@@ -72,10 +79,7 @@ public final class RekeyWorker {
       metadataVersion = newVersion;
       updateJobs(catalog);
     }
-    if (nowNanos >= pollDeadlineNanos) {
-      pollDeadlineNanos = nowNanos + POLL_INTERVAL_NANOS;
-      jobs.values().forEach(Job::pollPartitions);
-    }
+    jobs.values().forEach(Job::pollPartitions);
   }
 
   public List<RekeyReport> createReports() {
@@ -87,80 +91,200 @@ public final class RekeyWorker {
     for (StreamSchema stream : catalog.streams()) {
       for (StreamSchema.KeyBinding key : stream.keys()) {
         RekeyProgress progress = key.progress();
-        if (progress != null) {
+        if (progress != null && progress.phase() != null) {
           JobId id = new JobId(stream.id(), key.entityId(), progress.startVersion());
           ids.add(id);
-          jobs.computeIfAbsent(id, Job::new).committedProgress = progress.partitions();
+          jobs.computeIfAbsent(id, _ -> new Job(id, progress))
+              .updateProgress(
+                  progress, catalog.computeMaxRekeyRate(stream.id(), key.entityId()) == 0);
         }
       }
     }
     jobs.keySet().retainAll(ids);
   }
 
+  /** An offset that covered all of a partition's acknowledged events at {@code nanos}. */
+  private record Target(long offset, long nanos) {}
+
   private final class Job {
     private final JobId id;
-    // From this time on, neither this node nor a later leader appends a write without the key.
-    private final long fenceNanos = nowNanos;
     private final Map<Integer, Partition> localProgress = new TreeMap<>();
     private final Set<Integer> runningPartitions = new HashSet<>();
-    private List<Partition> committedProgress = List.of();
+    // Of the partitions that the node leads, and in the phase FINISHING, of those that it has led.
+    private final Map<Integer, Target> targets = new TreeMap<>();
+    // The time of each partition's last target that the copies have reached in this phase.
+    private final Map<Integer, Long> reachedNanos = new TreeMap<>();
+    private RekeyProgress committed;
+    // In the phase FINISHING, no leader appends a producer's write after this time.
+    private long phaseNanos = nowNanos;
+    private long pollDeadlineNanos = Long.MIN_VALUE;
+    private long retryDeadlineNanos = Long.MIN_VALUE;
     private boolean isPollPending;
+    private boolean isPaused;
+    private Set<Integer> reportedPartitions = Set.of();
     private @Nullable String failure;
 
-    Job(JobId id) {
+    Job(JobId id, RekeyProgress progress) {
       this.id = id;
+      committed = progress;
+    }
+
+    void updateProgress(RekeyProgress progress, boolean newIsPaused) {
+      if (progress.phaseVersion() != committed.phaseVersion()) {
+        phaseNanos = nowNanos;
+        targets.clear();
+        reachedNanos.clear();
+      }
+      committed = progress;
+      isPaused = newIsPaused;
+      pollDeadlineNanos = Long.MIN_VALUE;
+      reportedPartitions = Set.of();
     }
 
     RekeyReport createReport() {
+      Map<Integer, Long> lagMillis = new TreeMap<>();
+      reachedNanos.forEach(
+          (partition, nanos) ->
+              lagMillis.put(partition, TimeUnit.NANOSECONDS.toMillis(nowNanos - nanos)));
       return new RekeyReport(
-          id.streamId(), id.entityId(), id.startVersion(), new TreeMap<>(localProgress), failure);
+          id.streamId(),
+          id.entityId(),
+          id.startVersion(),
+          committed.phaseVersion(),
+          new TreeMap<>(localProgress),
+          lagMillis,
+          failure);
     }
 
     void pollPartitions() {
-      if (!isPollPending) {
-        isPollPending = true;
-        host.collectProvenOffsets(fenceNanos, this::startRanges);
+      if (isPollPending || nowNanos < pollDeadlineNanos || committed.phase() == Phase.FENCING) {
+        return;
       }
+      isPollPending = true;
+      pollDeadlineNanos = nowNanos + (isFinishing() ? 0 : POLL_INTERVAL_NANOS);
+      long phaseVersion = committed.phaseVersion();
+      long pollNanos = nowNanos;
+      host.collectProvenOffsets(
+          phaseNanos,
+          offsets -> {
+            isPollPending = false;
+            if (phaseVersion == committed.phaseVersion()) {
+              updateTargets(offsets, pollNanos);
+              startRanges();
+            }
+          });
+    }
+
+    private boolean isFinishing() {
+      return committed.phase() == Phase.FINISHING;
+    }
+
+    private void updateTargets(Map<Integer, Long> provenOffsets, long pollNanos) {
+      if (!isFinishing()) {
+        targets.clear();
+        reachedNanos.keySet().retainAll(provenOffsets.keySet());
+      }
+      provenOffsets.forEach(
+          (partition, offset) -> {
+            if (partition < committed.partitions().size()) {
+              targets.putIfAbsent(partition, new Target(offset, pollNanos));
+              localProgress.merge(partition, new Partition(0, offset, 0), Partition::mergeWith);
+            }
+          });
     }
 
     /**
      * Partitions advance together, since copies in the order of their times need fewer duplicate
      * lookups.
      */
-    private void startRanges(Map<Integer, Long> provenOffsets) {
-      isPollPending = false;
-      List<Integer> partitions =
-          provenOffsets.keySet().stream()
-              .filter(partition -> partition < committedProgress.size())
-              .toList();
-      for (int partition : partitions) {
-        long endOffset = Objects.requireNonNull(provenOffsets.get(partition));
-        localProgress.merge(partition, new Partition(0, endOffset, 0), Partition::mergeWith);
+    private void startRanges() {
+      if (!equals(jobs.get(id))) {
+        return;
       }
-      partitions.stream()
+      boolean isHistory = !committed.isHistoryCopied();
+      if (!isHistory) {
+        targets.forEach(this::checkTarget);
+      }
+      reportIfComplete(isHistory);
+      if (nowNanos < retryDeadlineNanos || (isPaused && !isFinishing())) {
+        return;
+      }
+      int maxCount = isHistory ? RekeyRange.MAX_COUNT_PER_NODE : MAX_RECENT_RANGE_COUNT;
+      targets.keySet().stream()
           .filter(
               partition ->
-                  !runningPartitions.contains(partition) && !getProgress(partition).isComplete())
-          .sorted(Comparator.comparingDouble(partition -> getProgress(partition).computeFraction()))
-          .limit(RekeyRange.MAX_COUNT_PER_NODE - runningPartitions.size())
+                  !runningPartitions.contains(partition)
+                      && getProgress(partition).copiedOffset() < getEndOffset(partition, isHistory))
+          .sorted(
+              Comparator.<Integer>comparingDouble(
+                      partition -> getProgress(partition).computeFraction())
+                  .thenComparingLong(
+                      partition -> reachedNanos.getOrDefault(partition, Long.MIN_VALUE)))
+          .limit(Math.max(0, maxCount - runningPartitions.size()))
           .toList()
-          .forEach(this::startRange);
+          .forEach(partition -> startRange(partition, isHistory));
+    }
+
+    private void checkTarget(int partition, Target target) {
+      if (getProgress(partition).copiedOffset() >= target.offset()) {
+        reachedNanos.merge(partition, target.nanos(), Math::max);
+      }
+    }
+
+    /** The metadata leader waits for the last partition of each step. */
+    private void reportIfComplete(boolean isHistory) {
+      if (!reportedPartitions.equals(targets.keySet())
+          && targets.keySet().stream()
+              .allMatch(
+                  partition ->
+                      isHistory
+                          ? getProgress(partition).isHistoryCopied()
+                          : reachedNanos.containsKey(partition))) {
+        reportedPartitions = Set.copyOf(targets.keySet());
+        host.requestReport();
+      }
     }
 
     private Partition getProgress(int partition) {
-      return committedProgress
+      return committed
+          .partitions()
           .get(partition)
           .mergeWith(localProgress.getOrDefault(partition, Partition.UNSTARTED));
     }
 
-    private void startRange(int partition) {
+    private long getEndOffset(int partition, boolean isHistory) {
+      return isHistory
+          ? getProgress(partition).endOffset()
+          : Objects.requireNonNull(targets.get(partition)).offset();
+    }
+
+    private void startRange(int partition, boolean isHistory) {
       Partition start = getProgress(partition);
-      long maxOffset = Math.min(start.endOffset(), start.copiedOffset() + rangeOffsets);
+      Target target = Objects.requireNonNull(targets.get(partition));
+      long phaseVersion = committed.phaseVersion();
       RekeyRange range =
           new RekeyRange(
-              id.streamId(), id.entityId(), partition, start.copiedOffset() + 1, maxOffset);
+              id.streamId(),
+              id.entityId(),
+              id.startVersion(),
+              partition,
+              start.copiedOffset() + 1,
+              Math.min(
+                  getEndOffset(partition, isHistory),
+                  start.copiedOffset() + (isHistory ? rangeOffsets : DEFAULT_RANGE_OFFSETS)),
+              isHistory);
       runningPartitions.add(partition);
-      copier.copyRange(range, result -> eventLoop.execute(() -> finishRange(range, start, result)));
+      copier.copyRange(
+          range,
+          result ->
+              eventLoop.execute(
+                  () -> {
+                    finishRange(range, start, result);
+                    if (!isHistory && phaseVersion == committed.phaseVersion()) {
+                      checkTarget(partition, target);
+                    }
+                    startRanges();
+                  }));
     }
 
     private void finishRange(RekeyRange range, Partition start, RekeyRange.Result result) {
@@ -168,7 +292,7 @@ public final class RekeyWorker {
       failure = result.failure();
       if (failure != null) {
         LOGGER.warn("Copying {} failed, and will be repeated: {}", range, failure);
-        pollDeadlineNanos = nowNanos + RETRY_DELAY_NANOS;
+        retryDeadlineNanos = nowNanos + RETRY_DELAY_NANOS;
         return;
       }
       localProgress.merge(

@@ -1,5 +1,6 @@
 package io.freshpipe.core.scan;
 
+import io.freshpipe.protocol.record.RecordKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -29,6 +30,7 @@ final class Chunk {
       Rank rank,
       long sourceTime,
       long orderCap,
+      RecordKind kind,
       boolean isBackfill,
       boolean isSelected) {
 

@@ -9,12 +9,11 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.RecordWriter;
-import io.freshpipe.protocol.scan.ScanQuery;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -177,6 +176,9 @@ final class ChunkReader implements Closeable {
     RecordCursor record = tailRecord;
     for (int count = 0; count < RECORDS_PER_STEP && batches.hasNext(); count++) {
       RecordBatch batch = batches.next();
+      if (batch.getLastOffset() < pass.getQuery().minOffset()) {
+        continue;
+      }
       count += batch.recordCount();
       batch.resetCursor(record);
       for (long offset = batch.firstOffset(); record.next(); offset++) {
@@ -216,15 +218,7 @@ final class ChunkReader implements Closeable {
       byte[] eventId,
       long offset,
       boolean isBackfill) {
-    FieldValues record =
-        pass.getEraser()
-            .eraseRecord(
-                input.schema().id(),
-                pass.getQuery().entityId(),
-                ByteBuffer.wrap(key),
-                ByteBuffer.wrap(eventId),
-                stored,
-                stored.getSourceTimeMillis());
+    FieldValues record = pass.eraseRecord(input.schema().id(), key, eventId, stored);
     if (record == null) {
       return;
     }
@@ -246,10 +240,11 @@ final class ChunkReader implements Closeable {
       // An order cap is relative to the records at lower offsets.
       long orderCap = pass.isByEventTime() ? RecordTimes.NO_ORDER_CAP : record.getOrderCapMillis();
       byte[] bytes = encodeRecord(input, record, eventId);
+      RecordKind kind = isEvent(input.schema(), record) ? RecordKind.EVENT : record.getKind();
       byte[] endKey = chunk.getEndKey();
       chunk.addEntry(
           key,
-          new Chunk.Entry(bytes, rank, sourceTime, orderCap, isBackfill, isSelected),
+          new Chunk.Entry(bytes, rank, sourceTime, orderCap, kind, isBackfill, isSelected),
           source.minRank());
       isKeySelected = Arrays.equals(endKey, chunk.getEndKey()) || chunk.overlapsKeys(key, key);
     }
@@ -270,10 +265,19 @@ final class ChunkReader implements Closeable {
   }
 
   private static boolean hasSelectedKind(ScanPass pass, StreamSchema stream, FieldValues record) {
-    if (pass.getQuery().kind() != ScanQuery.Kind.ALIASES) {
-      return Objects.requireNonNull(stream.legacyOrder())
-          .isEvent(record.getKind(), record.getTimeMillis());
-    }
+    return switch (pass.getQuery().kind()) {
+      case ALIASES -> isCopiedAlias(stream, record);
+      case REKEYED_EVENTS -> isEvent(stream, record) || isCopiedAlias(stream, record);
+      default -> isEvent(stream, record);
+    };
+  }
+
+  private static boolean isEvent(StreamSchema stream, FieldValues record) {
+    return Objects.requireNonNull(stream.legacyOrder())
+        .isEvent(record.getKind(), record.getTimeMillis());
+  }
+
+  private static boolean isCopiedAlias(StreamSchema stream, FieldValues record) {
     // Any other alias matches its event by time, so only its resend window matters.
     long windowEndTime = record.getSourceTimeMillis() + RecordTimes.RESEND_WINDOW_MILLIS;
     return record.getKind().matchesOnlyItsTime()

@@ -9,6 +9,7 @@ import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
@@ -310,8 +311,8 @@ public final class PartitionScan implements Closeable {
     if (entry.isSelected() && !rank.isBefore(yieldedRank)) {
       if (isDeferred(entry)) {
         position.deferImportedEvent(record.getTimeMillis());
-      } else if (query.kind() == ScanQuery.Kind.REKEYED_EVENTS && entry.isBackfill()) {
-        new ScanRow(entry.bytes(), rank.offset(), 0, List.of()).writeTo(output);
+      } else if (query.kind() == ScanQuery.Kind.REKEYED_EVENTS) {
+        new ScanRow(appendOrigin(entry), rank.offset(), time, List.of()).writeTo(output);
       } else {
         KeyFold.Point point =
             new KeyFold.Point(
@@ -333,6 +334,15 @@ public final class PartitionScan implements Closeable {
           "the rows of key '%s' exceed %d bytes; give the nodes a larger heap"
               .formatted(new String(key, StandardCharsets.UTF_8), limits.computeMaxKeyBytes()));
     }
+  }
+
+  private byte[] appendOrigin(Chunk.Entry entry) {
+    ByteWriter writer = new ByteWriter(entry.bytes().length + 2 * Long.BYTES);
+    writer.writeRaw(entry.bytes(), 0, entry.bytes().length);
+    long orderCap = record.isCapped() ? entry.orderCap() : RecordTimes.NO_ORDER_CAP;
+    new RecordOrigin(entry.kind(), entry.isBackfill(), entry.sourceTime(), orderCap)
+        .writeTo(writer);
+    return writer.toByteArray();
   }
 
   private void finishKey() {

@@ -11,6 +11,7 @@ import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -47,12 +48,14 @@ final class ScanPass {
   private final Map<Integer, StreamInput> inputsByStreamId = new HashMap<>();
   private final long endTime;
   private final RecordEraser eraser;
+  private final RecordEraser fallbackEraser;
   private final long rekeyedTime;
   private @Nullable Set<Object> surrogates;
 
   ScanPass(ScanQuery query, ScanPosition position, Catalog catalog, List<ViewProgram> programs) {
     this.query = query;
     eraser = RecordEraser.forAllErasures(catalog);
+    fallbackEraser = new RecordEraser(catalog, catalog.getErasureProgress().batchId());
     isImportPass = position.isImportPass();
     rekeyedTime = computeRekeyedTime(query, catalog);
     if (isImportPass) {
@@ -85,8 +88,27 @@ final class ScanPass {
     }
   }
 
-  RecordEraser getEraser() {
-    return eraser;
+  /**
+   * Returns {@code stored} after the erasures, or null. A rekey may have skipped an event's other
+   * keys before its first was erased, so it still gets that key's record. No batch that would
+   * delete the record starts during a rekey, and the copy's leader applies the erasure.
+   */
+  @Nullable FieldValues eraseRecord(int streamId, byte[] key, byte[] eventId, FieldValues stored) {
+    FieldValues record = applyEraser(eraser, streamId, key, eventId, stored);
+    return record == null && query.kind() == ScanQuery.Kind.REKEYED_EVENTS
+        ? applyEraser(fallbackEraser, streamId, key, eventId, stored)
+        : record;
+  }
+
+  private @Nullable FieldValues applyEraser(
+      RecordEraser selected, int streamId, byte[] key, byte[] eventId, FieldValues stored) {
+    return selected.eraseRecord(
+        streamId,
+        query.entityId(),
+        ByteBuffer.wrap(key),
+        ByteBuffer.wrap(eventId),
+        stored,
+        stored.getSourceTimeMillis());
   }
 
   ScanQuery getQuery() {

@@ -18,6 +18,7 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -51,6 +52,7 @@ class RandomRekeyTest {
   private Timeline timeline;
   private RandomGenerator random;
   private boolean isLoadStopped;
+  private int tieCount;
 
   private final class Payment {
     final long amount = payments.size();
@@ -74,15 +76,7 @@ class RandomRekeyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void everyEventCountsOnceUnderTheNewKey(long seed) {
-    random = new SplittableRandom(seed);
-    SimulatedCluster cluster =
-        new SimulatedCluster(
-            random,
-            Scenario.RANDOM_FAULTS.createShape(random, seed % 5 == 0),
-            id -> id,
-            _ -> seed % 3 == 0 ? random.nextInt(4) : 0,
-            null,
-            null);
+    SimulatedCluster cluster = createCluster(seed);
     try (RekeyFixture opened =
         new RekeyFixture(new DirectedCluster(cluster), random.nextInt(10, 200))) {
       fixture = opened;
@@ -112,6 +106,94 @@ class RandomRekeyTest {
       IntStream.range(0, IP_COUNT)
           .forEach(index -> checkFinalAnswer(clients.getFirst(), "ip-" + index));
     }
+  }
+
+  /** The faults begin near the hold, and the load lasts until after the rekey. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void tiesOfOneFirstKeyFollowTheOrderOfTheCalls(long seed) {
+    SimulatedCluster cluster = createCluster(seed);
+    try (RekeyFixture opened = new RekeyFixture(new DirectedCluster(cluster), 200)) {
+      fixture = opened;
+      timeline = fixture.timeline;
+      SimulatedClient client = fixture.test.connectClient();
+      timeline.runFor(SECOND);
+      List<WriteResult> results = new ArrayList<>();
+      writeTies(client, timeline.getWallMillis(), results);
+      timeline.runFor(500 * MILLISECOND);
+      applyKey();
+      assertThat(
+              timeline.runUntil(
+                  () -> fixture.findKey() != null && fixture.isInPhase(Phase.FENCING),
+                  150 * SECOND,
+                  MILLISECOND))
+          .isTrue();
+      if (seed % 3 != 0) {
+        timeline.runFor(random.nextLong(100 * MILLISECOND));
+        SimulatedMachine machine = cluster.pickMachine();
+        machine.killProcess();
+        timeline.schedule(random.nextLong(3 * SECOND), machine::startProcess);
+      }
+      if (seed % 3 == 2) {
+        FaultInjector faults = new FaultInjector(cluster, List.of(client.getId()), _ -> {});
+        faults.start();
+        timeline.runFor(3 * SECOND);
+        faults.stop();
+        waitUntil("the faults end", faults::areFaultsOver);
+        cluster.getMachines().forEach(SimulatedMachine::startProcess);
+      }
+      waitUntil("the view is READY", fixture::isViewReady);
+      isLoadStopped = true;
+      waitUntil("all writes have ended", () -> results.size() == tieCount);
+
+      assertThat(results).allMatch(WriteResult::isAcknowledged);
+      for (int index = 0; index < IP_COUNT; index++) {
+        List<Long> amounts =
+            LongStream.iterate(index, amount -> amount < tieCount, amount -> amount + IP_COUNT)
+                .boxed()
+                .toList()
+                .reversed();
+        assertThat(readFresh(client, "ip-" + index).features().getValues())
+            .containsEntry("count", (long) amounts.size())
+            .containsEntry("amounts", amounts.subList(0, Math.min(1000, amounts.size())));
+      }
+    }
+  }
+
+  private void writeTies(SimulatedClient client, long eventTime, List<WriteResult> results) {
+    if (isLoadStopped) {
+      return;
+    }
+    int amount = tieCount++;
+    Map<String, ?> event =
+        Map.of(
+            "event_id",
+            "p-" + amount,
+            "event_time",
+            eventTime,
+            "amount",
+            amount,
+            "card",
+            "c-" + amount % IP_COUNT,
+            "ip",
+            "ip-" + amount % IP_COUNT);
+    WriteOptions options = WriteOptions.DEFAULT.withTimeout(Duration.ofMinutes(2));
+    client.runOnLoop(
+        () ->
+            client.getCore().write(List.of(client.encodePayment(event)), options, results::addAll));
+    timeline.schedule(
+        random.nextLong(4 * MILLISECOND), () -> writeTies(client, eventTime, results));
+  }
+
+  private SimulatedCluster createCluster(long seed) {
+    random = new SplittableRandom(seed);
+    return new SimulatedCluster(
+        random,
+        Scenario.RANDOM_FAULTS.createShape(random, seed % 5 == 0),
+        id -> id,
+        _ -> seed % 3 == 0 ? random.nextInt(4) : 0,
+        null,
+        null);
   }
 
   private void applyKey() {
@@ -201,12 +283,17 @@ class RandomRekeyTest {
         () -> client.getCore().read(List.of(new KeyRead("ips", ip)), options, callback));
   }
 
-  private void checkFinalAnswer(SimulatedClient client, String ip) {
+  private ReadResult readFresh(SimulatedClient client, String ip) {
     ReadResult result = fixture.test.readKey(client, new KeyRead("ips", ip));
     for (int attempt = 0; attempt < 60 && result.status() != ReadStatus.FRESH; attempt++) {
       timeline.runFor(SECOND);
       result = fixture.test.readKey(client, new KeyRead("ips", ip));
     }
+    return result;
+  }
+
+  private void checkFinalAnswer(SimulatedClient client, String ip) {
+    ReadResult result = readFresh(client, ip);
     List<Long> amounts =
         selectPayments(ip)
             .sorted(Comparator.comparingLong(payment -> -payment.time))

@@ -3,6 +3,7 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 
 import io.freshpipe.core.rekey.RekeyWorker;
+import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -33,6 +34,7 @@ final class RekeyFixture implements AutoCloseable {
   final SimulatedCluster cluster;
   final Timeline timeline;
   final List<RekeyRange> startedRanges = new ArrayList<>();
+  boolean areLastCopiesStalled;
   private final Set<SimulatedProcess> workerProcesses = new HashSet<>();
   private final long rangeOffsets;
 
@@ -57,6 +59,11 @@ final class RekeyFixture implements AutoCloseable {
     return cluster.getNewestMetadata().catalog().findStream(STREAM).findKey(IP_ENTITY_ID);
   }
 
+  boolean isInPhase(RekeyProgress.Phase phase) {
+    RekeyProgress progress = findKey().progress();
+    return progress != null && progress.phase() == phase;
+  }
+
   boolean isViewReady() {
     ViewEntry view = cluster.getNewestMetadata().catalog().findView("ips", 1);
     return view != null && view.state() == ViewState.READY;
@@ -76,7 +83,13 @@ final class RekeyFixture implements AutoCloseable {
         RekeyWorker.Copier copier =
             (range, callback) -> {
               startedRanges.add(range);
-              client.runOnLoop(() -> client.getCore().copyRange(range, callback));
+              Runnable copy =
+                  () -> client.runOnLoop(() -> client.getCore().copyRange(range, callback));
+              if (areLastCopiesStalled && isInPhase(RekeyProgress.Phase.FINISHING)) {
+                timeline.schedule(3 * Timeline.SECOND, copy);
+              } else {
+                copy.run();
+              }
             };
         process.runOnLoop(() -> process.getNode().startRekeyWorker(copier, rangeOffsets));
       }

@@ -7,8 +7,11 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteOptions;
@@ -24,6 +27,7 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -48,7 +52,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules of a rekey that random faults rarely reach. */
 class RekeyTest {
@@ -68,6 +71,7 @@ class RekeyTest {
   void outdatedClientWritesAKeyThatIsAddedWithItsField() {
     test.applyPipeline(
         1, NEW_KEY.replace("keys: {ip: ip}", "fields: {address: string}, keys: {ip: address}"));
+    test.waitUntilReady("ips", 1);
 
     WriteResult result =
         writeEvent(
@@ -101,13 +105,16 @@ class RekeyTest {
   }
 
   @Test
-  void copiesWaitUntilTwoReplicasHaveStoredTheKey() {
+  void lastCopiesWaitUntilTwoReplicasHaveStoredTheHold() {
     List<SimulatedMachine> machines = test.cluster.getMachines().subList(1, 3);
     machines.forEach(machine -> machine.setIoErrorProbability(1));
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
 
+    assertThat(
+            test.timeline.runUntil(
+                () -> fixture.isInPhase(Phase.FINISHING), 5 * SECOND, MILLISECOND))
+        .isFalse();
     assertThat(fixture.findKey().isRekeying()).isTrue();
-    assertThat(fixture.findKey().progress()).isNull();
     machines.forEach(machine -> machine.setIoErrorProbability(0));
     test.waitUntilReady("ips", 1);
   }
@@ -207,25 +214,244 @@ class RekeyTest {
   }
 
   @Test
-  @ExpectedToFail(value = "live events precede the copies", withExceptions = AssertionError.class)
   void copyWithAFastClockPrecedesALaterLiveEvent() {
     assertThat(readAmountsAroundApply(createEvent(1, 60_000), createEvent(2, 2000)))
         .isEqualTo(List.of(2L, 1L));
   }
 
   @Test
-  @ExpectedToFail(value = "live events precede the copies", withExceptions = AssertionError.class)
   void copyPrecedesALaterLiveEventWithItsTime() {
     assertThat(readAmountsAroundApply(createEvent(1, 0), createEvent(2, 0)))
         .isEqualTo(List.of(2L, 1L));
   }
 
   @Test
-  @ExpectedToFail(value = "live events precede the copies", withExceptions = AssertionError.class)
   void conflictingResendDoesNotReplaceTheCopy() {
     Map<String, Object> resend = new HashMap<>(createEvent(1, 0));
     resend.put("amount", 900);
     assertThat(readAmountsAroundApply(createEvent(1, 0), resend)).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void copyOfALiveEventFollowsBackfillRowsWithItsTime() {
+    writeEvent(createEvent(1, -100));
+    writeRow(createEvent(2, -100));
+    test.timeline.runFor(130 * SECOND);
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+    writeRow(createEvent(3, -100));
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L, 3L, 2L));
+  }
+
+  @Test
+  void clientThatKnowsTheKeyWritesItOnlyAfterTheRekey() {
+    writeEvent(createEvent(1, 0));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    SimulatedClient newClient = test.connectClient();
+
+    assertThat(test.writeEvents(newClient, STREAM, List.of(createEvent(2, 0))).getFirst().offsets())
+        .containsOnlyKeys("card");
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntilReady("ips", 1);
+    assertThat(test.writeEvents(newClient, STREAM, List.of(createEvent(3, 0))).getFirst().offsets())
+        .containsOnlyKeys("card", "ip");
+    assertThat(readAmounts()).isEqualTo(List.of(3L, 2L, 1L));
+  }
+
+  @Test
+  void copyOfALateEventHasItsResendWindow() {
+    writeEvent(createEvent(1, -600_000));
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+    writeEvent(createEvent(1, 0));
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void cappedCopiesOfTwoFirstKeysKeepTheirOrder() {
+    Map<String, Object> earlier = new HashMap<>(createEvent(1, 90_000));
+    earlier.put("device", earlier.remove("card"));
+    writeEvent(earlier);
+    test.timeline.runFor(SECOND);
+    writeEvent(createEvent(2, 60_000));
+    test.applyPipeline(1, NEW_KEY);
+
+    assertThat(readAmounts()).isEqualTo(List.of(2L, 1L));
+  }
+
+  @Test
+  void resendWithANewTimeLeavesTheTimeOfItsEvent() {
+    writeEvent(createEvent(2, -100));
+
+    assertThat(readAmountsAroundApply(createEvent(1, -200), createEvent(1, 0)))
+        .isEqualTo(List.of(2L, 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesHaveTheResendWindowsOfTheirOriginals(boolean restartsNodes) {
+    writeEvent(createEvent(1, 0));
+    test.timeline.runFor(130 * SECOND);
+    writeEvent(createEvent(1, 130_000));
+    test.timeline.runFor(100 * SECOND);
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+    if (restartsNodes) {
+      test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+      test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    }
+    test.timeline.runFor(30 * SECOND);
+
+    assertThat(writeEvent(createEvent(1, 260_000)).status()).isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(readAmounts()).isEqualTo(List.of(1L, 1L, 1L));
+  }
+
+  @Test
+  void eventIsNotCopiedIfTheKeyHasItsResend() {
+    writeEvent(createEvent(1, 0));
+    writeEvent(createEvent(1, 500));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    Map<String, Object> resend = new HashMap<>(createEvent(1, 500));
+    resend.remove("card");
+    assertThat(writeEvent(resend).offsets()).containsOnlyKeys("ip");
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void copiesCatchUpWithProducersAboveTheRateLimit() {
+    writeEvent(createEvent(0, 0));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    long maxDelayNanos = 0;
+    int count = 1;
+    for (; count < 1000 && !fixture.isViewReady(); count++) {
+      long startNanos = test.timeline.getNowNanos();
+      assertThat(writeEvent(createEvent(count, 0)).status()).isEqualTo(WriteStatus.ACCEPTED);
+      maxDelayNanos = Math.max(maxDelayNanos, test.timeline.getNowNanos() - startNanos);
+    }
+
+    assertThat(fixture.isViewReady()).isTrue();
+    assertThat(maxDelayNanos).isLessThan(300 * MILLISECOND);
+    assertThat(readAmounts()).isEqualTo(LongStream.range(0, count).boxed().toList().reversed());
+  }
+
+  @Test
+  void holdEndsIfTheLastCopiesStall() {
+    fixture.areLastCopiesStalled = true;
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
+    int count = 0;
+    long delayNanos = 0;
+    for (; count < 1000 && delayNanos < 500 * MILLISECOND; count++) {
+      long startNanos = test.timeline.getNowNanos();
+      assertThat(writeEvent(createEvent(count, 0)).offsets()).containsOnlyKeys("card");
+      delayNanos = test.timeline.getNowNanos() - startNanos;
+    }
+
+    assertThat(delayNanos).isBetween(500 * MILLISECOND, 1300 * MILLISECOND);
+    fixture.areLastCopiesStalled = false;
+    assertThat(readAmounts()).isEqualTo(LongStream.range(0, count).boxed().toList().reversed());
+  }
+
+  @Test
+  void writesAreNotHeldWhileTheCopiesArePaused() {
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    writeEvent(createEvent(1, 0));
+
+    assertThat(
+            test.timeline.runUntil(() -> fixture.isInPhase(Phase.FENCING), 3 * SECOND, MILLISECOND))
+        .isFalse();
+    assertThat(fixture.findKey().isRekeying()).isTrue();
+    assertThat(fixture.findKey().progress().isHistoryCopied()).isTrue();
+  }
+
+  @Test
+  void laterKeyWaitsForThePausedOne() {
+    writeEvent(createEvent(1, 0));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    test.applyPipeline(
+        1,
+        """
+        streams: {payments: {keys: {amount: amount}}}
+        views:
+          amounts: {version: 1, entity: amount, features: {count: {stream: payments, function: count, window: 1d}}}
+        """);
+    test.timeline.runFor(3 * SECOND);
+    writeEvent(createEvent(2, 0));
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntilReady("amounts", 1);
+
+    assertThat(test.readKey(client, new KeyRead("amounts", "2")).features().getValue("count"))
+        .isEqualTo(1L);
+  }
+
+  @Test
+  void keysThatAreAddedTogetherGetEachEventOnce() {
+    writeEvent(createEvent(1, 0));
+    String pipeline =
+        NEW_KEY.replace(
+            "keys: {ip: ip}", "fields: {address: string}, keys: {address: address, ip: ip}");
+    test.runCommand(1, new AdminCommand.Apply(pipeline, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    Map<String, Object> event = new HashMap<>(createEvent(2, 1));
+    event.put("address", event.remove("card"));
+    writeEvent(event);
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+
+    assertThat(readAmounts()).isEqualTo(List.of(2L, 1L));
+  }
+
+  @Test
+  void decisionReadsAnotherStreamByAKeyThatIsBeingRekeyed() {
+    test.applyPipeline(
+        1,
+        """
+        streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}
+        views:
+          logins: {version: 1, entity: ip, features: {count: {stream: logins, function: count, window: 1d}}}
+        """);
+    test.waitUntilReady("logins", 1);
+    test.writeEvents(
+        client, "logins", List.of(Map.of("event_id", "a", "event_time", startTime, "ip", IP)));
+    writeEvent(createEvent(1, 0));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    writeEvent(createEvent(2, 0));
+
+    List<DecisionContext> contexts = new ArrayList<>();
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .decide(
+                    client.encodePayment(createEvent(3, 0)),
+                    false,
+                    List.of(KeyRead.ofEvent("logins")),
+                    ReadOptions.DEFAULT,
+                    contexts::add));
+    test.waitUntil(() -> !contexts.isEmpty());
+
+    assertThat(fixture.findKey().isRekeying()).isTrue();
+    ReadResult result = contexts.getFirst().results().getFirst();
+    assertThat(result.features().getValues()).as("%s", result).isEqualTo(Map.of("count", 1L));
+  }
+
+  private void writeRow(Map<String, ?> event) {
+    List<WriteResult> results = new ArrayList<>();
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .writeBackfill(
+                    List.of(client.encodePayment(event)), WriteOptions.DEFAULT, results::addAll));
+    test.waitUntil(() -> !results.isEmpty());
+    assertThat(results.getFirst().status()).isEqualTo(WriteStatus.ACCEPTED);
   }
 
   private Object readAmountsAroundApply(Map<String, ?> earlier, Map<String, ?> later) {
@@ -249,6 +475,46 @@ class RekeyTest {
     test.applyPipeline(1, NEW_KEY);
 
     assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void erasureBetweenTheScansOfTwoKeysLosesNoEvent() {
+    Map<String, Object> properties = new HashMap<>(createEvent(1, -5000));
+    properties.putAll(Map.of("card", "erased-card", "device", "d"));
+    EncodedEvent event = client.encodePayment(properties);
+    writeEncodedEvent(event.selectEntity("device"));
+    test.writeEvents(
+        client,
+        STREAM,
+        IntStream.range(2, 22).mapToObj(index -> createEvent(index, index)).toList());
+    writeEncodedEvent(event.selectEntity("card"));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 5));
+    test.waitUntil(() -> fixture.startedRanges.size() == 2);
+    test.runCommand(1, new AdminCommand.Erase("card", "erased-card", false, 1, 2));
+    assertThat(fixture.startedRanges).hasSize(2);
+
+    assertThat(readAmounts()).isEqualTo(LongStream.range(1, 22).boxed().toList().reversed());
+  }
+
+  @Test
+  void keyThatIsErasedAfterTheScanIsNotStoredAgain() {
+    writeEvent(createEvent(1, -5000));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.timeline.runFor(300 * MILLISECOND);
+    test.runCommand(1, new AdminCommand.Erase("ip", IP, false, 1, 2));
+
+    assertThat(readAmounts()).isEqualTo(List.of());
+    // A record's key precedes the length and the text of its event id.
+    assertThat(test.cluster.getMachines())
+        .allMatch(machine -> machine.getDisk().hasTextInWal("c\3p-1"))
+        .noneMatch(machine -> machine.getDisk().hasTextInWal(IP + "\3p-1"));
+  }
+
+  private void writeEncodedEvent(EncodedEvent event) {
+    List<WriteResult> results = new ArrayList<>();
+    client.runOnLoop(
+        () -> client.getCore().write(List.of(event), WriteOptions.DEFAULT, results::addAll));
+    test.waitUntil(() -> !results.isEmpty());
   }
 
   @Test

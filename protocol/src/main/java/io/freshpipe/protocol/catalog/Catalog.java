@@ -136,6 +136,30 @@ public record Catalog(
         .anyMatch(StreamSchema.KeyBinding::isRekeying);
   }
 
+  /**
+   * Returns the highest rate in events a second that a version which reads a stream's key allows
+   * its rekey. It is 0 while all are paused.
+   */
+  public double computeMaxRekeyRate(int streamId, int entityId) {
+    return views.stream()
+        .filter(
+            view ->
+                view.state() != ViewState.FAILED
+                    && view.definition().entityId() == entityId
+                    && view.definition().features().stream()
+                        .anyMatch(feature -> feature.streamId() == streamId))
+        .mapToDouble(Catalog::getMaxRate)
+        .max()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private static double getMaxRate(ViewEntry view) {
+    if (view.state() == ViewState.PAUSED) {
+      return 0;
+    }
+    return view.maxReplayRate() == 0 ? Double.POSITIVE_INFINITY : (double) view.maxReplayRate();
+  }
+
   /** Returns the key of {@code view}'s entity in each of its streams. */
   public List<StreamSchema.KeyBinding> listKeys(ViewDefinition view) {
     return view.features().stream()

@@ -1,29 +1,43 @@
 package io.freshpipe.protocol.catalog;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How far each partition's history has been copied to an added key.
+ * How far each partition's events have been copied to an added key.
  *
  * @param startVersion the metadata version that started the copies. A restarted rekey has another.
+ * @param phase null in a catalog whose producers have written the key since the {@code apply}
+ * @param phaseVersion the metadata version that started the phase
  */
-public record RekeyProgress(long startVersion, List<Partition> partitions) {
+public record RekeyProgress(
+    long startVersion, List<Partition> partitions, @Nullable Phase phase, long phaseVersion) {
+  /** A rekey ends from {@code FINISHING}. A hold that times out returns to {@code COPYING}. */
+  public enum Phase {
+    /** Producers write without the key, and the copies follow them. */
+    COPYING,
+    /** Leaders hold the stream's writes. A later leader may not know that yet. */
+    FENCING,
+    /** Every later leader holds them too, so the last events can be copied. */
+    FINISHING
+  }
+
   /**
    * The progress of one source partition.
    *
    * @param copiedOffset the copies of the events through this offset are acknowledged
-   * @param endOffset every later event was written with the added key
+   * @param endOffset the end of the history: an offset from soon after the start
    * @param eventCount the events through {@code copiedOffset} that have the key
    */
   public record Partition(long copiedOffset, long endOffset, long eventCount) {
     public static final Partition UNSTARTED = new Partition(0, Long.MAX_VALUE, 0);
 
-    public boolean isComplete() {
+    public boolean isHistoryCopied() {
       return copiedOffset >= endOffset;
     }
 
     public double computeFraction() {
-      return isComplete() ? 1 : (double) copiedOffset / endOffset;
+      return isHistoryCopied() ? 1 : (double) copiedOffset / endOffset;
     }
 
     /** Combines the progress of two nodes, in any order. */
@@ -35,11 +49,23 @@ public record RekeyProgress(long startVersion, List<Partition> partitions) {
     }
   }
 
-  public boolean isComplete() {
-    return partitions.stream().allMatch(Partition::isComplete);
+  public boolean holdsWrites() {
+    return phase == Phase.FENCING || phase == Phase.FINISHING;
   }
 
-  /** Returns the mean share of a partition's offsets that is copied. */
+  public RekeyProgress withPartitions(List<Partition> newPartitions) {
+    return new RekeyProgress(startVersion, newPartitions, phase, phaseVersion);
+  }
+
+  public RekeyProgress withPhase(Phase newPhase, long version) {
+    return new RekeyProgress(startVersion, partitions, newPhase, version);
+  }
+
+  public boolean isHistoryCopied() {
+    return partitions.stream().allMatch(Partition::isHistoryCopied);
+  }
+
+  /** Returns the mean share of a partition's history that is copied. */
   public double computeFraction() {
     return partitions.stream().mapToDouble(Partition::computeFraction).average().orElse(0);
   }

@@ -89,6 +89,25 @@ public record StreamSchema(
     return keys.stream().anyMatch(key -> key.addedTime() != 0);
   }
 
+  /**
+   * Returns how many of the first keys producers write. They write a later one only for an event
+   * that has no earlier key. Rekeys end in the order of the keys.
+   */
+  public int countWrittenKeys() {
+    int count = 0;
+    while (count < keys.size() && !keys.get(count).isRekeying()) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns whether the stream's writes must wait for the last copies of a rekey. */
+  public boolean holdsWrites() {
+    int index = countWrittenKeys();
+    RekeyProgress progress = index < keys.size() ? keys.get(index).progress() : null;
+    return progress != null && progress.holdsWrites();
+  }
+
   public @Nullable KeyBinding findKey(int entityId) {
     for (KeyBinding key : keys) {
       if (key.entityId() == entityId) {
@@ -256,7 +275,8 @@ public record StreamSchema(
    * Names the field that holds an entity's key. Entity ids are cluster-wide and start at 1.
    *
    * @param addedTime the cluster time at which an existing stream gained the key, or 0
-   * @param rekeyedTime the cluster time from which an added key has had all earlier events, or 0
+   * @param rekeyedTime the cluster time from which an added key has had all earlier events, and
+   *     producers write it; or 0
    * @param progress null unless those events are being copied, and in a client's catalog
    */
   public record KeyBinding(

@@ -1,6 +1,7 @@
 package io.freshpipe.protocol.message;
 
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.rejected.RejectedQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,8 @@ public sealed interface Request {
    * @param isDecision whether decisions wait for the records, which are then never paced
    * @param minBacklogCount 0 unless the records are a backlog. The leader then takes a prefix of at
    *     least this many within {@link #MAX_BACKLOG_WAIT_NANOS}, and defers the rest
-   * @param isAliasOnly whether the records are known duplicates, which are stored as aliases
+   * @param origins one for each record if they are a rekey's copies, which are admitted as
+   *     backfill; otherwise empty
    */
   record Write(
       long requestId,
@@ -58,7 +60,7 @@ public sealed interface Request {
       int batchId,
       boolean isDecision,
       int minBacklogCount,
-      boolean isAliasOnly)
+      List<RecordOrigin> origins)
       implements Request {
     public static final long MAX_BACKLOG_WAIT_NANOS = 100_000_000;
 
@@ -87,7 +89,7 @@ public sealed interface Request {
           RecordBatch.NO_BATCH_ID,
           false,
           0,
-          false);
+          List.of());
     }
 
     public Write(
@@ -133,6 +135,10 @@ public sealed interface Request {
       this(requestId, partition, metadataVersion, historyId, backfill, records, dropsFields, false);
     }
 
+    public boolean hasCopies() {
+      return !origins.isEmpty();
+    }
+
     public Write withTarget(long newRequestId, int newTargetNodeId) {
       return createCopy(newRequestId, records, newTargetNodeId);
     }
@@ -156,7 +162,7 @@ public sealed interface Request {
           batchId,
           isDecision,
           minBacklogCount,
-          isAliasOnly);
+          origins);
     }
   }
 

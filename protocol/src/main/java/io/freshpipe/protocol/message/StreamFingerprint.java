@@ -7,17 +7,21 @@ import java.util.List;
  * What a stream id and its first {@code fieldCount} field indexes mean to a client. Metadata
  * versions cannot tell that in a cluster that was rebuilt, or restored without a new epoch.
  *
- * @param hash of the stream's name, its keys, and those fields' names and types
+ * @param hash of the stream's name, its written keys, and those fields' names and types
  */
 public record StreamFingerprint(int streamId, int fieldCount, long hash) {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  /** Returns whether this describes {@code stream} as it was before it gained a key. */
-  public boolean lacksAddedKey(StreamSchema stream) {
+  /** Returns whether this describes {@code stream} with fewer or more written keys than it has. */
+  public boolean hasOtherWrittenKeys(StreamSchema stream) {
     List<StreamSchema.KeyBinding> keys = stream.keys();
-    for (int count = keys.size() - 1; count > 0 && keys.get(count).addedTime() != 0; count--) {
-      if (fieldCount <= stream.fields().size() && hash == computeHash(stream, count, fieldCount)) {
+    int writtenCount = stream.countWrittenKeys();
+    for (int count = keys.size(); count > 0 && fieldCount <= stream.fields().size(); count--) {
+      if (count != writtenCount && hash == computeHash(stream, count, fieldCount)) {
         return true;
+      }
+      if (keys.get(count - 1).addedTime() == 0) {
+        break;
       }
     }
     return false;
@@ -25,7 +29,7 @@ public record StreamFingerprint(int streamId, int fieldCount, long hash) {
 
   public static StreamFingerprint of(StreamSchema stream, int fieldCount) {
     return new StreamFingerprint(
-        stream.id(), fieldCount, computeHash(stream, stream.keys().size(), fieldCount));
+        stream.id(), fieldCount, computeHash(stream, stream.countWrittenKeys(), fieldCount));
   }
 
   /** Uses {@link String#hashCode}, which is specified and cached, since each write needs this. */

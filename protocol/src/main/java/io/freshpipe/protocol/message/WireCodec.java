@@ -5,6 +5,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.rejected.RejectedPage;
 import io.freshpipe.protocol.rejected.RejectedQuery;
 import java.util.Arrays;
@@ -68,7 +69,7 @@ public final class WireCodec {
   private static final int WRITE_BATCH_ID_TAG = 5;
   private static final int WRITE_DECISION_TAG = 6;
   private static final int WRITE_BACKLOG_TAG = 7;
-  private static final int WRITE_ALIAS_ONLY_TAG = 8;
+  private static final int WRITE_ORIGINS_TAG = 9;
   private static final int READ_EVENT_TAG = 4;
   private static final int READ_RANK_TAG = 5;
   private static final int CONTEXT_GROUP_TAG = 3;
@@ -136,8 +137,10 @@ public final class WireCodec {
       if (write.minBacklogCount() > 0) {
         writer.writeField(WRITE_BACKLOG_TAG, () -> writer.writeVarLong(write.minBacklogCount()));
       }
-      if (write.isAliasOnly()) {
-        writer.writeField(WRITE_ALIAS_ONLY_TAG, () -> {});
+      if (write.hasCopies()) {
+        writer.writeField(
+            WRITE_ORIGINS_TAG,
+            () -> writer.writeList(write.origins(), origin -> origin.writeTo(writer)));
       }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
@@ -229,7 +232,9 @@ public final class WireCodec {
               seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID,
               seekField.test(WRITE_DECISION_TAG),
               seekField.test(WRITE_BACKLOG_TAG) ? reader.readVarInt() : 0,
-              seekField.test(WRITE_ALIAS_ONLY_TAG));
+              seekField.test(WRITE_ORIGINS_TAG)
+                  ? reader.readList(() -> RecordOrigin.readFrom(reader))
+                  : List.of());
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(

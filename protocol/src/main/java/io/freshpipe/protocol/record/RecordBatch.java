@@ -12,8 +12,8 @@ import io.freshpipe.protocol.ByteWriter;
  * @param sourceTime the cluster time at which the leader appended the batch; it never decreases
  * @param batchId the positive id that a client gives all attempts of one backfill batch, or {@link
  *     #NO_BATCH_ID}
- * @param recordSourceTime that of its records. It is below {@code sourceTime} only for future-dated
- *     records from a56d9d96
+ * @param recordSourceTime that of its records. It is below {@code sourceTime} only for a rekey's
+ *     copies of live events, and for future-dated records from a56d9d96
  * @param orderCap the order time of each live record whose event time is not lower
  * @param kind that of its records
  * @param hasBatchTags whether the header ends with each live record's {@link #computeBatchTag}
@@ -56,6 +56,9 @@ public record RecordBatch(
     /** The order cap minus the source time. */
     public long orderLeadMillis = MAX_ORDER_LEAD_MILLIS;
 
+    /** The source time minus that of the records. If it is positive, the lead is the maximum. */
+    public long lagMillis;
+
     private final ByteWriter batchTags = new ByteWriter(0);
 
     /** Adds the tag of the next record. Either all records of a batch have one, or none. */
@@ -97,6 +100,7 @@ public record RecordBatch(
       Options options,
       ByteWriter records) {
     ByteWriter tags = options.batchTags;
+    boolean hasOrderCap = options.lagMillis > 0 || options.orderLeadMillis != MAX_ORDER_LEAD_MILLIS;
     ByteWriter writer = new ByteWriter(records.getSize() + tags.getSize() + 32);
     writer.writeVarLong(firstOffset);
     writer.writeVarLong(recordCount);
@@ -104,14 +108,16 @@ public record RecordBatch(
     writer.writeByte(
         SOURCE_TIME_FLAG
             | (backfill ? BACKFILL_FLAG : 0)
-            | (options.orderLeadMillis == MAX_ORDER_LEAD_MILLIS ? 0 : ORDER_CAP_FLAG)
+            | (hasOrderCap ? ORDER_CAP_FLAG : 0)
             | (options.batchId == NO_BATCH_ID ? 0 : BATCH_ID_FLAG)
             | (tags.getSize() == 0 ? 0 : BATCH_TAGS_FLAG)
             | (options.kind.getCode() << KIND_SHIFT));
     if (options.batchId != NO_BATCH_ID) {
       writer.writeVarLong(options.batchId);
     }
-    if (options.orderLeadMillis != MAX_ORDER_LEAD_MILLIS) {
+    if (options.lagMillis > 0) {
+      writer.writeVarLong(options.lagMillis);
+    } else if (hasOrderCap) {
       writer.writeVarLong(0);
       writer.writeVarLong(options.orderLeadMillis);
     }
@@ -128,7 +134,6 @@ public record RecordBatch(
     int flags = reader.readByte();
     int batchId = (flags & BATCH_ID_FLAG) == 0 ? NO_BATCH_ID : reader.readVarInt();
     boolean hasOrderCap = (flags & ORDER_CAP_FLAG) != 0;
-    // a56d9d96 stored no lead, but a positive lag of the records' source time.
     long lagMillis = hasOrderCap ? reader.readVarLong() : 0;
     long leadMillis = hasOrderCap && lagMillis == 0 ? reader.readVarLong() : MAX_ORDER_LEAD_MILLIS;
     boolean hasBatchTags = (flags & BATCH_TAGS_FLAG) != 0;
@@ -157,6 +162,11 @@ public record RecordBatch(
     }
     int position = recordsStart - (recordCount - recordIndex) * Character.BYTES;
     return (payload[position] & 0xFF) | ((payload[position + 1] & 0xFF) << Byte.SIZE);
+  }
+
+  /** Returns whether the records have an earlier source time than the batch. */
+  public boolean hasLag() {
+    return recordSourceTime < sourceTime;
   }
 
   public long getLastOffset() {

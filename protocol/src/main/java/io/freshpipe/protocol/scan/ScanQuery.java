@@ -58,7 +58,10 @@ public record ScanQuery(
 
     /** A {@link #LOOKUP} of one key, after the events that update its row. Those can repeat. */
     EXPLANATION(5),
-    /** Like {@link #FIRST_KEY_EVENTS}, but the row of an imported event has the time 0. */
+    /**
+     * Like {@link #FIRST_KEY_EVENTS} with the {@link #ALIASES}. A {@code RecordOrigin} follows each
+     * record.
+     */
     REKEYED_EVENTS(6),
     /** The selected aliases that a rekey must copy. */
     ALIASES(7),

@@ -7,6 +7,9 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.record.RecordKind;
+import io.freshpipe.protocol.record.RecordOrigin;
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.RecordWriter;
 import java.util.BitSet;
 import java.util.List;
@@ -59,7 +62,9 @@ class WireCodecTest {
                 7,
                 true,
                 8,
-                true),
+                List.of(
+                    new RecordOrigin(RecordKind.EVENT, false, 11, 12),
+                    new RecordOrigin(RecordKind.RETRY_ALIAS, true, 0, RecordTimes.NO_ORDER_CAP))),
             new Request.GetRouting(1, 4, new HistoryId(3, -9)),
             new Request.Write(2, 3, 4, new HistoryId(3, -9), false, new byte[] {5}, true, true),
             new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11),

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.record.RecordKind;
+import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.rejected.RejectedQuery;
 import io.freshpipe.protocol.scan.ScanQuery;
 import java.util.HexFormat;
@@ -23,7 +25,7 @@ class WireFormatTest {
   }
 
   @Test
-  void aliasFlagIsOptionalFieldEightOfAWrite() {
+  void originsAreOptionalFieldNineOfAWrite() {
     assertEncoding(
         new Request.Write(
             1,
@@ -39,8 +41,8 @@ class WireFormatTest {
             7,
             true,
             8,
-            true),
-        "1d0201020403090000000000000000010504010605010706000701080800");
+            List.of(new RecordOrigin(RecordKind.EVENT, false, 11, 12))),
+        "2202010204030900000000000000000105040106050107060007010809050100000b0c");
   }
 
   @Test

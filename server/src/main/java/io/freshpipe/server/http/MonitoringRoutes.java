@@ -4,7 +4,6 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -99,11 +98,8 @@ final class MonitoringRoutes {
   }
 
   private ApiResponse encodeMetrics(NodeMetrics sample) {
-    RoutingTable table = ClusterRouting.findCachedTable(client);
     List<MetricSnapshot> snapshots =
-        new ArrayList<>(
-            NodeMetricsEncoder.encodeSample(
-                sample, table == null ? Catalog.EMPTY : table.catalog()));
+        new ArrayList<>(NodeMetricsEncoder.encodeSample(sample, node.getCatalog()));
     snapshots.addAll(requestMetrics.collectSnapshots());
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try {

@@ -11,6 +11,7 @@ import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.Response;
@@ -68,6 +69,7 @@ final class NodeMetricsEncoder {
         "incomplete_erasures",
         "Erasures whose keys a file or a current object may still have.",
         catalog.getErasures().listErasuresAfter(catalog.getErasureProgress().purgedId()).size());
+    encoder.addRekeys(catalog);
     encoder.addHottestKey();
     encoder.addViewStates(catalog);
     encoder.addFailedEvents(catalog);
@@ -209,6 +211,28 @@ final class NodeMetricsEncoder {
         .views()
         .forEach(view -> states.put(createViewLabels(view).add("state", view.state().name()), 1.0));
     addGauges("view_state", "1 for the current state of each view version.", states);
+  }
+
+  private void addRekeys(Catalog catalog) {
+    Map<Labels, Double> ratios = new HashMap<>();
+    Map<Labels, Double> eventCounts = new HashMap<>();
+    Map<Labels, Double> holds = new HashMap<>();
+    for (StreamSchema stream : catalog.streams()) {
+      for (StreamSchema.KeyBinding key : stream.keys()) {
+        if (key.isRekeying()) {
+          Labels labels = Labels.of("stream", stream.name(), "entity", key.entity());
+          RekeyProgress progress = key.progress();
+          ratios.put(labels, progress == null ? 0 : progress.computeFraction());
+          eventCounts.put(labels, progress == null ? 0 : (double) progress.countEvents());
+          holds.put(labels, progress != null && progress.holdsWrites() ? 1.0 : 0.0);
+        }
+      }
+    }
+    addGauges(
+        "rekey_progress_ratio", "The share of history that a running rekey has copied.", ratios);
+    addGauges("rekey_copied_events", "The events that a running rekey has copied.", eventCounts);
+    addGauges(
+        "rekey_holds_writes", "1 while the stream's writes wait for a rekey's last copies.", holds);
   }
 
   private static Labels createViewLabels(ViewEntry view) {

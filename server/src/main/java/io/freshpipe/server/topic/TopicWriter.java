@@ -31,6 +31,10 @@ final class TopicWriter {
   private final ReaderHost host;
   private final Runnable wakeUp;
   private final Map<Integer, PartitionQueue> queues = new HashMap<>();
+  // The stream's written keys at a queue's first event. Keys that a rekey has added since go with
+  // an
+  // event's first key, since the earlier events of its queue write them there.
+  private final Map<Integer, Integer> keyCountsByQueue = new HashMap<>();
   private final List<Write> writes = new ArrayList<>();
   private @Nullable String invalidStoreError;
   // A queue has one partition of this count. A split changes it only while no key has a queue.
@@ -49,17 +53,23 @@ final class TopicWriter {
    * queue.
    */
   void addRecord(QueuedRecord record, Predicate<PartitionQueue> isSelected, long nowNanos) {
-    if (record.event().getError() != null) {
-      addCopy(INVALID_QUEUE, record, record.event(), isSelected, nowNanos);
+    EncodedEvent event = record.event();
+    if (event.getError() != null) {
+      addCopy(INVALID_QUEUE, record, event, isSelected, nowNanos);
+      return;
     }
-    for (EncodedEvent.KeyRecord key : record.event().getRecords()) {
-      if (queues.isEmpty() || partitionCount == 0) {
-        partitionCount = key.partitionCount();
-      }
+    EncodedEvent.KeyRecord firstKey = event.getRecords().getFirst();
+    if (queues.isEmpty() || partitionCount == 0) {
+      partitionCount = firstKey.partitionCount();
+    }
+    int keyCount =
+        keyCountsByQueue.computeIfAbsent(
+            firstKey.computePartition(partitionCount), _ -> event.countWrittenKeys());
+    for (EncodedEvent part : event.splitByKey(keyCount)) {
       addCopy(
-          key.computePartition(partitionCount),
+          part.getRecords().getFirst().computePartition(partitionCount),
           record,
-          record.event().selectEntity(key.entity()),
+          part,
           isSelected,
           nowNanos);
     }
@@ -131,6 +141,7 @@ final class TopicWriter {
       }
     }
     queues.values().removeIf(PartitionQueue::isEmpty);
+    keyCountsByQueue.keySet().retainAll(queues.keySet());
   }
 
   /**
