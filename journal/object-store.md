@@ -73,6 +73,11 @@ Only a lost manifest made a shard upload its metadata and tails again, and `back
 `backup list` showed `COMPLETE` for a backup with a corrupt object of the right size. No listing can find that: a store whose disk flips a bit returns the same size, time and ETag as before,
 so only the bytes differ. Reading them in `list` would take hours on day 35, and load a serving node. `backup verify` reads them from any machine, and writes the `suspects/` marks that `list` and `restore` already follow.
 
+## A topic that was added during a backup
+
+An independent tester (a model) added a topic with `start: latest` during `backup create`. The backup had the newer catalog but the earlier positions, so the restored cluster started at Kafka's new end, and answered `FRESH` without the records in between.
+The command now fails, as it does after a split. `latest` cannot be repeated, and has the same gap for 2 s, so a restore records a loss for such a topic. Starting at offset 0 would count the records that `start: latest` was meant to exclude.
+
 ## A client after a restore from before a split
 
 An open Java client refused a table with another partition count, so its writes stayed `UNKNOWN`. It now follows a restored table if one count divides the other, and reroutes its pending records as in a split.

@@ -7,6 +7,7 @@ import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.HistoryId;
@@ -36,12 +37,12 @@ public final class BackupWriter {
       List<TopicState> topics,
       List<Long> offsets) {}
 
-  /** The partition count has changed since the metadata was read. */
-  public static final class SplitException extends IOException {
+  /** The partition count or a topic has changed since the metadata was read. */
+  public static final class ConcurrentChangeException extends IOException {
     private static final long serialVersionUID = 1;
 
-    SplitException() {
-      super("the partitions were split during the command; run it again");
+    ConcurrentChangeException(String change) {
+      super(change + " during the command; run it again");
     }
   }
 
@@ -71,22 +72,31 @@ public final class BackupWriter {
     runner.runRequests(logs, log -> pinManifest(log.manifestKey()));
     // The records may be of streams and fields that were added since the start.
     ClusterMetadata stored = UploadHistory.readNewestMetadata(store, start.metadata().history());
-    requirePartitionCount(
-        stored.version() > start.metadata().version() ? stored : start.metadata(), logs);
+    ClusterMetadata metadata =
+        stored.version() > start.metadata().version() ? stored : start.metadata();
+    requirePartitionCount(metadata, logs);
+    if (!listTopicKeys(start.metadata()).containsAll(listTopicKeys(metadata))) {
+      throw new ConcurrentChangeException("a stream got a new topic");
+    }
     BackupRecord.OBJECTS.writeValue(
         store,
         new ClusterKey(ClusterKey.Kind.BACKUPS, start.id(), start.timeMillis()),
         new BackupRecord(
-            stored.version() > start.metadata().version() ? stored : start.metadata(),
-            start.topics(),
-            logs.stream().map(StoredLog::getLastOffset).toList()));
+            metadata, start.topics(), logs.stream().map(StoredLog::getLastOffset).toList()));
+  }
+
+  private static List<TopicKey> listTopicKeys(ClusterMetadata metadata) {
+    return metadata.catalog().streams().stream()
+        .filter(stream -> stream.getTopic().hasReader())
+        .map(TopicKey::of)
+        .toList();
   }
 
   /** After a split, the parents' logs may lack their children's keys. */
   static void requirePartitionCount(ClusterMetadata metadata, List<StoredLog> logs)
       throws IOException {
     if (metadata.getPartitionCount() != logs.size()) {
-      throw new SplitException();
+      throw new ConcurrentChangeException("the partitions were split");
     }
   }
 

@@ -15,13 +15,18 @@ import io.freshpipe.core.partition.SnapshotStateCodec;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 
@@ -117,7 +122,23 @@ public record RestorePoint(
   }
 
   private byte[] encodeGroupState(ClusterMetadata groupMetadata) {
-    return TopicStoreService.encodeSnapshot(topics, MetadataCodec.encodeMetadata(groupMetadata));
+    return TopicStoreService.encodeSnapshot(
+        listTopicStates(), MetadataCodec.encodeMetadata(groupMetadata));
+  }
+
+  /** Without a state, a topic with {@code start: latest} would silently start at its new end. */
+  private List<TopicState> listTopicStates() {
+    Map<Integer, TopicState> statesByStream = new LinkedHashMap<>();
+    topics.forEach(state -> statesByStream.put(state.key().streamId(), state));
+    for (StreamSchema stream : metadata.catalog().streams()) {
+      TopicKey key = TopicKey.of(stream);
+      if (stream.getTopic().hasReader()
+          && stream.getTopic().start() == StreamTopic.Start.LATEST
+          && topics.stream().noneMatch(state -> state.key().equals(key))) {
+        statesByStream.put(stream.id(), TopicState.createUnknownStart(key));
+      }
+    }
+    return List.copyOf(statesByStream.values());
   }
 
   private Watermark sealChunks(FileStore files, StoredLog log, ObjectManifest manifest)

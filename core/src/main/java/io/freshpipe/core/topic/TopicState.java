@@ -20,11 +20,35 @@ public record TopicState(
     Map<Integer, LoadRange> loadRanges,
     Map<Integer, TopicPosition> positions,
     @Nullable String loss) {
+  // No Kafka topic has this id.
+  private static final String UNKNOWN_START_ID = "unknown";
+  private static final String UNKNOWN_START_LOSS =
+      "the restored backup lacks the offsets at which 'start: latest' began, so the records from before the restore were skipped";
+
   /** The offsets from {@code start} to before {@code end}. */
   public record LoadRange(long start, long end) {
     public long countOffsetsBelow(long offset) {
       return Math.max(0, Math.min(end, offset) - start);
     }
+  }
+
+  /** Returns the state of a topic that may have started at offsets which a backup lacks. */
+  public static TopicState createUnknownStart(TopicKey key) {
+    return new TopicState(key, UNKNOWN_START_ID, Map.of(), Map.of(), UNKNOWN_START_LOSS);
+  }
+
+  public boolean hasUnknownStart() {
+    return topicId.equals(UNKNOWN_START_ID);
+  }
+
+  /** Returns what a reader may miss when it replaces this state, or null. */
+  public @Nullable String describeReplacementLoss() {
+    if (hasUnknownStart()) {
+      return UNKNOWN_START_LOSS;
+    }
+    return topicId.isEmpty()
+        ? null
+        : "the topic with id " + topicId + " was deleted, perhaps with unread records";
   }
 
   /** A partition that was added later has an empty range at offset 0. */

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -60,16 +61,58 @@ class OnlineBackupTest {
     assertThat(
             copy.test.cluster.getNewestMetadata().history().isValid(original.test.getHistoryId()))
         .isFalse();
+    assertThat(loadTopic(copy, topic.key())).isEqualTo(topic);
+  }
+
+  @Test
+  void restoreRecordsALossForATopicWhoseStartItLacks() throws IOException {
+    original.writeEvents(1);
+    addTopic();
+    original.runSeconds(3);
+
+    TopicState state = loadTopic(restoreCluster("latest", 3), new TopicKey(1, 1));
+
+    assertThat(state.hasUnknownStart()).isTrue();
+    assertThat(state.loss()).contains("start: latest");
+  }
+
+  @Test
+  void backupFailsIfAStreamGetsATopicMeanwhile() {
+    original.writeEvents(1);
+    original.runSeconds(3);
+    AtomicBoolean hasTopic = new AtomicBoolean();
+    SlowStore slowStore =
+        new SlowStore(
+            storage.store(),
+            () -> {
+              if (!hasTopic.getAndSet(true)) {
+                addTopic();
+                original.runSeconds(3);
+              }
+            });
+
+    assertThat(slowStore.tryBackup(original.test.cluster, List.of(), 8)).isNull();
+    assertThat(slowStore.tryBackup(original.test.cluster, List.of(), 8)).isNotNull();
+  }
+
+  private void addTopic() {
+    original.test.applyPipeline(
+        1,
+        "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card},"
+            + " topic: {cluster: main, name: p, start: latest}}}");
+  }
+
+  private static TopicState loadTopic(StoreFixture cluster, TopicKey key) {
     List<TopicStoreService.Result> results = new ArrayList<>();
-    SimulatedProcess process = copy.getMachine(1).getProcess();
+    SimulatedProcess process = cluster.getMachine(1).getProcess();
     process.runOnLoop(
         () ->
             process
                 .getNode()
                 .getTopicStore()
-                .submitCommand(new TopicCommand.Load(topic.key()), results::add));
-    copy.runSeconds(1);
-    assertThat(results).extracting(TopicStoreService.Result::state).containsExactly(topic);
+                .submitCommand(new TopicCommand.Load(key), results::add));
+    cluster.runSeconds(1);
+    return results.getFirst().state();
   }
 
   @Test

@@ -154,7 +154,7 @@ public final class BackupService {
     while (true) {
       try {
         return operation.run();
-      } catch (BackupWriter.SplitException e) {
+      } catch (BackupWriter.ConcurrentChangeException e) {
         throw e;
       } catch (IOException e) {
         if (System.nanoTime() - deadlineNanos > 0) {

@@ -34,16 +34,13 @@ final class ReaderStartup {
     }
     Map<Integer, LoadRange> ranges =
         new HashMap<>(context.cursor().fetchRanges(ends.partitionCount()));
-    if (stored != null) {
+    if (stored != null && !stored.hasUnknownStart()) {
       // All records of a topic that was created after the start belong to the stream.
       ranges.replaceAll((_, range) -> new LoadRange(0, range.end()));
     } else if (context.start() == StreamTopic.Start.LATEST) {
       ranges.replaceAll((_, range) -> new LoadRange(range.end(), range.end()));
     }
-    String loss =
-        stored == null || stored.topicId().isEmpty()
-            ? null
-            : "the topic with id " + stored.topicId() + " was deleted, perhaps with unread records";
+    String loss = stored == null ? null : stored.describeReplacementLoss();
     return context
         .submitCommand(
             new TopicCommand.Start(

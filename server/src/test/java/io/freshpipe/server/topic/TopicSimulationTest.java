@@ -3,6 +3,7 @@ package io.freshpipe.server.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.routing.ReceivedBarrier;
+import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.StreamTopic;
@@ -166,6 +167,19 @@ class TopicSimulationTest {
     PARTS.forEach(part -> processes.add(new ReaderProcess(part)));
     time.runFor(1000);
     assertThat(host.violations).isEmpty();
+  }
+
+  @Test
+  void keepsTheLossOfAnUnknownStartEvenIfItWasAcceptedEarly() {
+    startSimulation(1, true);
+    host.store.applyCommand(
+        new TopicCommand.Start(TopicState.createUnknownStart(SimulatedHost.KEY), null));
+    host.acceptLoss();
+    time.runFor(2000);
+
+    TopicState state = host.store.listStates().getFirst();
+    assertThat(state.hasUnknownStart()).isFalse();
+    assertThat(state.loss()).contains("start: latest");
   }
 
   private void startSimulation(int seed, boolean hasSlack) {
