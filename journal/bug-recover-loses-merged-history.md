@@ -15,7 +15,7 @@ Until the loss was recorded, that manifest also had a valid history id, so a col
 | `RelatedManifests` | Another history shares the log up to the last own object whose id is valid in it. It has lost nothing since that object was committed. |
 | `ImportTask` | The leader cuts the missing offsets out of that history's objects, joins the partitions of a later split, and uploads the result as usual. |
 | `ImportPlanner` | If that history has dropped a stream or shortened its retention, nothing is imported until the operator does the same. A replay that needs such an object, or one with no successor, fails and names it. |
-| `ErasureImporter` | Every recorded loss imports `erasures/`, as a restore does. Reads, writes and commands wait for that. |
+| `ErasureImporter` | Every recorded loss imports `erasures/`, as a restore does. With a store, `recover metadata` counts as one. Reads, writes and commands wait for that. |
 | `HistoryDependencies` | `backup delete` refuses the earlier `latest-...` while it has records to import. |
 
 | option | why not |

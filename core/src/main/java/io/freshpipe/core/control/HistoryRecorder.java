@@ -80,7 +80,7 @@ final class HistoryRecorder {
     ClusterHistory history = null;
     if (!truncatedPartitions.isEmpty()) {
       LOG.warn(
-          "Partitions {} were recovered, or started from older disks, and may have lost acknowledged events; every session is refused once",
+          "Partitions {} (-1 is the metadata) were recovered, or started from older disks, and may have lost acknowledged events; every session is refused once",
           truncatedPartitions);
       history = addId(metadata, true);
     }

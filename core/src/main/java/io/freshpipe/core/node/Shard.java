@@ -291,7 +291,9 @@ public final class Shard {
     List<Integer> groupIds = new ArrayList<>();
     for (RaftGroup group : replicaSet.getGroups()) {
       if (isGroupSelected.test(group.getGroupId()) && group.trustDisk()) {
-        if (group.getGroupId() != ClusterMetadata.METADATA_GROUP) {
+        // Old metadata may lack erasures, which a recorded loss imports from the object store.
+        if (group.getGroupId() != ClusterMetadata.METADATA_GROUP
+            || context.getRuntime().objectStorage() != null) {
           control.reportLoss(group.getGroupId());
         }
         groupIds.add(group.getGroupId());

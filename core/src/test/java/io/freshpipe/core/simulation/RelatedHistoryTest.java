@@ -9,10 +9,12 @@ import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ClusterHistory;
@@ -149,6 +151,33 @@ class RelatedHistoryTest {
       fixture.waitUntilComplete();
       fixture.assertPaymentCounts(0, 30);
       assertThat(fixture.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @Test
+  void recoveryOfOnlyTheMetadataImportsErasures() throws IOException {
+    Erasure erasure;
+    try (ErasureFixture other = new ErasureFixture(0, 0, StoreFixture.createStorage(false), null)) {
+      other.eraseKey("card", CARD, false);
+      erasure = other.getErasures().entries().getFirst();
+    }
+    try (ErasureFixture fixture = new ErasureFixture(0, 0, storage, null)) {
+      StoredErasures.writeErasure(store, erasure);
+      List<SimulatedMachine> machines = fixture.test.cluster.getMachines();
+      machines.forEach(SimulatedMachine::killProcess);
+      machines.subList(0, 2).forEach(SimulatedMachine::startProcess);
+      fixture.runSeconds(5);
+      for (SimulatedMachine machine : machines.subList(0, 2)) {
+        SimulatedProcess process = machine.getProcess();
+        process.runOnLoop(
+            () ->
+                process.getNode().trustDisk(groupId -> groupId == ClusterMetadata.METADATA_GROUP));
+      }
+      fixture.runSeconds(5);
+
+      assertThat(fixture.getErasures().entries())
+          .extracting(Erasure::keyHash)
+          .containsExactly(erasure.keyHash());
     }
   }
 
