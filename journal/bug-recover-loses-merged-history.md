@@ -25,6 +25,9 @@ Until the loss was recorded, that manifest also had a valid history id, so a col
 | Take any object with the same offsets | After an earlier `recover`, or in a rehearsal, those are other events. |
 | Import erasures in the background | Erased keys would be served while the store is absent. |
 
+**On three processes**, with a directory as the store, one run: 20,000 events were evicted, the disks copied, and a card erased, which replaced every object.
+After `recover` on two copies, that card had no events, and a replay folded the other 19,000.
+
 **Costs.** One listing for each partition and term. A recovery needs the store before it serves again, and applies the erasures of a rehearsal in the same store.
 
 **Limits.** Erased keys are served until a metadata leader has recorded the loss. The fence misses an old log that grows past the manifest's index, and has another election, before its first listing.
