@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Assigns each offset to at most one intact segment. Immutable. */
 final class Coverage {
-  static final Coverage EMPTY = new Coverage(null);
+  static final Coverage EMPTY = new Coverage(null, Map.of());
 
   private final @Nullable RangeTree tree;
+  // Updated with each change, since a sum over all segments would stall the event loop.
+  private final Map<Long, Long> recordCountsBySection;
   // In offset order. The last one extends to Long.MAX_VALUE.
   private final List<Gap> gaps;
   private final Map<Long, Long> unerasedOffsetsByErasureId = new ConcurrentHashMap<>(0);
@@ -27,8 +30,9 @@ final class Coverage {
   /** Missing offsets, with an upper bound of their event times. */
   private record Gap(OffsetRange offsets, long maxEventTime) {}
 
-  private Coverage(@Nullable RangeTree tree) {
+  private Coverage(@Nullable RangeTree tree, Map<Long, Long> recordCountsBySection) {
     this.tree = tree;
+    this.recordCountsBySection = recordCountsBySection;
     List<Gap> descending = new ArrayList<>(List.of(new Gap(OffsetRange.ALL, Long.MAX_VALUE)));
     subtractRanges(tree, descending);
     gaps = descending.reversed().stream().filter(gap -> !gap.offsets().isEmpty()).toList();
@@ -43,7 +47,28 @@ final class Coverage {
                 range ->
                     new SegmentRange(range.getSegment(), range.getOffsets().intersect(offsets)))
             .toList();
-    return new Coverage(RangeTree.replaceOffsets(tree, offsets, ranges));
+    RangeTree newTree = RangeTree.replaceOffsets(tree, offsets, ranges);
+    Map<Long, Long> recordCounts = new HashMap<>(recordCountsBySection);
+    addRecordCounts(tree, offsets, -1, recordCounts);
+    addRecordCounts(newTree, offsets, 1, recordCounts);
+    return new Coverage(newTree, Map.copyOf(recordCounts));
+  }
+
+  /** Includes the ranges adjacent to {@code offsets}, which a reassignment may have clipped. */
+  private static void addRecordCounts(
+      @Nullable RangeTree tree, OffsetRange offsets, int sign, Map<Long, Long> recordCounts) {
+    RangeTree.searchDescending(
+            tree,
+            bounds ->
+                bounds.lastOffset() >= offsets.afterOffset()
+                    && bounds.firstOffset() - 1 <= offsets.throughOffset())
+        .forEachRemaining(
+            range -> {
+              for (SectionSummary section : range.getSegment().getSummary().sections()) {
+                recordCounts.merge(
+                    section.sectionId(), sign * range.getRecordCount(section), Long::sum);
+              }
+            });
   }
 
   Iterator<SegmentRange> searchDescending(Predicate<RangeTree.Bounds> mayMatch) {
@@ -83,6 +108,11 @@ final class Coverage {
   /** Returns the number of stored records. It is an upper bound while segments overlap. */
   long getRecordCount() {
     return tree == null ? 0 : tree.bounds.recordCount();
+  }
+
+  /** Returns a section's part of {@link #getRecordCount()}. */
+  long getRecordCount(long sectionId) {
+    return recordCountsBySection.getOrDefault(sectionId, 0L);
   }
 
   /** Takes each offset from the newest intact segment, so that a rewrite replaces its input. */

@@ -332,6 +332,11 @@ public final class PartitionHistory {
     return segments.refreshCoverage().getRecordCount();
   }
 
+  /** Returns the part of {@link #getRecordCount()} that belongs to a stream and entity. */
+  public long getRecordCount(int streamId, int entityId) {
+    return segments.refreshCoverage().getRecordCount(SegmentFormat.computeSectionId(streamId, entityId));
+  }
+
   /** Returns how many offsets up to the sealed offset of the last tick have no intact segment. */
   public long getMissingOffsetCount() {
     return segments.refreshCoverage().findGaps(new OffsetRange(0, sealedOffset)).stream()

@@ -27,8 +27,11 @@ public final class SegmentRange {
    */
   public long getRecordCount(int streamId, int entityId) {
     SectionSummary section = findSection(streamId, entityId);
-    long offsetCount = offsets.throughOffset() - offsets.afterOffset();
-    return section == null ? 0 : Math.min(section.recordCount(), offsetCount);
+    return section == null ? 0 : getRecordCount(section);
+  }
+
+  long getRecordCount(SectionSummary section) {
+    return Math.min(section.recordCount(), offsets.throughOffset() - offsets.afterOffset());
   }
 
   /** Returns the streams of which the range's segment has records for an entity. */

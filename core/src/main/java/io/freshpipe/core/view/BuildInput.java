@@ -201,9 +201,9 @@ final class BuildInput {
     if (!log.getHistory().covers(0, sealedOffset)) {
       return UNKNOWN;
     }
-    long inputCount;
-    try (HistorySnapshot history = log.getHistory().pinSnapshot()) {
-      inputCount = MergedFold.countInputs(program, history.getRanges(0, sealedOffset));
+    long inputCount = 0;
+    for (int streamId : program.getStreamIds()) {
+      inputCount += log.getHistory().getRecordCount(streamId, program.getDefinition().entityId());
     }
     return inputCount
         + (long)

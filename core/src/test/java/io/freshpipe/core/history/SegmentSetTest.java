@@ -29,13 +29,20 @@ class SegmentSetTest {
               segments.getDirectory(),
               name,
               1,
-              new SegmentSummary(first, name.lastOffset(), 0, 0, 0, List.of())));
+              new SegmentSummary(first, name.lastOffset(), 0, 0, 0, List.of(createSection(i % 2, random.nextLong(1, 20))))));
       segments.addSegment(existing.getLast());
       if (random.nextInt(8) == 0) {
         existing.get(random.nextInt(existing.size())).markDamaged(new IOException("injected"));
       }
 
       Coverage coverage = segments.refreshCoverage();
+      for (int entityId = 0; entityId < 2; entityId++) {
+        long expectedCount = 0;
+        for (SegmentRange range : coverage.findRanges(OffsetRange.ALL)) {
+          expectedCount += range.getRecordCount(1, entityId);
+        }
+        assertThat(coverage.getRecordCount(SegmentFormat.computeSectionId(1, entityId))).isEqualTo(expectedCount);
+      }
       Set<Segment> expectedKept = new HashSet<>();
       for (long offset = 1; offset <= OFFSET_COUNT; offset++) {
         OffsetRange offsets = new OffsetRange(offset - 1, offset);
@@ -57,5 +64,9 @@ class SegmentSetTest {
       assertThat(new HashSet<>(existing)).isEqualTo(expectedKept);
       assertThat(segments.getDiskBytes()).isEqualTo(existing.size());
     }
+  }
+
+  private static SectionSummary createSection(int entityId, long recordCount) {
+    return new SectionSummary(SegmentFormat.computeSectionId(1, entityId), recordCount, 0, 0, 0, 0, 0, 0, 0, 0, 0, SegmentFormat.VERSION, false, List.of());
   }
 }
