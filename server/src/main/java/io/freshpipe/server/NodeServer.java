@@ -220,6 +220,7 @@ public final class NodeServer {
             gateway,
             clients,
             backups);
+    loops.registerMetrics(httpServer.getMetrics().getRegistry());
     ValueDecoder decoder = new ValueDecoder(config.kafkaClusters());
     KafkaMetrics metrics = new KafkaMetrics(httpServer.getMetrics().getRegistry());
     ClientBackend backend = startKafkaServer(gateway, client, httpServer, decoder, metrics);

@@ -86,6 +86,10 @@ public final class NodeLoop implements Executor {
     return eventLoop;
   }
 
+  long getShedReadCount() {
+    return readBacklog.getShedCount();
+  }
+
   /** Calls into the node ahead of the queued callbacks. Only the event loop may call this. */
   void runCallback(Runnable callback) {
     if (dutyCycle == null) {

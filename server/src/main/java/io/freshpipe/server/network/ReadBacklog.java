@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.freshpipe.protocol.message.Request;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -25,12 +26,18 @@ final class ReadBacklog {
   private final List<Queue<Entry>> queuesByRank =
       Stream.<Queue<Entry>>generate(ArrayDeque::new).limit(Request.Read.RANK_COUNT).toList();
   private final Queue<Entry> lateReads = new ArrayDeque<>();
+  private final AtomicLong shedCount = new AtomicLong();
   private int timelyCount;
 
   private record Entry(long queuedNanos, Runnable answer, Runnable refusal) {}
 
   boolean isEmpty() {
     return timelyCount == 0 && lateReads.isEmpty();
+  }
+
+  /** Returns how many reads have become late. Thread-safe. */
+  long getShedCount() {
+    return shedCount.get();
   }
 
   void addRead(int rank, Runnable answer, Runnable refusal, long nowNanos) {
@@ -45,6 +52,7 @@ final class ReadBacklog {
     Queue<Entry> oldest = findOldestQueue();
     while (oldest != null && nowNanos - oldest.element().queuedNanos() > LATE_NANOS) {
       lateReads.add(oldest.remove());
+      shedCount.incrementAndGet();
       timelyCount--;
       oldest = findOldestQueue();
     }

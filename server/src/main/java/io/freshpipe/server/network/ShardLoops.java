@@ -1,5 +1,7 @@
 package io.freshpipe.server.network;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.Shard;
 import io.freshpipe.core.runtime.NodeClock;
@@ -66,6 +68,14 @@ public final class ShardLoops {
                 return deadlineNanos;
               });
     }
+  }
+
+  public void registerMetrics(PrometheusRegistry registry) {
+    CounterWithCallback.builder()
+        .name("freshpipe_shed_reads_total")
+        .help("Reads that waited over 30 ms for an event loop, and then got only its spare time.")
+        .callback(counter -> counter.call((double) loops.stream().mapToLong(NodeLoop::getShedReadCount).sum()))
+        .register(registry);
   }
 
   public void bindPeerListener(InetSocketAddress address, FileServer fileServer)

@@ -26,6 +26,7 @@ class ReadBacklogTest {
     addRead("high rank", 9, 21);
     addRead("low rank", 1, 39);
     assertThat(serveReads(40)).containsExactly("low rank", "high rank", "invalid rank", "late");
+    assertThat(backlog.getShedCount()).isEqualTo(1);
   }
 
   @Test
