@@ -131,6 +131,10 @@ final class FollowerProgress {
     return nowNanos - Math.max(waitStartNanos, repliedNanos);
   }
 
+  boolean wasLinkSilentAt(long nanos) {
+    return nanos - link.getReceivedNanos() >= RESPONSIVE_NANOS;
+  }
+
   boolean isResponsive(long nowNanos) {
     return reply != null && nowNanos - repliedNanos < RESPONSIVE_NANOS;
   }

@@ -165,6 +165,11 @@ final class HeartbeatLink {
     return received.isWarmingUp() && hasRecentHeartbeat(nowNanos);
   }
 
+  /** Returns when the last heartbeat arrived, or 0 if none has. */
+  long getReceivedNanos() {
+    return stamp.receivedNanos();
+  }
+
   boolean hasRecentHeartbeat(long nowNanos) {
     return receivedCount > 0 && nowNanos - stamp.receivedNanos() < Heartbeats.UNUSED_LINK_NANOS;
   }

@@ -93,16 +93,23 @@ record Reconfiguration(List<Integer> voters, long epoch) {
   }
 
   /**
-   * Returns whether the leader's group is a committed pair whose other voter is not down. No other
-   * leader can be elected without this one's vote, so stepping down would only add an election to
-   * the load of a slow follower (journal/restart-beside-dead-node.md).
+   * Returns whether the remaining voters form a quorum only with the leader, and none of them is down. Stepping down
+   * would then only add an election to the load of a slow follower (journal/bug-starved-follower-blocks-writes.md).
+   * A voter does not remain if it fell silent while the leader still had its quorum.
    */
   static boolean isIrreplaceable(
       Leadership leadership, RaftLog log, long commitIndex, RaftHost host) {
-    return log.getMembership().isPair()
-        && commitIndex >= log.getMembershipIndex()
-        && leadership.getFollowers().stream()
-            .noneMatch(follower -> follower.isVoter && isDown(follower, leadership, host));
+    boolean isCommitted = commitIndex >= log.getMembershipIndex();
+    boolean isCommittedPair = isCommitted && log.getMembership().isPair();
+    long contactNanos = leadership.computeQuorumContactNanos();
+    List<FollowerProgress> remaining =
+        leadership.getFollowers().stream()
+            // A voter whose removal is not committed can still vote.
+            .filter(follower -> follower.isVoter || !isCommitted)
+            .filter(follower -> isCommittedPair || !follower.wasLinkSilentAt(contactNanos))
+            .toList();
+    return remaining.size() == log.getMembership().getQuorumSize() - 1
+        && remaining.stream().allMatch(follower -> follower.isVoter && !isDown(follower, leadership, host));
   }
 
   /** Returns the current voters with at most one removed or added. */
