@@ -334,7 +334,9 @@ public final class PartitionHistory {
 
   /** Returns the part of {@link #getRecordCount()} that belongs to a stream and entity. */
   public long getRecordCount(int streamId, int entityId) {
-    return segments.refreshCoverage().getRecordCount(SegmentFormat.computeSectionId(streamId, entityId));
+    return segments
+        .refreshCoverage()
+        .getRecordCount(SegmentFormat.computeSectionId(streamId, entityId));
   }
 
   /** Returns how many offsets up to the sealed offset of the last tick have no intact segment. */

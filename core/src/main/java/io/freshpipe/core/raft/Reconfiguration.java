@@ -93,9 +93,10 @@ record Reconfiguration(List<Integer> voters, long epoch) {
   }
 
   /**
-   * Returns whether the remaining voters form a quorum only with the leader, and none of them is down. Stepping down
-   * would then only add an election to the load of a slow follower (journal/bug-starved-follower-blocks-writes.md).
-   * A voter does not remain if it fell silent while the leader still had its quorum.
+   * Returns whether the remaining voters form a quorum only with the leader, and none of them is
+   * down. Stepping down would then only add an election to the load of a slow follower
+   * (journal/bug-starved-follower-blocks-writes.md). A voter does not remain if it fell silent
+   * while the leader still had its quorum.
    */
   static boolean isIrreplaceable(
       Leadership leadership, RaftLog log, long commitIndex, RaftHost host) {
@@ -109,7 +110,8 @@ record Reconfiguration(List<Integer> voters, long epoch) {
             .filter(follower -> isCommittedPair || !follower.wasLinkSilentAt(contactNanos))
             .toList();
     return remaining.size() == log.getMembership().getQuorumSize() - 1
-        && remaining.stream().allMatch(follower -> follower.isVoter && !isDown(follower, leadership, host));
+        && remaining.stream()
+            .allMatch(follower -> follower.isVoter && !isDown(follower, leadership, host));
   }
 
   /** Returns the current voters with at most one removed or added. */

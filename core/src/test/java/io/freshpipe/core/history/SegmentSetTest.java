@@ -29,7 +29,13 @@ class SegmentSetTest {
               segments.getDirectory(),
               name,
               1,
-              new SegmentSummary(first, name.lastOffset(), 0, 0, 0, List.of(createSection(i % 2, random.nextLong(1, 20))))));
+              new SegmentSummary(
+                  first,
+                  name.lastOffset(),
+                  0,
+                  0,
+                  0,
+                  List.of(createSection(i % 2, random.nextLong(1, 20))))));
       segments.addSegment(existing.getLast());
       if (random.nextInt(8) == 0) {
         existing.get(random.nextInt(existing.size())).markDamaged(new IOException("injected"));
@@ -41,7 +47,8 @@ class SegmentSetTest {
         for (SegmentRange range : coverage.findRanges(OffsetRange.ALL)) {
           expectedCount += range.getRecordCount(1, entityId);
         }
-        assertThat(coverage.getRecordCount(SegmentFormat.computeSectionId(1, entityId))).isEqualTo(expectedCount);
+        assertThat(coverage.getRecordCount(SegmentFormat.computeSectionId(1, entityId)))
+            .isEqualTo(expectedCount);
       }
       Set<Segment> expectedKept = new HashSet<>();
       for (long offset = 1; offset <= OFFSET_COUNT; offset++) {
@@ -67,6 +74,20 @@ class SegmentSetTest {
   }
 
   private static SectionSummary createSection(int entityId, long recordCount) {
-    return new SectionSummary(SegmentFormat.computeSectionId(1, entityId), recordCount, 0, 0, 0, 0, 0, 0, 0, 0, 0, SegmentFormat.VERSION, false, List.of());
+    return new SectionSummary(
+        SegmentFormat.computeSectionId(1, entityId),
+        recordCount,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        SegmentFormat.VERSION,
+        false,
+        List.of());
   }
 }

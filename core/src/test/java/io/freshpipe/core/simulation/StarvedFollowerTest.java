@@ -14,7 +14,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One node is paused, and another gets little CPU time. See journal/bug-starved-follower-blocks-writes.md. */
+/**
+ * One node is paused, and another gets little CPU time. See
+ * journal/bug-starved-follower-blocks-writes.md.
+ */
 class StarvedFollowerTest {
   private static final long STALL_NANOS = 700 * MILLISECOND;
   private static final long RUN_NANOS = 30 * MILLISECOND;
@@ -58,7 +61,9 @@ class StarvedFollowerTest {
       follower.resume();
       test.timeline.runFor(RUN_NANOS);
 
-      assertThat(results.subList(0, stall)).as("the writes before stall %d", stall).noneMatch(List::isEmpty);
+      assertThat(results.subList(0, stall))
+          .as("the writes before stall %d", stall)
+          .noneMatch(List::isEmpty);
     }
     assertThat(group.getTerm()).isEqualTo(term);
   }

@@ -1,11 +1,11 @@
 package io.freshpipe.server.network;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.freshpipe.protocol.message.Request;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

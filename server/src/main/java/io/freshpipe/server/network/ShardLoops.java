@@ -1,7 +1,5 @@
 package io.freshpipe.server.network;
 
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.Shard;
 import io.freshpipe.core.runtime.NodeClock;
@@ -12,6 +10,8 @@ import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.StallMonitor;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -74,7 +74,9 @@ public final class ShardLoops {
     CounterWithCallback.builder()
         .name("freshpipe_shed_reads_total")
         .help("Reads that waited over 30 ms for an event loop, and then got only its spare time.")
-        .callback(counter -> counter.call((double) loops.stream().mapToLong(NodeLoop::getShedReadCount).sum()))
+        .callback(
+            counter ->
+                counter.call((double) loops.stream().mapToLong(NodeLoop::getShedReadCount).sum()))
         .register(registry);
   }
 
