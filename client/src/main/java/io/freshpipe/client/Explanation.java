@@ -86,6 +86,10 @@ public record Explanation(
       throw new IllegalArgumentException(
           "the key has a null part, or differs between the view's streams");
     }
+    String featureError = ReadArgumentEncoder.describeUnknownFeature(view, read);
+    if (featureError != null) {
+      throw new IllegalArgumentException(featureError);
+    }
     ScanQuery.Key selectedKey =
         new ScanQuery.Key(key, ReadArgumentEncoder.encode(view, read, request));
     ScanQuery query =

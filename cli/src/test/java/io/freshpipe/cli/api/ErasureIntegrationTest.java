@@ -1,5 +1,6 @@
 package io.freshpipe.cli.api;
 
+import tools.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -42,13 +43,12 @@ class ErasureIntegrationTest {
       Files.deleteIfExists(obstacle);
       assertThat(cluster.runCommand("erase", CARD, "card").errors()).contains("unknown entity");
 
-      assertThat(
-              cluster
-                  .runSuccessfully("erase", "card", CARD, "--wait", "--json")
-                  .parseJson()
-                  .path("state")
-                  .asString())
-          .isEqualTo("COMPLETE");
+      JsonNode erasure =
+          cluster.runSuccessfully("erase", "card", CARD, "--wait", "--json").parseJson();
+      assertThat(erasure.path("state").asString()).isEqualTo("COMPLETE");
+      long mistypedId = erasure.path("erasure_id").asLong() - 1;
+      assertThat(cluster.callRoute(1, "GET", "/v1/erasures/" + mistypedId, "").status())
+          .isEqualTo(404);
       assertThat(cluster.writePayments(payment)).containsExactly("DUPLICATE");
       assertThat(cluster.readFeatures(CARD).path("count_1d").asInt()).isZero();
       assertThat(cluster.readFeatures("c2").path("count_1d").asInt()).isOne();

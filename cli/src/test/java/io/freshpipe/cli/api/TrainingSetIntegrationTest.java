@@ -453,6 +453,10 @@ class TrainingSetIntegrationTest {
     explained = fixture.callRoute(2, "POST", "/v1/explain", body.toString()).json();
     assertThat(explained.path("features")).isEqualTo(pair.path("features"));
     assertThat(explained.path("events").findValues("shop")).containsOnly(event.path("shop"));
+    ObjectNode misspelled = body.deepCopy();
+    misspelled.putArray("features").add("max_amuont");
+    assertThat(fixture.callRoute(2, "POST", "/v1/explain", misspelled.toString()).json().toString())
+        .contains("has no feature 'max_amuont'");
     assertThat(
             fixture
                 .callRoute(2, "POST", "/v1/explain", body.put("offset", 1_000_000).toString())

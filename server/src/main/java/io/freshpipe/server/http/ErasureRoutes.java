@@ -82,7 +82,8 @@ final class ErasureRoutes {
 
   private ApiResponse describeErasure(long id) {
     Erasures erasures = node.getCatalog().getErasures();
-    if (id > erasures.lastId()) {
+    if (id > erasures.progress().expiredId()
+        && erasures.entries().stream().noneMatch(erasure -> erasure.id() == id)) {
       throw new ApiException(HttpResponseStatus.NOT_FOUND, "this node knows no erasure " + id);
     }
     return ApiResponse.createJson(
