@@ -81,3 +81,8 @@ The command now fails, as it does after a split. `latest` cannot be repeated, an
 ## A client after a restore from before a split
 
 An open Java client refused a table with another partition count, so its writes stayed `UNKNOWN`. It now follows a restored table if one count divides the other, and reroutes its pending records as in a split.
+
+## An empty node beside a restored cluster
+
+An independent tester (a model) found that a cluster restored from the store refused every empty node, so it could never replace one. An empty node's handshake names the initial history id, which a restored history lacks.
+Frames already skipped that check at metadata version 0, and the handshake now does too.

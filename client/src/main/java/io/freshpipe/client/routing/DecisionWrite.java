@@ -37,6 +37,7 @@ final class DecisionWrite implements RecordListener {
   private final boolean isRetry;
   private final int readCount;
   private final List<EntityRead> positionReads = new ArrayList<>();
+  private final List<EventRecord> readRecords = new ArrayList<>();
   private final Scheduler.Timer overdueTimer;
   private EncodedEvent event;
   private long sentAt;
@@ -52,6 +53,8 @@ final class DecisionWrite implements RecordListener {
   /** The event's record for one key, with the fields that its stream gains during the call. */
   final class EventRecord {
     private final KeyRecord initialRecord;
+    private long acknowledgedOffset;
+    private long acknowledgedAt;
 
     private EventRecord(KeyRecord initialRecord) {
       this.initialRecord = initialRecord;
@@ -60,6 +63,13 @@ final class DecisionWrite implements RecordListener {
     byte[] getBytes() {
       updateRecords();
       return Objects.requireNonNullElse(findRecord(initialRecord.entity()), initialRecord).bytes();
+    }
+
+    /**
+     * Returns whether the key has acknowledged the event, and a {@code latest} read predates that.
+     */
+    boolean mayBeMissingFrom(Answer answer) {
+      return answer.context().offset() < acknowledgedOffset && answer.sentAt() <= acknowledgedAt;
     }
 
     /**
@@ -183,7 +193,9 @@ final class DecisionWrite implements RecordListener {
   void addRead(PendingRead read, String entity, String storedKey, long readDeadline) {
     KeyRecord record = findRecord(entity);
     if (record != null && storedKey.equals(findKey(entity))) {
-      read.setEventRecord(new EventRecord(record));
+      EventRecord readRecord = new EventRecord(record);
+      readRecords.add(readRecord);
+      read.setEventRecord(readRecord);
       read.requireLatest();
       if (event.hasRecord(entity) && !isStarted()) {
         positionReads.add(new EntityRead(entity, read.createPositionRead(readDeadline)));
@@ -259,6 +271,12 @@ final class DecisionWrite implements RecordListener {
 
   @Override
   public void onAcknowledged(String entity, long offset, boolean isOwnCopy) {
+    for (EventRecord record : readRecords) {
+      if (record.initialRecord.entity().equals(entity)) {
+        record.acknowledgedOffset = offset;
+        record.acknowledgedAt = context.scheduler().getNow();
+      }
+    }
     forEachRead(
         entity,
         isOwnCopy || isRetry ? read -> read.onAcknowledged(offset) : PositionRead::endAttempts);

@@ -225,6 +225,11 @@ final class PendingRead {
       bestAnswer = null;
       restartRound(now);
     }
+    if (bestAnswer != null && eventRecord != null && eventRecord.mayBeMissingFrom(bestAnswer)) {
+      errorsByNode.put(bestAnswer.nodeId(), "it answered before the event was acknowledged");
+      bestAnswer = null;
+      restartRound(now);
+    }
     if (bestAnswer != null
         && eventRecord != null
         && eventRecord.mayLackFields(

@@ -53,9 +53,12 @@ public final class PeerGate {
 
   /** Returns why a connection is refused, or null. */
   public @Nullable String findRefusal(int peerId, PeerIdentity identity) {
+    // A node without metadata has no history yet, and a restored one lacks the initial id.
     String refusal =
-        findHistoryMismatch(
-            peerId, identity.restoreEpoch(), identity.metadataVersion(), identity.historyId());
+        identity.metadataVersion() == 0
+            ? findEpochMismatch(peerId, identity.restoreEpoch())
+            : findHistoryMismatch(
+                peerId, identity.restoreEpoch(), identity.metadataVersion(), identity.historyId());
     if (refusal == null) {
       refusal = findPartitionMismatch(peerId, identity.partitionCount());
     }

@@ -166,7 +166,15 @@ final class ClientHistory {
         }
         boolean mayBeRetry =
             result.beforeWrite() && decision.write().status() != WriteStatus.ACCEPTED;
-        recordRead(clientId, result, mayBeRetry ? 0 : latestOffsets.getOrDefault(result.key(), 0L));
+        long minOffset = mayBeRetry ? 0 : latestOffsets.getOrDefault(result.key(), 0L);
+        if (!result.beforeWrite() && decision.write().status() == WriteStatus.ACCEPTED) {
+          for (Map.Entry<String, Long> written : decision.write().offsets().entrySet()) {
+            if (event.get(written.getKey()).equals(result.key())) {
+              minOffset = Math.max(minOffset, written.getValue());
+            }
+          }
+        }
+        recordRead(clientId, result, minOffset);
         if (result.beforeWrite() && observer.isChecked(result.partition())) {
           checkPosition(event, result);
         }

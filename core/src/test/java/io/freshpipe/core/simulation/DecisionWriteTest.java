@@ -204,6 +204,25 @@ class DecisionWriteTest {
   }
 
   @Test
+  void aLatestReadHasAnEventThatIsAcknowledgedAfterItsFirstAnswer() {
+    startCluster();
+    SimulatedClient producer = nodes.connectClient();
+    int leaderId = getResult(decide(createPayment(), false, CARD)).nodeId();
+    nodes.cutLinks(List.of(leaderId), List.of(client.getId()));
+    options = options.withTimeout(Duration.ofSeconds(8));
+    Map<String, Object> payment = createPayment();
+    CompletableFuture<DecisionContext> pending = startDecision(client, payment, false, CARD);
+    nodes.timeline.runFor(6300 * MILLISECOND);
+    nodes.writeEvents(producer, "payments", List.of(payment));
+    nodes.restoreLinks();
+
+    DecisionContext decision = awaitDecision(pending);
+
+    assertThat(decision.write().status()).isEqualTo(WriteStatus.DUPLICATE);
+    assertThat(getCount(getResult(decision))).isEqualTo(getResult(decision).beforeWrite() ? 1 : 2);
+  }
+
+  @Test
   void anInvalidEventGetsALatestReadOfItsKeys() {
     startCluster();
     decide(createPayment(), false, CARD);

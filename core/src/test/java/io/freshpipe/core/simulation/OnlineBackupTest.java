@@ -20,6 +20,7 @@ import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -62,6 +63,28 @@ class OnlineBackupTest {
             copy.test.cluster.getNewestMetadata().history().isValid(original.test.getHistoryId()))
         .isFalse();
     assertThat(loadTopic(copy, topic.key())).isEqualTo(topic);
+  }
+
+  @Test
+  void restoredClusterRepairsAnEmptiedNode() throws IOException {
+    original.writeEvents(5);
+    StoreFixture copy = restoreCluster(store.tryBackup(original.test.cluster, List.of(), 8), 3);
+    copy.writeEvents(5);
+
+    copy.getMachine(3).killProcess();
+    copy.getMachine(3).replaceDisk(new SimulatedDisk());
+    copy.getMachine(3).startProcess();
+    PeerIdentity identity =
+        copy.getMachine(3).getProcess().getNode().getPeerAdmission().getIdentity();
+    assertThat(
+            copy.getMachine(1).getProcess().getNode().getPeerAdmission().findRefusal(3, identity))
+        .isNull();
+    copy.waitUntilHealthy();
+    copy.getMachine(1).killProcess();
+
+    copy.writeEvents(5);
+    copy.runSeconds(1);
+    copy.assertTotals(1, 15);
   }
 
   @Test
