@@ -40,6 +40,14 @@ class ClockVotersTest {
     assertThat(ClockVoters.selectVoters(metadata, 1).allIds()).containsExactly(3);
   }
 
+  @Test
+  void downNodeVotesUntilItsReplicasHaveMoved() {
+    PlacementSimulation cluster = new PlacementSimulation(createMetadata(3, id -> "machine-" + id));
+    cluster.killNode(3);
+
+    assertThat(selectSampledIds(cluster.metadata, 1)).containsExactly(2, 3);
+  }
+
   private static List<Integer> selectSampledIds(ClusterMetadata metadata, int ownId) {
     return ClockVoters.selectVoters(metadata, ownId).sampledIds();
   }

@@ -156,6 +156,27 @@ class ClusterClockTest {
     assertThat(clusterClock.allowsWrites()).isFalse();
   }
 
+  @Test
+  void continuesFromAPeersMonotonicClockIfNobodySendsTheTime() {
+    ClusterClock clusterClock = createClusterClock();
+    addSample(clusterClock, 2, trueMillis);
+    addSample(clusterClock, 3, trueMillis);
+    clock.advanceMillis(1);
+    long nowNanos = clock.getMonotonicNanos();
+    clusterClock.compareMonotonicClock(new FrameStamp(2, nowNanos, nowNanos, nowNanos), 0);
+
+    // The peer has counted 8 s during which both local clocks stood still.
+    addSample(clusterClock, 2, trueMillis + 8001);
+    clusterClock.recordTimeLoss(2);
+    long peerNanos = nowNanos + TimeUnit.SECONDS.toNanos(8);
+    clusterClock.compareMonotonicClock(new FrameStamp(2, peerNanos, nowNanos, nowNanos), 0);
+    assertThat(clusterClock.isTrusted()).isFalse();
+    clock.advanceMillis(500);
+    clusterClock.updateMedian();
+
+    assertThat(clusterClock.findTrustedTimeMillis()).hasValue(trueMillis + 8501);
+  }
+
   private ClusterClock createClusterClock() {
     ClusterClock clusterClock = new ClusterClock(clock);
     List<Integer> peerIds = List.of(2, 3);
