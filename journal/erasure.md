@@ -38,10 +38,21 @@ Until the batch, the records themselves catch resends. Before it starts, each le
 The ids also go to the object store, for a restore from a backup that lacks the events. A daily batch adds almost none. An urgent one adds the key's last 130 s,
 and for 7 minutes each live record costs a SHA-256 for each key. Above 100,000 ids in a partition, it waits for the windows to end, and then omits the excess.
 
-What remains: an event that reaches the erased key's partition only after the erasure has no id there, so its retry with a later time is a later event.
+An independent tester (a model) found two gaps:
+
+- A leader dropped a covered record without a trace, so its retry with a later time counted. Until the ids are collected, the log now takes it as an alias.
+  After that, only the leader's `RecentIds` has it. That is open: the retry's alias has the key, and a new leader counts the retry.
+  The first version let a rekey copy that alias, which hid the event under the new key.
+- A future-dated event can reach its keys' partitions on both sides of the erasure. Exports and rekeys then lost or repeated it, since they read it from its first key alone.
+  For 65 minutes of event time after an erasure, the next key yields it too, and the reader removes the copy.
 
 The restore test found a second bug. Applying a catalog delta numbered its erasures anew, so imported ones got their original times as ids.
 A segment that the original had rewritten later would then have counted as erased.
+
+## Runs on processes
+
+Three nodes with a `file://` store took about 100 checked events a second, a fifth of them future-dated. Batches ran beside kills, before and during a split, and with a Kafka topic (10 events a second) that was then read again.
+All answers, the export and the training set were exact, every resend was a `DUPLICATE`, and no decoded file had an erased key.
 
 ## Open costs
 

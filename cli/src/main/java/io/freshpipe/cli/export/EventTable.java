@@ -92,7 +92,10 @@ final class EventTable {
     return excludePartialCopies();
   }
 
-  /** An event has a second row if a resend added a key that precedes its first key. */
+  /**
+   * An event has a second row if a resend added a key that precedes its first key, or if it is
+   * dated soon after an erasure of its first key.
+   */
   private String excludePartialCopies() throws SQLException {
     String candidates = "(FROM events WHERE entity <> " + stream.keys().getFirst().entityId() + ")";
     if (job.getDatabase().countRows(candidates) == 0) {
@@ -100,20 +103,34 @@ final class EventTable {
     }
     String hasAllValues =
         IntStream.range(0, stream.fields().size())
-            .mapToObj(
-                " AND (copy.field_%1$d IS NULL OR copy.field_%1$d = events.field_%1$d)"::formatted)
+            .mapToObj(this::formatFieldMatch)
             .collect(Collectors.joining());
+    String entityIds =
+        stream.keys().stream().map(StreamSchema.KeyBinding::entityId).toList().toString();
     job.getDatabase()
         .executeSql(
             """
         CREATE OR REPLACE TABLE partial_copies AS
-        SELECT copy.row_id FROM %s copy JOIN events
+        SELECT copy.row_id FROM %1$s copy JOIN events
         ON copy.id = events.id AND copy.time // 1000 = events.time // 1000
         WHERE (copy.time = events.time OR copy.time %% 1000 = 0 OR events.time %% 1000 = 0)
-          AND copy.entity <> events.entity %s
+          AND list_position(%2$s, copy.entity) > list_position(%2$s, events.entity) %3$s
         """
-                .formatted(candidates, hasAllValues));
+                .formatted(candidates, entityIds, hasAllValues));
     return "events ANTI JOIN partial_copies USING (row_id)";
+  }
+
+  /** The copy may have a surrogate in place of the key under which the other row is stored. */
+  private String formatFieldMatch(int fieldIndex) {
+    return stream.keys().stream()
+        .filter(key -> key.fieldIndex() == fieldIndex)
+        .map(key -> " OR events.entity = " + key.entityId())
+        .collect(
+            Collectors.joining(
+                "",
+                " AND (copy.field_%1$d IS NULL OR copy.field_%1$d = events.field_%1$d"
+                    .formatted(fieldIndex),
+                ")"));
   }
 
   /** Stores the selected events of some keys; see {@link KeyedScans#submitScans}. */

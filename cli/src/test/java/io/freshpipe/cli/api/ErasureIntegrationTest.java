@@ -56,6 +56,14 @@ class ErasureIntegrationTest {
       assertThat(output).content().contains("c2");
       assertThat(findFilesWithKey()).isEmpty();
       assertThat(directory.resolve("store/erasures")).isNotEmptyDirectory();
+
+      // Soon after the erasure, each of the event's keys yields it.
+      cluster.writePayments(
+          ClusterFixture.createPayment("later", System.currentTimeMillis(), CARD)
+              .put("device_id", "d1"));
+      Path laterOutput = directory.resolve("later.jsonl");
+      cluster.runSuccessfully("export", "payments", "--output", laterOutput.toString());
+      assertThat(laterOutput).content().containsOnlyOnce(CARD);
     }
   }
 

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -77,6 +78,27 @@ public record RecordEraser(Catalog catalog, long maxId) {
         ? erased.encodeRecord(
             record, Objects.requireNonNull(catalog.findStream(record.getStreamId())))
         : record;
+  }
+
+  /**
+   * Returns whether the record of the same event under {@code binding} may be erased, although
+   * {@code record} has that key. Each partition compares its own source time with the erasure's.
+   */
+  public boolean mayEraseCopy(
+      StreamSchema stream, StreamSchema.KeyBinding binding, FieldValues record) {
+    long minSourceTime = record.getTimeMillis() - RecordTimes.MAX_STORED_LEAD_MILLIS;
+    ByteBuffer key =
+        minSourceTime > maxId ? null : findKeyField(stream, binding.fieldIndex(), record);
+    return key != null
+        && catalog
+            .getErasures()
+            .findErasures(key.array(), key.arrayOffset() + key.position(), key.remaining())
+            .stream()
+            .anyMatch(
+                erasure ->
+                    erasure.id() <= maxId
+                        && minSourceTime <= erasure.timeMillis()
+                        && erasure.entity().equals(binding.entity()));
   }
 
   private boolean mayCover(FieldValues record, long sourceTime) {

@@ -3,6 +3,7 @@ package io.freshpipe.core.partition;
 import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
@@ -76,6 +77,9 @@ final class WriteAppender {
       FieldValues fields = eraser.eraseLogRecord(cursor, sourceTime);
       if (fields == null) {
         write.duplicates.addErasedRecord(i);
+        if (isLive) {
+          addErasedAlias(recentIds, entry);
+        }
         continue;
       }
       RecordCursor record = eraser.encodeRecord(cursor, fields);
@@ -104,5 +108,30 @@ final class WriteAppender {
       entry.addRecord(record, write);
     }
     entry.addWrite(write);
+  }
+
+  /**
+   * Starts or continues the resend window of the erased record at the cursor. The log takes the
+   * alias only while a batch is certain to delete it.
+   */
+  private void addErasedAlias(RecentIds recentIds, OpenEntry entry) {
+    StoredCopy copy = recentIds.findCopy(cursor.getTimeMillis(), true, entry.sourceTime);
+    if (copy != null && copy.hasExactLiveCopy()) {
+      return;
+    }
+    RecordKind kind =
+        RecordKind.selectAliasKind(false, recentIds.isInResendWindow(entry.sourceTime));
+    Catalog catalog = host.getCatalog();
+    RecordEraser eraser =
+        new RecordEraser(
+            catalog,
+            Math.max(
+                catalog.getErasureProgress().batchId(),
+                catalog.getErasures().getResendFilter().collectedId()));
+    FieldValues fields = eraser.eraseLogRecord(cursor, entry.sourceTime);
+    recentIds.addAlias(cursor.getTimeMillis(), entry.sourceTime, kind);
+    if (fields != null) {
+      entry.addAlias(eraser.encodeRecord(cursor, fields), kind);
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
@@ -91,11 +92,15 @@ final class ScanPass {
   /**
    * Returns {@code stored} after the erasures, or null. A rekey may have skipped an event's other
    * keys before its first was erased, so it still gets that key's record. No batch that would
-   * delete the record starts during a rekey, and the copy's leader applies the erasure.
+   * delete the record starts during a rekey, and the copy's leader applies the erasure. An erased
+   * {@link RecordKind#ALIAS} may stand for an event that only the other keys have, whose copy would
+   * then be a duplicate.
    */
   @Nullable FieldValues eraseRecord(int streamId, byte[] key, byte[] eventId, FieldValues stored) {
     FieldValues record = applyEraser(eraser, streamId, key, eventId, stored);
-    return record == null && query.kind() == ScanQuery.Kind.REKEYED_EVENTS
+    return record == null
+            && query.kind() == ScanQuery.Kind.REKEYED_EVENTS
+            && stored.getKind() != RecordKind.ALIAS
         ? applyEraser(fallbackEraser, streamId, key, eventId, stored)
         : record;
   }
@@ -162,13 +167,18 @@ final class ScanPass {
         || isFirstStoredKey(input.schema(), record);
   }
 
-  /** An event has no record under a null key, or under one that an erasure has replaced. */
+  /**
+   * An event has no record under a null key, or under one that an erasure has replaced. Soon after
+   * an erasure that is uncertain, so two keys can yield the event.
+   */
   private boolean isFirstStoredKey(StreamSchema stream, FieldValues record) {
     for (StreamSchema.KeyBinding key : stream.keys()) {
       if (key.entityId() == query.entityId()) {
         return true;
       }
-      if (!record.isNull(key.fieldIndex()) && !hasSurrogate(stream, key.fieldIndex(), record)) {
+      if (!record.isNull(key.fieldIndex())
+          && !hasSurrogate(stream, key.fieldIndex(), record)
+          && !eraser.mayEraseCopy(stream, key, record)) {
         return false;
       }
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resend of an erased event stays erased, even if its event time is after the erasure. */
 class ErasedResendTest {
@@ -81,6 +82,45 @@ class ErasedResendTest {
       assertThat(copy.readFeature("cards", CARD, "total")).isEqualTo(0L);
       assertThat(copy.readFeature("merchants", "7", "total")).isEqualTo(10L);
       assertThat(copy.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryOfEventThatArrivedAfterTheErasureIsDuplicate(boolean isAfterBatch) throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      // This batch makes the next one wait for a day.
+      cluster.eraseKey("card", "unknown", false);
+      cluster.waitUntilComplete();
+      Map<String, Object> lateEvent = createEvent(cluster, "late", 0);
+      cluster.eraseKey("card", CARD, isAfterBatch);
+      cluster.test.timeline.runUntil(cluster::isComplete, 60 * Timeline.SECOND, Timeline.SECOND);
+      writeEvent(cluster, lateEvent);
+      assertThat(writeEvent(cluster, createEvent(cluster, "late", 0)))
+          .isEqualTo(WriteStatus.DUPLICATE);
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(10L);
+      if (!isAfterBatch) {
+        cluster.runSeconds(135);
+        cluster.eraseKey("card", "unknown", true);
+        cluster.waitUntilComplete();
+        assertThat(cluster.findCopies(CARD)).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no log has the id of an erased event that arrives after the batch",
+      withExceptions = AssertionError.class)
+  void retryOfEventThatArrivedAfterTheBatchStoresNoKey() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      Map<String, Object> lateEvent = createEvent(cluster, "late", 0);
+      cluster.eraseKey("card", CARD, true);
+      cluster.waitUntilComplete();
+      writeEvent(cluster, lateEvent);
+      writeEvent(cluster, createEvent(cluster, "late", 0));
+      assertThat(cluster.findCopies(CARD)).isEmpty();
     }
   }
 

@@ -206,6 +206,29 @@ class ErasureTest {
     }
   }
 
+  @Test
+  void eventThatOnlyItsFirstKeyErasesIsReadFromTheNext() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      Map<String, Object> event = new HashMap<>(cluster.writePayments(1).getLast());
+      // This batch makes the next one wait for a day.
+      cluster.eraseKey("card", CARD, false);
+      cluster.waitUntilComplete();
+      event.put("event_id", "future");
+      event.put("event_time", cluster.test.timeline.getWallMillis() + 60_000);
+      Map<String, Object> cardRecord = new HashMap<>(event);
+      cardRecord.remove("merchant");
+      cluster.test.writeEvents(cluster.client, "payments", List.of(cardRecord));
+      cluster.eraseKey("card", CARD, false);
+      cluster.test.writeEvents(cluster.client, "payments", List.of(event));
+
+      assertThat(scanRows(cluster, ScanQuery.Kind.FIRST_KEY_EVENTS, 1, ScanQuery.LATEST_ERASURE))
+          .as("the other card's event")
+          .hasSize(1);
+      assertThat(scanRows(cluster, ScanQuery.Kind.FIRST_KEY_EVENTS, 2, ScanQuery.LATEST_ERASURE))
+          .hasSize(2);
+    }
+  }
+
   private static List<ScanRow> scanRows(
       ErasureFixture cluster, ScanQuery.Kind kind, int entityId, long erasureId) {
     byte[] query =

@@ -465,6 +465,22 @@ class RekeyTest {
   }
 
   @Test
+  void eventThatArrivesAfterItsFirstKeyIsErasedIsCopied() {
+    // This batch makes the next one wait for a day.
+    test.runCommand(1, new AdminCommand.Erase("card", "unknown", false, 1, 1));
+    test.timeline.runFor(10 * SECOND);
+    Map<String, Object> event = new HashMap<>(createEvent(1, 0));
+    event.put("device", "d");
+    test.runCommand(1, new AdminCommand.Erase("card", "c", false, 1, 2));
+    test.timeline.runFor(SECOND);
+    writeEvent(event);
+
+    test.applyPipeline(1, NEW_KEY);
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
   void eventWhoseFirstKeyIsErasedIsCopiedFromItsNextKey() {
     Map<String, Object> event = new HashMap<>(createEvent(1, 0));
     event.put("device", "d");
