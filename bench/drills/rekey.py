@@ -17,6 +17,7 @@ from freshpipe import Client, KeyRead
 
 TIMEOUT_SECONDS = 3600
 READS_PER_CALL = 50
+TIED_KEYS: dict[str, str | int] = {"ip": "ip-tied", "shop": -1}
 STREAM = """
 streams:
   payments:
@@ -34,6 +35,7 @@ views:
       count: {stream: payments, function: count, window: 30d}
       total: {stream: payments, function: sum, value: amount, window: 30d}
       amounts: {stream: payments, function: last_n, n: 3, value: amount, window: 30d}
+      ties: {stream: payments, function: last_n, n: 1000, value: amount, where: "card = 'tied'", window: 30d}
 """
 
 
@@ -60,7 +62,7 @@ class Payments:
 
     def compute_features(self, entity: str, key: str | int) -> Json:
         amounts = [amount for _, amount in sorted(self.events_by_key[entity, key], reverse=True)]
-        return {"count": len(amounts), "total": sum(amounts), "amounts": amounts[:3]}
+        return {"count": len(amounts), "total": sum(amounts), "amounts": amounts[:3], "ties": []}
 
 
 def write_events(urls: list[str], payments: Payments, stop_signal: threading.Event) -> None:
@@ -73,13 +75,26 @@ def write_events(urls: list[str], payments: Payments, stop_signal: threading.Eve
                 raise AssertionError(f"not all events are acknowledged: {results}")
 
 
+def write_ties(urls: list[str], writes: list[tuple[float, float]], stop_signal: threading.Event) -> None:
+    """Writes events with one time and one card, each after the last one's acknowledgment, and appends their starts and ends."""
+    event_time = get_time_ms()
+    with Client(urls) as client:
+        while not stop_signal.wait(0.01):
+            event = {"event_id": f"t-{len(writes)}", "event_time": event_time, "amount": len(writes), "card": "tied", **TIED_KEYS}
+            start = time.monotonic()
+            result = client.write_events("payments", [event], timeout_ms=110_000)[0]
+            if not result.is_acknowledged:
+                raise AssertionError(f"the event is not acknowledged: {result}")
+            writes.append((start, time.monotonic()))
+
+
 def apply_pipeline(drill: Drill, cluster: LocalCluster, pipeline: str) -> None:
     pipeline_file = drill.directory / "pipeline.yaml"
     pipeline_file.write_text(pipeline)
     cluster.run_command("apply", pipeline_file, "--url", cluster.get_url(1))
 
 
-def add_key(drill: Drill, cluster: LocalCluster, entity: str, has_faults: bool) -> None:
+def add_key(drill: Drill, cluster: LocalCluster, entity: str, writes: list[tuple[float, float]], has_faults: bool) -> None:
     def has_progress(percent: int) -> bool:
         return all((rekey["percent"] or 0) >= percent for rekey in cluster.fetch_json(1, "/v1/status")["rekeys"])
 
@@ -94,6 +109,14 @@ def add_key(drill: Drill, cluster: LocalCluster, entity: str, has_faults: bool) 
     wait_until(lambda: all(view["state"] == "READY" for view in cluster.fetch_json(1, "/v1/views")["views"]),
                f"the view {entity}", TIMEOUT_SECONDS)
     drill.record_figure(f"{entity}_rekey_seconds", time.monotonic() - start)
+    with Client([cluster.get_url(1)]) as client:
+        # The newest events include those around the hold.
+        context = client.read_context([KeyRead(entity, TIED_KEYS[entity])], consistency="latest", timeout_ms=20_000)
+    features = context.results[0].features or {}
+    drill.check_condition(
+        features["ties"] == list(reversed(range(features["count"])))[:1000], f"ties under {entity} follow the order of the writes")
+    if not has_faults:
+        drill.record_figure("slowest_write_seconds", max(end - sent for sent, end in list(writes) if end > start))
 
 
 def count_wrong_keys(client: Client, payments: Payments) -> int:
@@ -110,7 +133,7 @@ def count_wrong_keys(client: Client, payments: Payments) -> int:
 def run_rekey(drill: Drill) -> None:
     """Adds a key beside a producer, and another while one node and then all are killed."""
     payments = Payments()
-    with run_cluster(drill) as cluster, ThreadPoolExecutor(1) as executor:
+    with run_cluster(drill) as cluster, ThreadPoolExecutor(2) as executor:
         apply_pipeline(drill, cluster, STREAM)
         history_file = drill.directory / "history.jsonl"
         step_ms = 20 * 86_400_000 // drill.history_event_count
@@ -125,14 +148,17 @@ def run_rekey(drill: Drill) -> None:
 
         urls = [cluster.get_url(node_id) for node_id in cluster.get_node_ids()]
         stop_signal = threading.Event()
-        producer = executor.submit(write_events, urls, payments, stop_signal)
+        writes: list[tuple[float, float]] = []
+        producers = [
+            executor.submit(write_events, urls, payments, stop_signal), executor.submit(write_ties, urls, writes, stop_signal)]
         try:
             time.sleep(5)
-            add_key(drill, cluster, "shop", has_faults=False)
-            add_key(drill, cluster, "ip", has_faults=True)
+            add_key(drill, cluster, "shop", writes, has_faults=False)
+            add_key(drill, cluster, "ip", writes, has_faults=True)
         finally:
             stop_signal.set()
-        producer.result()
+        for producer in producers:
+            producer.result()
         drill.record_figure("event_count", payments.event_count)
         drill.record_figure("key_count", len(payments.events_by_key))
         with Client(urls) as client:
