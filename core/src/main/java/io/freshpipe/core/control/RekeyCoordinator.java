@@ -177,9 +177,9 @@ public final class RekeyCoordinator {
     }
     HoldSchedule schedule = schedules.computeIfAbsent(id, _ -> new HoldSchedule(nowNanos));
     long timeoutNanos = schedule.computeTimeoutNanos(metadata.getPartitionCount(), nowNanos);
-    long lagNanos = findMaxLagNanos(stream, key, progress, nowNanos);
+    long passNanos = findMaxPassNanos(stream, key, progress, nowNanos);
     if (!progress.holdsWrites()) {
-      if (lagNanos > timeoutNanos / 2
+      if (passNanos > timeoutNanos / 2
           || nowNanos < schedule.retryDeadlineNanos
           || timeMillis == 0
           || stream.keys().indexOf(key) != stream.countWrittenKeys()) {
@@ -189,7 +189,7 @@ public final class RekeyCoordinator {
       return key.withRekeyState(0, merged.withPhase(Phase.FENCING, version));
     }
     long heldMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - schedule.holdStartNanos);
-    if (progress.phase() == Phase.FINISHING && lagNanos < Long.MAX_VALUE && timeMillis != 0) {
+    if (progress.phase() == Phase.FINISHING && passNanos < Long.MAX_VALUE && timeMillis != 0) {
       LOGGER.info(
           "Rekeyed {} events of stream {} by {}; its writes were held for {} ms",
           merged.countEvents(),
@@ -214,13 +214,13 @@ public final class RekeyCoordinator {
   }
 
   /**
-   * Returns the highest lag of any partition's copies, or {@code Long.MAX_VALUE} if one has no
+   * Returns the longest last pass of any partition, or {@code Long.MAX_VALUE} if one has no
    * report from the current phase.
    */
-  private long findMaxLagNanos(
+  private long findMaxPassNanos(
       StreamSchema stream, KeyBinding key, RekeyProgress progress, long nowNanos) {
-    long[] lags = new long[progress.partitions().size()];
-    Arrays.fill(lags, Long.MAX_VALUE);
+    long[] durations = new long[progress.partitions().size()];
+    Arrays.fill(durations, Long.MAX_VALUE);
     tracker
         .getReports()
         .forEach(
@@ -232,17 +232,17 @@ public final class RekeyCoordinator {
                 if (report.describesKey(stream, key)
                     && report.phaseVersion() == progress.phaseVersion()) {
                   report
-                      .lagMillis()
+                      .passMillis()
                       .forEach(
                           (partition, millis) ->
-                              lags[partition] =
+                              durations[partition] =
                                   Math.min(
-                                      lags[partition],
+                                      durations[partition],
                                       TimeUnit.MILLISECONDS.toNanos(millis) + ageNanos));
                 }
               }
             });
-    return Arrays.stream(lags).max().orElse(0);
+    return Arrays.stream(durations).max().orElse(0);
   }
 
   /**

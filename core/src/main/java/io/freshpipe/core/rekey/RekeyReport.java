@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * What a node has copied for the rekey with {@code startVersion}, as of the phase with {@code
  * phaseVersion}.
  *
- * @param lagMillis for each partition whose copies have passed its history, the age of the oldest
- *     event that they may lack. In the phase {@code FINISHING}, only for those that lack none
+ * @param passMillis for each partition, how long the last pass over its newest events took. The
+ *     phase {@code FINISHING} has one pass, so a partition has a value only once it lacks no copy
  * @param failure why its last copy failed, or null
  */
 public record RekeyReport(
@@ -19,7 +19,7 @@ public record RekeyReport(
     long startVersion,
     long phaseVersion,
     Map<Integer, RekeyProgress.Partition> partitions,
-    Map<Integer, Long> lagMillis,
+    Map<Integer, Long> passMillis,
     @Nullable String failure) {
   public boolean describesKey(StreamSchema stream, StreamSchema.KeyBinding key) {
     RekeyProgress progress = key.progress();

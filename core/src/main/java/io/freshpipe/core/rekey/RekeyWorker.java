@@ -39,6 +39,9 @@ public final class RekeyWorker {
   /** The ranges after the history are usually short, and held writes wait for all of them. */
   private static final int MAX_RECENT_RANGE_COUNT = 16;
 
+  /** A pass sends a write from each node to each partition, so frequent ones delay live traffic. */
+  private static final long PASS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Host host;
   private final Executor eventLoop;
   private final Copier copier;
@@ -103,17 +106,27 @@ public final class RekeyWorker {
     jobs.keySet().retainAll(ids);
   }
 
-  /** An offset that covered all of a partition's acknowledged events at {@code nanos}. */
-  private record Target(long offset, long nanos) {}
+  /** The copying of a partition through an offset that had all its events at the start. */
+  private static final class Pass {
+    private final long endOffset;
+    private final long startNanos;
+    private boolean hasEnded;
+    // Until it has ended, that of the previous pass, or null.
+    private @Nullable Long durationNanos;
+
+    Pass(long endOffset, long startNanos, @Nullable Pass previous) {
+      this.endOffset = endOffset;
+      this.startNanos = startNanos;
+      durationNanos = previous == null ? null : previous.durationNanos;
+    }
+  }
 
   private final class Job {
     private final JobId id;
     private final Map<Integer, Partition> localProgress = new TreeMap<>();
     private final Set<Integer> runningPartitions = new HashSet<>();
     // Of the partitions that the node leads, and in the phase FINISHING, of those that it has led.
-    private final Map<Integer, Target> targets = new TreeMap<>();
-    // The time of each partition's last target that the copies have reached in this phase.
-    private final Map<Integer, Long> reachedNanos = new TreeMap<>();
+    private final Map<Integer, Pass> passes = new TreeMap<>();
     private RekeyProgress committed;
     // In the phase FINISHING, no leader appends a producer's write after this time.
     private long phaseNanos = nowNanos;
@@ -132,8 +145,9 @@ public final class RekeyWorker {
     void updateProgress(RekeyProgress progress, boolean newIsPaused) {
       if (progress.phaseVersion() != committed.phaseVersion()) {
         phaseNanos = nowNanos;
-        targets.clear();
-        reachedNanos.clear();
+        passes.clear();
+      } else if (!isFinishing() && (!committed.isHistoryCopied() || newIsPaused != isPaused)) {
+        passes.clear();
       }
       committed = progress;
       isPaused = newIsPaused;
@@ -142,17 +156,21 @@ public final class RekeyWorker {
     }
 
     RekeyReport createReport() {
-      Map<Integer, Long> lagMillis = new TreeMap<>();
-      reachedNanos.forEach(
-          (partition, nanos) ->
-              lagMillis.put(partition, TimeUnit.NANOSECONDS.toMillis(nowNanos - nanos)));
+      Map<Integer, Long> passMillis = new TreeMap<>();
+      passes.forEach(
+          (partition, pass) -> {
+            if (pass.durationNanos != null) {
+              long runningNanos = pass.hasEnded ? 0 : nowNanos - pass.startNanos;
+              passMillis.put(partition, TimeUnit.NANOSECONDS.toMillis(Math.max(pass.durationNanos, runningNanos)));
+            }
+          });
       return new RekeyReport(
           id.streamId(),
           id.entityId(),
           id.startVersion(),
           committed.phaseVersion(),
           new TreeMap<>(localProgress),
-          lagMillis,
+          passMillis,
           failure);
     }
 
@@ -169,7 +187,7 @@ public final class RekeyWorker {
           offsets -> {
             isPollPending = false;
             if (phaseVersion == committed.phaseVersion()) {
-              updateTargets(offsets, pollNanos);
+              updatePasses(offsets, pollNanos);
               startRanges();
             }
           });
@@ -179,16 +197,20 @@ public final class RekeyWorker {
       return committed.phase() == Phase.FINISHING;
     }
 
-    private void updateTargets(Map<Integer, Long> provenOffsets, long pollNanos) {
+    private void updatePasses(Map<Integer, Long> provenOffsets, long pollNanos) {
       if (!isFinishing()) {
-        targets.clear();
-        reachedNanos.keySet().retainAll(provenOffsets.keySet());
+        passes.keySet().retainAll(provenOffsets.keySet());
       }
       provenOffsets.forEach(
           (partition, offset) -> {
-            if (partition < committed.partitions().size()) {
-              targets.putIfAbsent(partition, new Target(offset, pollNanos));
-              localProgress.merge(partition, new Partition(0, offset, 0), Partition::mergeWith);
+            if (partition >= committed.partitions().size()) {
+              return;
+            }
+            localProgress.merge(partition, new Partition(0, offset, 0), Partition::mergeWith);
+            Pass last = passes.get(partition);
+            if (last == null
+                || (!isFinishing() && last.hasEnded && pollNanos - last.startNanos >= PASS_INTERVAL_NANOS)) {
+              passes.put(partition, new Pass(offset, pollNanos, last));
             }
           });
     }
@@ -202,15 +224,16 @@ public final class RekeyWorker {
         return;
       }
       boolean isHistory = !committed.isHistoryCopied();
-      if (!isHistory) {
-        targets.forEach(this::checkTarget);
+      boolean mayCopy = !isPaused || isFinishing();
+      if (!isHistory && mayCopy) {
+        passes.forEach(this::endPassIfCopied);
       }
       reportIfComplete(isHistory);
-      if (nowNanos < retryDeadlineNanos || (isPaused && !isFinishing())) {
+      if (nowNanos < retryDeadlineNanos || !mayCopy) {
         return;
       }
       int maxCount = isHistory ? RekeyRange.MAX_COUNT_PER_NODE : MAX_RECENT_RANGE_COUNT;
-      targets.keySet().stream()
+      passes.keySet().stream()
           .filter(
               partition ->
                   !runningPartitions.contains(partition)
@@ -218,31 +241,32 @@ public final class RekeyWorker {
           .sorted(
               Comparator.<Integer>comparingDouble(
                       partition -> getProgress(partition).computeFraction())
-                  .thenComparingLong(
-                      partition -> reachedNanos.getOrDefault(partition, Long.MIN_VALUE)))
+                  .thenComparingLong(partition -> getPass(partition).startNanos))
           .limit(Math.max(0, maxCount - runningPartitions.size()))
           .toList()
           .forEach(partition -> startRange(partition, isHistory));
     }
 
-    private void checkTarget(int partition, Target target) {
-      if (getProgress(partition).copiedOffset() >= target.offset()) {
-        reachedNanos.merge(partition, target.nanos(), Math::max);
+    private void endPassIfCopied(int partition, Pass pass) {
+      if (!pass.hasEnded && getProgress(partition).copiedOffset() >= pass.endOffset) {
+        pass.hasEnded = true;
+        pass.durationNanos = nowNanos - pass.startNanos;
       }
     }
 
     /** The metadata leader waits for the last partition of each step. */
     private void reportIfComplete(boolean isHistory) {
-      if (!reportedPartitions.equals(targets.keySet())
-          && targets.keySet().stream()
-              .allMatch(
-                  partition ->
-                      isHistory
-                          ? getProgress(partition).isHistoryCopied()
-                          : reachedNanos.containsKey(partition))) {
-        reportedPartitions = Set.copyOf(targets.keySet());
+      if (!passes.keySet().stream()
+          .allMatch(partition -> isHistory ? getProgress(partition).isHistoryCopied() : getPass(partition).hasEnded)) {
+        reportedPartitions = Set.of();
+      } else if (!reportedPartitions.equals(passes.keySet())) {
+        reportedPartitions = Set.copyOf(passes.keySet());
         host.requestReport();
       }
+    }
+
+    private Pass getPass(int partition) {
+      return Objects.requireNonNull(passes.get(partition));
     }
 
     private Partition getProgress(int partition) {
@@ -255,13 +279,11 @@ public final class RekeyWorker {
     private long getEndOffset(int partition, boolean isHistory) {
       return isHistory
           ? getProgress(partition).endOffset()
-          : Objects.requireNonNull(targets.get(partition)).offset();
+          : getPass(partition).endOffset;
     }
 
     private void startRange(int partition, boolean isHistory) {
       Partition start = getProgress(partition);
-      Target target = Objects.requireNonNull(targets.get(partition));
-      long phaseVersion = committed.phaseVersion();
       RekeyRange range =
           new RekeyRange(
               id.streamId(),
@@ -280,9 +302,6 @@ public final class RekeyWorker {
               eventLoop.execute(
                   () -> {
                     finishRange(range, start, result);
-                    if (!isHistory && phaseVersion == committed.phaseVersion()) {
-                      checkTarget(partition, target);
-                    }
                     startRanges();
                   }));
     }
