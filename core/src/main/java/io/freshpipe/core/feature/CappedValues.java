@@ -19,6 +19,8 @@ import java.util.PriorityQueue;
  * <p>The section also keeps the rank of the newest live value that was displaced from the main
  * section. Otherwise the backfill row that displaced it could rank below an older capped value. In
  * the encoding, that rank is a suffix of the first value, which an earlier release ignores.
+ * Under an added key, the capped value can arrive after the displacement. The rank is then kept
+ * without one too, and is encoded before the values.
  */
 final class CappedValues extends RowSection {
   private static final int ENTRY_HEAP_BYTES = 56;
@@ -31,10 +33,14 @@ final class CappedValues extends RowSection {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   record Entry(long rank, long eventTime, byte[] taggedValue) {}
 
+  /** Precedes the displaced rank of an added key. A value's rank is odd. */
+  private static final long DISPLACED_RANK_MARKER = 0;
+
   private final Input input;
   private final Window window;
   private final int limit;
   private final boolean prefersOldest;
+  private final boolean isAddedKey;
   // By rank, and then in log order.
   private List<Entry> entries = new ArrayList<>(0);
   private int prunedCount;
@@ -42,11 +48,12 @@ final class CappedValues extends RowSection {
   private long evictionTime;
   private long displacedLiveRank = RecentValues.NO_RANK;
 
-  CappedValues(Input input, Window window, int limit, boolean prefersOldest) {
+  CappedValues(Input input, Window window, int limit, boolean prefersOldest, boolean isAddedKey) {
     this.input = input;
     this.window = window;
     this.limit = limit;
     this.prefersOldest = prefersOldest;
+    this.isAddedKey = isAddedKey;
   }
 
   /** Returns the values in the window at {@code evaluatedAt}, the preferred one first. */
@@ -76,7 +83,11 @@ final class CappedValues extends RowSection {
   }
 
   boolean isEmpty() {
-    return entries.isEmpty();
+    return entries.isEmpty() && !hasSeparateRank();
+  }
+
+  boolean isAddedKey() {
+    return isAddedKey;
   }
 
   @Override
@@ -115,6 +126,10 @@ final class CappedValues extends RowSection {
 
   @Override
   long removeExpired(SectionScratch scratch) {
+    if (hasSeparateRank()
+        && Updates.extractEventTime(displacedLiveRank) < window.computeMinEventTime(evictionTime)) {
+      displacedLiveRank = RecentValues.NO_RANK;
+    }
     if (entries.isEmpty()) {
       return 0;
     }
@@ -139,6 +154,10 @@ final class CappedValues extends RowSection {
 
   @Override
   void writeTo(ByteWriter output, SectionScratch scratch) {
+    if (hasSeparateRank()) {
+      output.writeVarLong(DISPLACED_RANK_MARKER);
+      output.writeVarLong(displacedLiveRank);
+    }
     for (int i = 0; i < entries.size(); i++) {
       Entry entry = entries.get(i);
       output.writeVarLong(entry.rank());
@@ -154,6 +173,10 @@ final class CappedValues extends RowSection {
   void readFrom(ByteReader source) {
     while (source.hasRemaining()) {
       long rank = source.readVarLong();
+      if (rank == DISPLACED_RANK_MARKER) {
+        displacedLiveRank = source.readVarLong();
+        continue;
+      }
       long eventTime = Updates.extractEventTime(rank) + source.readVarLong();
       byte[] bytes = source.readBytes();
       addEntry(new Entry(rank, eventTime, entries.isEmpty() ? takeDisplacedRank(bytes) : bytes));
@@ -164,6 +187,10 @@ final class CappedValues extends RowSection {
   @Override
   long estimateHeapBytes() {
     return (long) ENTRY_HEAP_BYTES * entries.size() + valueBytes;
+  }
+
+  private boolean hasSeparateRank() {
+    return isAddedKey && displacedLiveRank != RecentValues.NO_RANK;
   }
 
   private boolean hasEntryUpTo(long rank) {

@@ -127,6 +127,21 @@ final class RecentValues extends RowSection {
     }
   }
 
+  /** Records the displaced ranks that {@link #addUpdates} has skipped in a run. */
+  void recordSkippedRanks(Updates updates, int updateStart, int updateEnd) {
+    boolean hasExtension = updates.hasExtension(updateStart, updateEnd);
+    for (int i = updateStart; i < updateEnd; i++) {
+      if (updates.ranks[i] < ranks[start] && updates.isOrderedByRank(input, i, hasExtension)) {
+        recordDisplacedRank(updates.ranks[i]);
+      }
+    }
+  }
+
+  /** Returns whether the oldest value is a backfill row. Otherwise no displaced rank matters. */
+  boolean isOldestBackfill() {
+    return start < end && Updates.isBackfill(ranks[start]);
+  }
+
   /** Returns the highest live rank displaced since the section was decoded, or {@link #NO_RANK}. */
   long getDisplacedLiveRank() {
     return displacedLiveRank;

@@ -266,16 +266,28 @@ public final class RowState {
         supersedeCappedValues(index);
       } else {
         section.addUpdates(updates, start, end, scratch);
+        if (mayNeedDisplacedRank(index)) {
+          ((RecentValues) section).recordSkippedRanks(updates, start, end);
+          supersedeCappedValues(index);
+        }
       }
     }
   }
 
   /** Must follow additions to section {@code index}. See {@link CappedValues}. */
   void supersedeCappedValues(int index) {
-    if (hasCappedValues(index)) {
+    if (hasCappedValues(index) || mayNeedDisplacedRank(index)) {
       ((CappedValues) openSection(cappedIndexes[index]))
           .recordDisplacedLiveRank(((RecentValues) openSection(index)).getDisplacedLiveRank());
     }
+  }
+
+  /** Returns whether a rekey's later copy of a capped value could pass a backfill row. */
+  private boolean mayNeedDisplacedRank(int mainIndex) {
+    int index = cappedIndexes[mainIndex];
+    return index != ExtensionPlan.NO_SECTION
+        && ((CappedValues) sections[index]).isAddedKey()
+        && ((RecentValues) openSection(mainIndex)).isOldestBackfill();
   }
 
   private boolean hasCappedValues(int mainIndex) {

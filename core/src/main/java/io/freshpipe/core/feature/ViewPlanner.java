@@ -125,7 +125,7 @@ final class ViewPlanner {
         .sorted(Comparator.comparingLong(i -> -Window.of(definitions.get(i)).computeMaxAge()))
         .forEachOrdered(i -> features[i] = planFeature(i, definitions.get(i)));
     // These sections come last, so a row without extensions has no bytes for them.
-    definitions.forEach(feature -> extensions.add(planExtensions(feature)));
+    definitions.forEach(feature -> extensions.add(planExtensions(feature, view.entityId())));
   }
 
   StreamPlan[] createStreamPlans() {
@@ -189,7 +189,7 @@ final class ViewPlanner {
         _ -> addSection(stream, window, factory));
   }
 
-  private ExtensionPlan planExtensions(Feature feature) {
+  private ExtensionPlan planExtensions(Feature feature, int entityId) {
     StreamPlanner stream = Objects.requireNonNull(streams.get(feature.streamId()));
     Input input = stream.addInput(feature);
     Window window = Window.of(feature);
@@ -201,15 +201,17 @@ final class ViewPlanner {
           addExtensionSection(stream, inputs[0].maxAge(), () -> new FailureTimes(inputs));
     }
     long maxAge = window.computeMaxAge();
+    StreamSchema.KeyBinding key = compiler.getStream(feature.streamId()).findKey(entityId);
+    boolean isAddedKey = key != null && key.addedTime() != 0;
     int cappedSectionIndex =
         switch (feature.function()) {
           case FIRST ->
-              addExtensionSection(stream, maxAge, () -> new CappedValues(input, window, 1, true));
+              addExtensionSection(stream, maxAge, () -> new CappedValues(input, window, 1, true, false));
           case LAST ->
-              addExtensionSection(stream, maxAge, () -> new CappedValues(input, window, 1, false));
+              addExtensionSection(stream, maxAge, () -> new CappedValues(input, window, 1, false, isAddedKey));
           case LAST_N ->
               addExtensionSection(
-                  stream, maxAge, () -> new CappedValues(input, window, feature.limit(), false));
+                  stream, maxAge, () -> new CappedValues(input, window, feature.limit(), false, isAddedKey));
           default -> ExtensionPlan.NO_SECTION;
         };
     return new ExtensionPlan(

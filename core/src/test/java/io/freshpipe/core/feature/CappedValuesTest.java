@@ -30,6 +30,27 @@ final class CappedValuesTest {
     assertThat(readTag(decodeRow(workspace.encodeRow(row).toByteArray()))).isEqualTo(ValueTag.TRUE);
   }
 
+  @Test
+  void addedKeyKeepsTheDisplacedLiveRankWithoutAValue() {
+    ViewProgram added = TestView.compileViewOfAddedKey(program.getDefinition().features());
+    RowWorkspace addedWorkspace = added.createRewriteWorkspace();
+    ByteWriter capped = new ByteWriter();
+    capped.writeVarLong(0);
+    capped.writeVarLong(Updates.computeRank(NOW + 400, false));
+    ByteWriter writer = new ByteWriter();
+    writer.writeBytes(new byte[0]);
+    writer.writeBytes(capped.toByteArray());
+    byte[] bytes = writer.toByteArray();
+
+    RowState row = addedWorkspace.decodeRow(bytes, 0, bytes.length, bytes.length, NOW, 1L << 30);
+    row.decodeAllSections();
+
+    assertThat(addedWorkspace.encodeRow(row).toByteArray()).isEqualTo(bytes);
+    row.setEvictionTime(NOW + 2 * MINUTE);
+    row.removeExpired(new SectionScratch());
+    assertThat(addedWorkspace.encodeRow(row).toByteArray()).isEmpty();
+  }
+
   private static byte[] encodeRowWithoutRank() {
     ByteWriter main = new ByteWriter();
     main.writeVarLong(Updates.computeRank(NOW + 410, true));

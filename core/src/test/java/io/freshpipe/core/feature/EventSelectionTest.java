@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import java.util.Collections;
 import static io.freshpipe.core.feature.TestView.MINUTE;
 import static io.freshpipe.core.feature.TestView.NOW;
 import static io.freshpipe.protocol.catalog.FeatureFunction.FIRST;
@@ -199,6 +200,46 @@ final class EventSelectionTest {
           events,
           evaluatedAt,
           features.stream().map(each -> evaluateBySorting(each, events, evaluatedAt)).toArray());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void copiesUnderAnAddedKeyMayArriveInAnyOrder(long seed) throws IOException {
+    List<Feature> features =
+        List.of(
+            LAST_STATUS,
+            new Feature("first", 1, FIRST, "merchant", null, 2000, 500, 0),
+            new Feature("last", 1, LAST, "merchant", null, 2000, 500, 0),
+            new Feature("two", 1, LAST_N, "merchant", null, 2000, 500, 2));
+    ViewProgram program = TestView.compileViewOfAddedKey(features);
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int round = 0; round < 200; round++) {
+      List<TestEvent> events = new ArrayList<>();
+      for (int i = 0; i < 7; i++) {
+        long sourceTime = NOW + 100L * i;
+        long eventTime = sourceTime + 100L * (random.nextBoolean() ? 0 : random.nextInt(15)) + i;
+        events.add(
+            random.nextInt(3) == 0
+                ? createRow(eventTime, sourceTime, "row" + i)
+                : createEvent(eventTime, sourceTime, "v" + i));
+      }
+      long evaluatedAt = NOW + random.nextInt(1000, 3500);
+      Object[] expected = features.stream().map(each -> evaluateBySorting(each, events, evaluatedAt)).toArray();
+      Collections.shuffle(events, random);
+      SegmentReplay replay = new SegmentReplay();
+      replay.sealSegment(IntStream.range(0, 7).mapToObj(i -> events.get(i).createBatch(i + 1)).toList());
+
+      try (TestView live = new TestView(program);
+          TestView replayed = new TestView(program)) {
+        events.forEach(event -> live.applyEvents(NOW, event));
+        int offset = random.nextInt(1, 7);
+        replay.foldOffsets(program, replayed.rows, 0, offset, NOW);
+        replay.foldOffsets(program, replayed.rows, offset, 7, NOW);
+
+        assertThat(live.readFeatures("a", evaluatedAt)).containsExactly(expected);
+        assertThat(replayed.readFeatures("a", evaluatedAt)).containsExactly(expected);
+      }
     }
   }
 

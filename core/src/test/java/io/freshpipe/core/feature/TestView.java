@@ -79,6 +79,14 @@ final class TestView implements AutoCloseable {
         new ViewDefinition(1, "view", 1, 1, "card", features, derived), CATALOG);
   }
 
+  /** Compiles features of stream 1 as if it had gained their key later. */
+  static ViewProgram compileViewOfAddedKey(List<Feature> features) {
+    StreamSchema stream =
+        createStream(1).withKeys(List.of(new StreamSchema.KeyBinding(1, "card", 1, 1, 2, null)));
+    return ViewProgram.compile(
+        new ViewDefinition(1, "view", 1, 1, "card", features, List.of()), CATALOG.withStreams(List.of(stream)));
+  }
+
   /** Creates a feature of stream 1 named after its function, with the default resolution. */
   static Feature createFeature(FeatureFunction function, String value, long windowMillis) {
     String name = function.name().toLowerCase(Locale.ROOT) + "_" + windowMillis;
