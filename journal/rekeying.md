@@ -6,25 +6,24 @@ Producers [fan out](fan-out-not-shuffle.md), so a key that was added later had n
 
 ## Decision
 
-One invariant: an event's record for its first key is either at or below its partition's *end offset*, or its writer also writes the new key.
-The cluster copies the first kind, and deduplication removes the overlap.
+One invariant: an event is either stored under its first key before the stream's writes are held, or its writer also writes the new key.
+The cluster copies the first kind, and deduplication removes the overlap. Producers at first wrote the key from the `apply` on, which [misordered events](bug-rekey-copy-follows-live-event.md).
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
 | Who writes the key for an outdated client? | The client. Leaders refuse its fingerprint, on arrival and again before the append, and it adds a record to the pending write. | Leaders that forward records are the shuffle again, and would have to go on for ever. |
-| What is the end offset? | The leader's first proven offset after the start. The start waits until all but one host of each partition have stored the key, so every later leader learns of it. | A marker needs a new log entry. The leader's last offset is too low on a deposed leader. |
+| What is the last offset? | The leader's first proven offset after all but one host of each partition have stored the hold, so every later leader learns of it. | A marker needs a new log entry. The leader's last offset is too low on a deposed leader. |
+| When do writes wait? | Once a pass over each partition's newest events takes under half of the hold's timeout. A hold that times out is repeated later. | Leaders cannot end a hold alone, since the metadata leader may have ended the rekey. |
 | Where does the job run? | On each partition's leader, through a client: a scan, then backfill writes. Both already run on slack. | In the command, it would stop with the operator's terminal. |
 | What is a checkpoint? | Three numbers for each partition in the catalog, merged by maximum or minimum. Two nodes may copy one range at once. | Scan positions are unbounded, and cannot be merged. Slices of event time put a young stream in one slice. |
 | When may a replica answer? | After a proof later than the moment at which it learned of the end. | `READY` alone: an index 1.5 s behind would give a fresh answer without month-old events. |
 
 ## Resends with a new time
 
-A live resend within 2 minutes counts once with any time. If it comes after the `apply`, the new key has only that time, which no backfill write matches.
-Waiting 2 minutes would delay even the smallest rekey. So `RekeyResends` writes events whose window is open as live events, and first searches the new key for the times of their aliases.
+A copy has its original's resend window, and aliases are copied too. At first they were not, so a duplicate with another time counted twice if it was sent again.
 
-At first, aliases were not copied, so a duplicate with another time counted twice if it was sent again after the `apply`. Copying them alone would miss a resend that arrives
-before they do. So an event with an alias takes the same search, and an alias-only write then stores its other times. A Bloom filter of each partition's aliases selects those events.
-Two plain live writes would usually leave the alias too, but would store a second event if only the first committed, and the range was repeated 2 minutes later.
+After a restore, or the upgrade of a running rekey, the new key may have only an event's resend. So `RekeyResends` searches it for the times of the event's aliases.
+A Bloom filter of each partition's aliases selects those events.
 
 ## Declared sources
 
@@ -39,7 +38,6 @@ decrease, so no client can repair that. A view of an added key therefore takes a
 
 ## Check
 
-`RandomRekeyTest` passed 120 seeds, and `scripts/mutate rekey` detects all 12 removed rules.
-The `rekey` drill ran with three nodes and its producer on two shared CPUs, over 1.5 million events beside 500 a second. A key took 79 s, and 89 s with a
-killed node and then a full stop. All 24,997 keys equalled the recomputation.
-With no producer and with TLS, a key took 36 s, and the import of the same events 35 s. Each figure is one run, and the effect on live latency is not measured.
+`RandomRekeyTest` passed 39 seeds, and `scripts/mutate rekey` detects all 37 removed rules. A rekey that 73fdad9d had 41% done started again after the upgrade, and had all 52,000 events once.
+The `rekey` drill ran with three nodes and its producers on three shared CPUs, over 1.5 million events beside 500 a second. A key took 33 s, with a slowest write of 0.18 s, and 85 s with a
+killed node and then a full stop. All 24,997 keys equalled the recomputation, and ties followed the order of the writes. Each figure is one run.

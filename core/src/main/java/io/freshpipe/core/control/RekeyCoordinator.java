@@ -214,8 +214,8 @@ public final class RekeyCoordinator {
   }
 
   /**
-   * Returns the longest last pass of any partition, or {@code Long.MAX_VALUE} if one has no
-   * report from the current phase.
+   * Returns the longest last pass of any partition, or {@code Long.MAX_VALUE} if one has no report
+   * from the current phase.
    */
   private long findMaxPassNanos(
       StreamSchema stream, KeyBinding key, RekeyProgress progress, long nowNanos) {

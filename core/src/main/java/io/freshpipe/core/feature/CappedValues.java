@@ -18,9 +18,9 @@ import java.util.PriorityQueue;
  *
  * <p>The section also keeps the rank of the newest live value that was displaced from the main
  * section. Otherwise the backfill row that displaced it could rank below an older capped value. In
- * the encoding, that rank is a suffix of the first value, which an earlier release ignores.
- * Under an added key, the capped value can arrive after the displacement. The rank is then kept
- * without one too, and is encoded before the values.
+ * the encoding, that rank is a suffix of the first value, which an earlier release ignores. Under
+ * an added key, the capped value can arrive after the displacement. The rank is then kept without
+ * one too, and is encoded before the values.
  */
 final class CappedValues extends RowSection {
   private static final int ENTRY_HEAP_BYTES = 56;

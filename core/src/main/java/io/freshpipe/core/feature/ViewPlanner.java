@@ -206,12 +206,16 @@ final class ViewPlanner {
     int cappedSectionIndex =
         switch (feature.function()) {
           case FIRST ->
-              addExtensionSection(stream, maxAge, () -> new CappedValues(input, window, 1, true, false));
+              addExtensionSection(
+                  stream, maxAge, () -> new CappedValues(input, window, 1, true, false));
           case LAST ->
-              addExtensionSection(stream, maxAge, () -> new CappedValues(input, window, 1, false, isAddedKey));
+              addExtensionSection(
+                  stream, maxAge, () -> new CappedValues(input, window, 1, false, isAddedKey));
           case LAST_N ->
               addExtensionSection(
-                  stream, maxAge, () -> new CappedValues(input, window, feature.limit(), false, isAddedKey));
+                  stream,
+                  maxAge,
+                  () -> new CappedValues(input, window, feature.limit(), false, isAddedKey));
           default -> ExtensionPlan.NO_SECTION;
         };
     return new ExtensionPlan(

@@ -161,7 +161,9 @@ public final class RekeyWorker {
           (partition, pass) -> {
             if (pass.durationNanos != null) {
               long runningNanos = pass.hasEnded ? 0 : nowNanos - pass.startNanos;
-              passMillis.put(partition, TimeUnit.NANOSECONDS.toMillis(Math.max(pass.durationNanos, runningNanos)));
+              passMillis.put(
+                  partition,
+                  TimeUnit.NANOSECONDS.toMillis(Math.max(pass.durationNanos, runningNanos)));
             }
           });
       return new RekeyReport(
@@ -209,7 +211,9 @@ public final class RekeyWorker {
             localProgress.merge(partition, new Partition(0, offset, 0), Partition::mergeWith);
             Pass last = passes.get(partition);
             if (last == null
-                || (!isFinishing() && last.hasEnded && pollNanos - last.startNanos >= PASS_INTERVAL_NANOS)) {
+                || (!isFinishing()
+                    && last.hasEnded
+                    && pollNanos - last.startNanos >= PASS_INTERVAL_NANOS)) {
               passes.put(partition, new Pass(offset, pollNanos, last));
             }
           });
@@ -257,7 +261,11 @@ public final class RekeyWorker {
     /** The metadata leader waits for the last partition of each step. */
     private void reportIfComplete(boolean isHistory) {
       if (!passes.keySet().stream()
-          .allMatch(partition -> isHistory ? getProgress(partition).isHistoryCopied() : getPass(partition).hasEnded)) {
+          .allMatch(
+              partition ->
+                  isHistory
+                      ? getProgress(partition).isHistoryCopied()
+                      : getPass(partition).hasEnded)) {
         reportedPartitions = Set.of();
       } else if (!reportedPartitions.equals(passes.keySet())) {
         reportedPartitions = Set.copyOf(passes.keySet());
@@ -277,9 +285,7 @@ public final class RekeyWorker {
     }
 
     private long getEndOffset(int partition, boolean isHistory) {
-      return isHistory
-          ? getProgress(partition).endOffset()
-          : getPass(partition).endOffset;
+      return isHistory ? getProgress(partition).endOffset() : getPass(partition).endOffset;
     }
 
     private void startRange(int partition, boolean isHistory) {

@@ -1,6 +1,5 @@
 package io.freshpipe.core.feature;
 
-import java.util.Collections;
 import static io.freshpipe.core.feature.TestView.MINUTE;
 import static io.freshpipe.core.feature.TestView.NOW;
 import static io.freshpipe.protocol.catalog.FeatureFunction.FIRST;
@@ -18,6 +17,7 @@ import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -225,21 +225,57 @@ final class EventSelectionTest {
                 : createEvent(eventTime, sourceTime, "v" + i));
       }
       long evaluatedAt = NOW + random.nextInt(1000, 3500);
-      Object[] expected = features.stream().map(each -> evaluateBySorting(each, events, evaluatedAt)).toArray();
+      Object[] expected =
+          features.stream().map(each -> evaluateBySorting(each, events, evaluatedAt)).toArray();
       Collections.shuffle(events, random);
-      SegmentReplay replay = new SegmentReplay();
-      replay.sealSegment(IntStream.range(0, 7).mapToObj(i -> events.get(i).createBatch(i + 1)).toList());
 
-      try (TestView live = new TestView(program);
-          TestView replayed = new TestView(program)) {
-        events.forEach(event -> live.applyEvents(NOW, event));
-        int offset = random.nextInt(1, 7);
-        replay.foldOffsets(program, replayed.rows, 0, offset, NOW);
-        replay.foldOffsets(program, replayed.rows, offset, 7, NOW);
+      assertAnswerOfCopies(program, events, random.nextInt(1, 7), evaluatedAt, expected);
+    }
+  }
 
-        assertThat(live.readFeatures("a", evaluatedAt)).containsExactly(expected);
-        assertThat(replayed.readFeatures("a", evaluatedAt)).containsExactly(expected);
-      }
+  @Test
+  void lateCopyOfAFutureDatedEventPrecedesADisplacedLiveEvent() throws IOException {
+    List<Feature> features =
+        List.of(LAST_STATUS, new Feature("two", 1, LAST_N, "merchant", null, MINUTE, 1000, 2));
+    List<TestEvent> events =
+        List.of(
+            createEvent(NOW + 400, NOW + 400, "live"),
+            createRow(NOW + 410, NOW + 400, "row1"),
+            createRow(NOW + 420, NOW + 400, "row2"),
+            createEvent(NOW + 3000, NOW, "old"));
+
+    assertAnswerOfCopies(
+        TestView.compileViewOfAddedKey(features),
+        events,
+        3,
+        NOW + 4000,
+        "row2",
+        List.of("row2", "row1"));
+  }
+
+  /** Folds the events live, and in a replay that stores its row after {@code storedCount}. */
+  private static void assertAnswerOfCopies(
+      ViewProgram program,
+      List<TestEvent> copies,
+      int storedCount,
+      long evaluatedAt,
+      Object... expected)
+      throws IOException {
+    // A row with few updates stores them unfolded.
+    List<TestEvent> events = new ArrayList<>(Collections.nCopies(200, createRow(NOW - 5000)));
+    int storedOffset = events.size() + storedCount;
+    events.addAll(copies);
+    SegmentReplay replay = new SegmentReplay();
+    replay.sealSegment(
+        IntStream.range(0, events.size()).mapToObj(i -> events.get(i).createBatch(i + 1)).toList());
+    try (TestView live = new TestView(program);
+        TestView replayed = new TestView(program)) {
+      events.forEach(event -> live.applyEvents(NOW, event));
+      replay.foldOffsets(program, replayed.rows, 0, storedOffset, NOW);
+      replay.foldOffsets(program, replayed.rows, storedOffset, events.size(), NOW);
+
+      assertThat(live.readFeatures("a", evaluatedAt)).containsExactly(expected);
+      assertThat(replayed.readFeatures("a", evaluatedAt)).containsExactly(expected);
     }
   }
 

@@ -84,7 +84,8 @@ final class TestView implements AutoCloseable {
     StreamSchema stream =
         createStream(1).withKeys(List.of(new StreamSchema.KeyBinding(1, "card", 1, 1, 2, null)));
     return ViewProgram.compile(
-        new ViewDefinition(1, "view", 1, 1, "card", features, List.of()), CATALOG.withStreams(List.of(stream)));
+        new ViewDefinition(1, "view", 1, 1, "card", features, List.of()),
+        CATALOG.withStreams(List.of(stream)));
   }
 
   /** Creates a feature of stream 1 named after its function, with the default resolution. */
