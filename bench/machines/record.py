@@ -2,7 +2,7 @@
 """Runs a node or a generator beside a bare echo, and records its log and its machine's usage for summarize.py.
 
   record.py node --output-dir DIR --url NODE_URL -- freshpipe node --config node.yaml
-  record.py generator --output-dir DIR --echo-hosts A,B,C -- freshpipe bench --url URL ...
+  record.py generator --output-dir DIR [--echo-hosts A,B,C] -- freshpipe bench --url URL ...
 
 Both read FRESHPIPE_CA_FILE and FRESHPIPE_TOKEN. A restarted node appends to the same files.
 """
@@ -104,7 +104,7 @@ def main() -> int:
     roles = parser.add_subparsers(dest="role", required=True)
     node, generator = roles.add_parser("node"), roles.add_parser("generator")
     node.add_argument("--url", required=True, help="this node's HTTPS URL")
-    generator.add_argument("--echo-hosts", required=True, help="the nodes' hosts, separated by commas")
+    generator.add_argument("--echo-hosts", help="the nodes' hosts, separated by commas; without them, no echo runs")
     for role in (node, generator):
         role.add_argument("--output-dir", type=Path, required=True)
         role.add_argument("--echo-port", type=int, default=7000)
@@ -117,19 +117,20 @@ def main() -> int:
         echo_arguments = ["serve", f"{urlsplit(options.url).hostname}:{options.echo_port}"]
         threading.Thread(target=record_node_state, args=(options.url, directory), daemon=True).start()
     else:
-        addresses = [f"{host}:{options.echo_port}" for host in options.echo_hosts.split(",")]
-        echo_arguments = ["measure", *addresses, f"--seconds={MAX_RUN_SECONDS}"]
+        echo_arguments = options.echo_hosts and [
+            "measure", *(f"{host}:{options.echo_port}" for host in options.echo_hosts.split(",")), f"--seconds={MAX_RUN_SECONDS}"]
         command += ["--result-file", directory / "result.json", "--timeline", directory / "timeline.csv"]
     with (directory / "echo.jsonl").open("a") as echo_output, (directory / f"{options.role}.log").open("a") as log:
         process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace")
-        echo = subprocess.Popen([sys.executable, Path(__file__).with_name("echo.py"), *echo_arguments], stdout=echo_output)
+        echo = echo_arguments and subprocess.Popen([sys.executable, Path(__file__).with_name("echo.py"), *echo_arguments], stdout=echo_output)
         signal.signal(signal.SIGTERM, lambda *_: process.terminate())
         threading.Thread(target=record_usage, args=(process.pid, directory / "usage.jsonl"), daemon=True).start()
         try:
             for line in process.stdout:
                 print(f"{time.time():.2f} {line}", end="", file=log, flush=True)
         finally:
-            echo.terminate()
+            if echo:
+                echo.terminate()
     return process.wait()
 
 

@@ -425,7 +425,8 @@ public final class BenchRun {
             usageFigures.putAll(
                 monitor.measureUsage(nodes == null ? null : new ServerUsage(nodes))));
     drivers.add(() -> monitor.reportProgress(replays::getViews));
-    if (options.timelineFile() != null) {
+    // Each sampler sends 480 requests a second, so one for each generator would add to the load.
+    if (options.timelineFile() != null && generator.index() == 0) {
       drivers.add(() -> monitor.sampleWatermarks(observer));
     }
   }

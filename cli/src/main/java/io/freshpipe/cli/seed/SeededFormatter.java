@@ -27,13 +27,13 @@ import java.util.stream.IntStream;
 /**
  * Formats nodes so that each of their partitions has a template's history and rows.
  *
- * @param replayedPercent unless 0, each view also gets a paused replay, which has finished this
- *     share of the partitions
+ * @param replayedPercents unless empty, each view also gets a paused replay, which has finished
+ *     this share of the partitions. The list repeats over the workload's views.
  */
-public record SeededFormatter(SeedTemplate template, int replayedPercent)
+public record SeededFormatter(SeedTemplate template, List<Double> replayedPercents)
     implements LocalCluster.Formatter {
   public SeededFormatter(SeedTemplate template) {
-    this(template, 0);
+    this(template, List.of());
   }
 
   @Override
@@ -42,7 +42,7 @@ public record SeededFormatter(SeedTemplate template, int replayedPercent)
         new StorageFormatter(
             configs.getFirst(),
             partitionCount,
-            replayedPercent == 0 ? template.compileCatalog() : template.compileCatalogWithReplays(),
+            replayedPercents.isEmpty() ? template.compileCatalog() : template.compileCatalogWithReplays(),
             new Watermark(
                 template.recordCount(), template.history().endMillis(), Watermark.NO_PROOF));
     ClusterMetadata metadata = formatter.getMetadata();
@@ -87,10 +87,8 @@ public record SeededFormatter(SeedTemplate template, int replayedPercent)
           listPartitions(metadata, config),
           partition -> {
             linkSegments(source, target, partition);
-            boolean isReplayed =
-                100L * partition < (long) replayedPercent * metadata.getPartitionCount();
             for (ViewEntry view : metadata.catalog().views()) {
-              if (!view.active() && !isReplayed) {
+              if (!view.active() && 100.0 * partition / metadata.getPartitionCount() >= getReplayedPercent(view)) {
                 continue;
               }
               ViewEntry seeded =
@@ -110,6 +108,11 @@ public record SeededFormatter(SeedTemplate template, int replayedPercent)
             }
           });
     }
+  }
+
+  private double getReplayedPercent(ViewEntry view) {
+    int viewIndex = List.copyOf(template.file().pipeline().views().keySet()).indexOf(view.definition().name());
+    return replayedPercents.get(viewIndex % replayedPercents.size());
   }
 
   private static void linkSegments(DataDirectory source, DataDirectory target, int partition)
