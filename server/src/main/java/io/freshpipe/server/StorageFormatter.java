@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntUnaryOperator;
 import java.util.zip.CRC32C;
 
 /** Creates the storage of a cluster's founding nodes. An empty disk never founds a cluster. */
@@ -37,9 +38,15 @@ public final class StorageFormatter {
    */
   public StorageFormatter(
       NodeConfig config, int partitionCount, Catalog catalog, Watermark logStart) {
+    this(config, partitionCount, catalog, logStart, _ -> 1);
+  }
+
+  /** Also places the partitions by the weights that {@code weightGetter} returns. */
+  public StorageFormatter(
+      NodeConfig config, int partitionCount, Catalog catalog, Watermark logStart, IntUnaryOperator weightGetter) {
     this(
         config,
-        createMetadata(config, partitionCount, catalog),
+        createMetadata(config, partitionCount, catalog, weightGetter),
         FoundingStorage.startLogsAfter(logStart));
   }
 
@@ -47,7 +54,7 @@ public final class StorageFormatter {
   public StorageFormatter(NodeConfig config, RestorePoint point) {
     this(
         config,
-        point.createMetadata(createMetadata(config, point.logs().size(), Catalog.EMPTY)),
+        point.createMetadata(createMetadata(config, point.logs().size(), Catalog.EMPTY, _ -> 1)),
         point::restoreGroup);
   }
 
@@ -59,7 +66,7 @@ public final class StorageFormatter {
   }
 
   private static ClusterMetadata createMetadata(
-      NodeConfig config, int partitionCount, Catalog catalog) {
+      NodeConfig config, int partitionCount, Catalog catalog, IntUnaryOperator weightGetter) {
     checkPartitionCount(partitionCount);
     long indexNodeCount =
         config.foundingNodes().stream().filter(node -> node.role() == NodeRole.INDEX).count();
@@ -78,7 +85,7 @@ public final class StorageFormatter {
         config.clusterId(),
         config.foundingNodes().stream().map(node -> node.toNodeInfo(config.isTls())).toList(),
         partitionCount,
-        catalog);
+        catalog, weightGetter);
   }
 
   public ClusterMetadata getMetadata() {

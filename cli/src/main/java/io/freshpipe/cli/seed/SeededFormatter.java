@@ -2,6 +2,7 @@ package io.freshpipe.cli.seed;
 
 import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.SeededKeys;
+import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeRole;
@@ -38,25 +39,24 @@ public record SeededFormatter(SeedTemplate template, List<Double> replayedPercen
 
   @Override
   public void formatNodes(List<NodeConfig> configs, int partitionCount) throws IOException {
+    Workload workload =
+        template.createWorkload(
+            (int) configs.getFirst().foundingNodes().stream().filter(node -> node.role() == NodeRole.REPLICA).count());
+    int[] weights = SeededWeights.estimateWeights(workload, template.compileCatalog(), partitionCount);
     StorageFormatter formatter =
         new StorageFormatter(
             configs.getFirst(),
             partitionCount,
             replayedPercents.isEmpty() ? template.compileCatalog() : template.compileCatalogWithReplays(),
             new Watermark(
-                template.recordCount(), template.history().endMillis(), Watermark.NO_PROOF));
+                template.recordCount(), template.history().endMillis(), Watermark.NO_PROOF), partition -> weights[partition]);
     ClusterMetadata metadata = formatter.getMetadata();
     Set<Integer> partitions =
         configs.stream()
             .flatMap(config -> listPartitions(metadata, config).stream())
             .collect(Collectors.toSet());
-    int nodeCount =
-        (int)
-            metadata.nodes().stream()
-                .filter(node -> node.info().role() == NodeRole.REPLICA)
-                .count();
     Map<String, KeyMapping> mappings = new HashMap<>();
-    for (KeySpace keySpace : template.createWorkload(nodeCount).getKeySpaces()) {
+    for (KeySpace keySpace : workload.getKeySpaces()) {
       mappings.put(
           keySpace.getEntity(),
           new KeyMapping(template, keySpace, metadata.catalog(), partitionCount, partitions));

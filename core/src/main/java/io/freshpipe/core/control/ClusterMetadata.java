@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +129,12 @@ public record ClusterMetadata(
 
   public static ClusterMetadata createInitial(
       String clusterId, List<NodeInfo> foundingNodes, int partitionCount, Catalog catalog) {
+    return createInitial(clusterId, foundingNodes, partitionCount, catalog, _ -> 1);
+  }
+
+  /** Balances the nodes by the weight that {@code weightGetter} returns for each partition. */
+  public static ClusterMetadata createInitial(
+      String clusterId, List<NodeInfo> foundingNodes, int partitionCount, Catalog catalog, IntUnaryOperator weightGetter) {
     if (partitionCount < 1 || partitionCount > MAX_PARTITION_COUNT) {
       throw new IllegalArgumentException(
           "partitionCount is " + partitionCount + ", expected 1 to " + MAX_PARTITION_COUNT);
@@ -147,12 +154,12 @@ public record ClusterMetadata(
     }
     List<NodeEntry> nodes = List.copyOf(nodesById.values());
     List<Placement> partitions =
-        InitialPlacement.createPlacements(selectReplicaNodes(nodes), partitionCount);
+        InitialPlacement.createPlacements(selectReplicaNodes(nodes), partitionCount, weightGetter);
     return new ClusterMetadata(
         1,
         clusterId,
         nodes,
-        partitions.getFirst(),
+        partitions.getFirst().withWeight(1),
         new IndexPlanner(nodes, Set.of(), Set.of()).addInitialCopies(partitions),
         catalog,
         Map.of(),

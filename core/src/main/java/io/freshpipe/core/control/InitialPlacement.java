@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -22,7 +23,7 @@ final class InitialPlacement {
 
   private InitialPlacement() {}
 
-  static List<Placement> createPlacements(List<NodeEntry> nodes, int partitionCount) {
+  static List<Placement> createPlacements(List<NodeEntry> nodes, int partitionCount, IntUnaryOperator weightGetter) {
     List<NodeInfo> byMachine =
         interleaveNodes(nodes.stream().map(NodeEntry::info).toList(), NodeInfo::machine);
     List<NodeInfo> ring = interleaveNodes(byMachine, NodeInfo::zone);
@@ -40,24 +41,24 @@ final class InitialPlacement {
               ? partition
               : (partition - fullRoundCount) * ring.size() / (partitionCount - fullRoundCount);
       placements.add(
-          createPlacement(getCopyset(ring, start, offsets).stream().map(NodeInfo::id).toList()));
+          createPlacement(getCopyset(ring, start, offsets).stream().map(NodeInfo::id).toList(), weightGetter.applyAsInt(partition)));
     }
     Map<Integer, List<Integer>> corrections;
     do {
       PlacementPlanner.Input input =
-          new PlacementPlanner.Input(nodes, placements.getFirst(), placements, Set.of(), Set.of());
+          new PlacementPlanner.Input(nodes, placements.getFirst().withWeight(1), placements, Set.of(), Set.of());
       corrections =
           new PlacementPlanner(input, () -> DiskSpace.createForNewCluster(input), Integer.MAX_VALUE)
               .planTargets();
       corrections.remove(ClusterMetadata.METADATA_GROUP);
       corrections.forEach(
-          (partition, target) -> placements.set(partition, createPlacement(target)));
+          (partition, target) -> placements.set(partition, createPlacement(target, weightGetter.applyAsInt(partition))));
     } while (!corrections.isEmpty());
     return placements;
   }
 
-  private static Placement createPlacement(List<Integer> target) {
-    return new Placement(target, target, 1);
+  private static Placement createPlacement(List<Integer> target, int weight) {
+    return new Placement(target, target, 1).withWeight(weight);
   }
 
   /** Spreads the nodes of each failure domain evenly over the list, and keeps their order. */

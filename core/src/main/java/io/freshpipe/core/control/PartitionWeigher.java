@@ -15,11 +15,11 @@ import java.util.concurrent.TimeUnit;
  * for two fifths each. A changed weight moves history, so a difference must last, and a small one
  * must last long. See journal/placement-by-load.md.
  */
-final class PartitionWeigher {
+public final class PartitionWeigher {
   static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /** A read costs one replica as much as 12 records, which all three process. */
-  private static final int RECORDS_PER_READ = 4;
+  public static final int RECORDS_PER_READ = 4;
 
   // Differences between partitions that are far below these do not justify a move.
   private static final double MIN_TYPICAL_HISTORY_BYTES = 64 << 20;
@@ -90,9 +90,7 @@ final class PartitionWeigher {
         continue;
       }
       double weight =
-          Math.max(
-              1,
-              (1 + 2 * bytes[partition] / typicalBytes + 2 * rates[partition] / typicalRate) / 5);
+computeWeight(bytes[partition] / typicalBytes, rates[partition] / typicalRate);
       int storedWeight = partitions.get(partition).weight();
       for (ChangeRule rule : rules) {
         int newWeight = rule.addSample(partition, weight, storedWeight);
@@ -102,6 +100,11 @@ final class PartitionWeigher {
       }
     }
     return changedWeights;
+  }
+
+  /** Takes a partition's history size and rate as multiples of the median partition's. */
+  public static double computeWeight(double relativeBytes, double relativeRate) {
+    return Math.max(1, (1 + 2 * relativeBytes + 2 * relativeRate) / 5);
   }
 
   /** Returns each partition's records a second, with its reads, or NaN without two offsets. */
@@ -131,7 +134,7 @@ final class PartitionWeigher {
     return rates;
   }
 
-  private static double computeMedian(double[] values) {
+  public static double computeMedian(double[] values) {
     double[] sorted = Arrays.stream(values).filter(Double::isFinite).sorted().toArray();
     return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }
