@@ -43,7 +43,11 @@ public final class StorageFormatter {
 
   /** Also places the partitions by the weights that {@code weightGetter} returns. */
   public StorageFormatter(
-      NodeConfig config, int partitionCount, Catalog catalog, Watermark logStart, IntUnaryOperator weightGetter) {
+      NodeConfig config,
+      int partitionCount,
+      Catalog catalog,
+      Watermark logStart,
+      IntUnaryOperator weightGetter) {
     this(
         config,
         createMetadata(config, partitionCount, catalog, weightGetter),
@@ -85,7 +89,8 @@ public final class StorageFormatter {
         config.clusterId(),
         config.foundingNodes().stream().map(node -> node.toNodeInfo(config.isTls())).toList(),
         partitionCount,
-        catalog, weightGetter);
+        catalog,
+        weightGetter);
   }
 
   public ClusterMetadata getMetadata() {

@@ -123,11 +123,27 @@ public record RunResult(
       result.maxima.forEach((name, value) -> merged.maxima.merge(name, value, Math::max));
       result.histograms.forEach(
           (name, histogram) ->
-              merged
-                  .histograms
-                  .computeIfAbsent(name, _ -> Measurements.createSparseHistogram())
-                  .add(histogram));
+              addCounts(
+                  histogram,
+                  merged.histograms.computeIfAbsent(
+                      name, _ -> Measurements.createSparseHistogram())));
     }
     return merged;
+  }
+
+  /** {@link Histogram#add} would visit every empty bucket below the infinite value. */
+  private static void addCounts(Histogram source, Histogram target) {
+    long infiniteCount = source.getCountAtValue(Measurements.INFINITE);
+    if (infiniteCount > 0) {
+      target.recordValueWithCount(Measurements.INFINITE, infiniteCount);
+    }
+    long remainingCount = source.getTotalCount() - infiniteCount;
+    for (long value = 0; remainingCount > 0; value = source.nextNonEquivalentValue(value)) {
+      long count = source.getCountAtValue(value);
+      if (count > 0) {
+        target.recordValueWithCount(value, count);
+        remainingCount -= count;
+      }
+    }
   }
 }

@@ -21,7 +21,9 @@ public final class TemplateKeys {
     this.file = file;
     this.history = history;
     spec = Workload.getRequired(file.entities(), entity, "entity");
-    prefix = entity.charAt(0) + "-t-";
+    // Live keys sort after these. Otherwise each lookup of one would read the busiest key's large
+    // row.
+    prefix = entity.charAt(0) + "--";
     trafficShares = computeZipfShares(spec, 1 - spec.affinity());
     double[] primaryShares =
         computeZipfShares(file.entities().values().iterator().next(), spec.affinity());

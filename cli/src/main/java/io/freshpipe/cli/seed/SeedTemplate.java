@@ -24,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record SeedTemplate(
     Path directory, WorkloadFile file, SeededHistory history, long recordCount) {
   public static final int PARTITION = 0;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String MANIFEST_NAME = "template.json";
 
   private record Manifest(

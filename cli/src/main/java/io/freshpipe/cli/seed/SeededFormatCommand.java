@@ -29,16 +29,16 @@ public final class SeededFormatCommand extends FormatCommand {
       split = ",",
       description =
           "Adds a paused replay of each view, finished in this share of the partitions. Equal on all nodes."
- + " A list has a share for each view, in the workload's order, and repeats if it is shorter.")
+              + " A list has a share for each view, in the workload's order, and repeats if it is shorter.")
   List<Double> replayedPercents = List.of();
 
   @Override
   protected void formatNode(NodeConfig config, int partitionCount) throws IOException {
     for (double percent : replayedPercents) {
-    if (!(percent >= 0 && percent <= 100)) {
-      throw new CommandException(
-          "--replayed-percent must be from 0 to 100, but is " + percent);
-    }}
+      if (!(percent >= 0 && percent <= 100)) {
+        throw new CommandException("--replayed-percent must be from 0 to 100, but is " + percent);
+      }
+    }
     new SeededFormatter(SeedTemplate.open(templateDirectory), replayedPercents)
         .formatNodes(List.of(config), partitionCount);
   }

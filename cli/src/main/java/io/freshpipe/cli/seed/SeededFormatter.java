@@ -41,15 +41,22 @@ public record SeededFormatter(SeedTemplate template, List<Double> replayedPercen
   public void formatNodes(List<NodeConfig> configs, int partitionCount) throws IOException {
     Workload workload =
         template.createWorkload(
-            (int) configs.getFirst().foundingNodes().stream().filter(node -> node.role() == NodeRole.REPLICA).count());
-    int[] weights = SeededWeights.estimateWeights(workload, template.compileCatalog(), partitionCount);
+            (int)
+                configs.getFirst().foundingNodes().stream()
+                    .filter(node -> node.role() == NodeRole.REPLICA)
+                    .count());
+    int[] weights =
+        SeededWeights.estimateWeights(workload, template.compileCatalog(), partitionCount);
     StorageFormatter formatter =
         new StorageFormatter(
             configs.getFirst(),
             partitionCount,
-            replayedPercents.isEmpty() ? template.compileCatalog() : template.compileCatalogWithReplays(),
+            replayedPercents.isEmpty()
+                ? template.compileCatalog()
+                : template.compileCatalogWithReplays(),
             new Watermark(
-                template.recordCount(), template.history().endMillis(), Watermark.NO_PROOF), partition -> weights[partition]);
+                template.recordCount(), template.history().endMillis(), Watermark.NO_PROOF),
+            partition -> weights[partition]);
     ClusterMetadata metadata = formatter.getMetadata();
     Set<Integer> partitions =
         configs.stream()
@@ -88,7 +95,8 @@ public record SeededFormatter(SeedTemplate template, List<Double> replayedPercen
           partition -> {
             linkSegments(source, target, partition);
             for (ViewEntry view : metadata.catalog().views()) {
-              if (!view.active() && 100.0 * partition / metadata.getPartitionCount() >= getReplayedPercent(view)) {
+              if (!view.active()
+                  && 100.0 * partition / metadata.getPartitionCount() >= getReplayedPercent(view)) {
                 continue;
               }
               ViewEntry seeded =
@@ -111,7 +119,8 @@ public record SeededFormatter(SeedTemplate template, List<Double> replayedPercen
   }
 
   private double getReplayedPercent(ViewEntry view) {
-    int viewIndex = List.copyOf(template.file().pipeline().views().keySet()).indexOf(view.definition().name());
+    int viewIndex =
+        List.copyOf(template.file().pipeline().views().keySet()).indexOf(view.definition().name());
     return replayedPercents.get(viewIndex % replayedPercents.size());
   }
 

@@ -35,26 +35,39 @@ final class SeededWeights {
       GeneratedEvent event = generator.createLiveEvent(0, index * 60_000L);
       List<KeySpace> keySpaces = event.stream().keySpaces();
       for (int slot = 0; slot < keySpaces.size(); slot++) {
-        recordRates[computePartition(keySpaces.get(slot), event.keyIndexes()[slot], entityIds, partitionCount)] += 1 / sampleSeconds;
+        recordRates[
+                computePartition(
+                    keySpaces.get(slot), event.keyIndexes()[slot], entityIds, partitionCount)] +=
+            1 / sampleSeconds;
       }
     }
     double[] rates = recordRates.clone();
     for (int index = 0; index < sampleSeconds * workload.getDecisionRate(); index++) {
       int[] keys = generator.sampleDecisionKeys(index * 60_000L);
       for (ViewModel view : workload.getViews()) {
-        rates[computePartition(view.keySpace(), keys[view.keySpace().getId()], entityIds, partitionCount)] += PartitionWeigher.RECORDS_PER_READ / sampleSeconds;
+        rates[
+                computePartition(
+                    view.keySpace(), keys[view.keySpace().getId()], entityIds, partitionCount)] +=
+            PartitionWeigher.RECORDS_PER_READ / sampleSeconds;
       }
     }
     // A partition's history is proportional to its record rate.
     double typicalRecordRate = PartitionWeigher.computeMedian(recordRates);
     double typicalRate = PartitionWeigher.computeMedian(rates);
     int[] weights = new int[partitionCount];
-    Arrays.setAll(weights, partition -> (int) Math.round(PartitionWeigher.computeWeight(
-        recordRates[partition] / typicalRecordRate, rates[partition] / typicalRate)));
+    Arrays.setAll(
+        weights,
+        partition ->
+            (int)
+                Math.round(
+                    PartitionWeigher.computeWeight(
+                        recordRates[partition] / typicalRecordRate,
+                        rates[partition] / typicalRate)));
     return weights;
   }
 
-  private static int computePartition(KeySpace keySpace, int keyIndex, int[] entityIds, int partitionCount) {
+  private static int computePartition(
+      KeySpace keySpace, int keyIndex, int[] entityIds, int partitionCount) {
     return Partitioner.computePartition(
         entityIds[keySpace.getId()], keySpace.formatKey(keyIndex).getBytes(UTF_8), partitionCount);
   }

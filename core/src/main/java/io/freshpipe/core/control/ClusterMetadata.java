@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,7 +134,11 @@ public record ClusterMetadata(
 
   /** Balances the nodes by the weight that {@code weightGetter} returns for each partition. */
   public static ClusterMetadata createInitial(
-      String clusterId, List<NodeInfo> foundingNodes, int partitionCount, Catalog catalog, IntUnaryOperator weightGetter) {
+      String clusterId,
+      List<NodeInfo> foundingNodes,
+      int partitionCount,
+      Catalog catalog,
+      IntUnaryOperator weightGetter) {
     if (partitionCount < 1 || partitionCount > MAX_PARTITION_COUNT) {
       throw new IllegalArgumentException(
           "partitionCount is " + partitionCount + ", expected 1 to " + MAX_PARTITION_COUNT);

@@ -23,7 +23,8 @@ final class InitialPlacement {
 
   private InitialPlacement() {}
 
-  static List<Placement> createPlacements(List<NodeEntry> nodes, int partitionCount, IntUnaryOperator weightGetter) {
+  static List<Placement> createPlacements(
+      List<NodeEntry> nodes, int partitionCount, IntUnaryOperator weightGetter) {
     List<NodeInfo> byMachine =
         interleaveNodes(nodes.stream().map(NodeEntry::info).toList(), NodeInfo::machine);
     List<NodeInfo> ring = interleaveNodes(byMachine, NodeInfo::zone);
@@ -41,18 +42,23 @@ final class InitialPlacement {
               ? partition
               : (partition - fullRoundCount) * ring.size() / (partitionCount - fullRoundCount);
       placements.add(
-          createPlacement(getCopyset(ring, start, offsets).stream().map(NodeInfo::id).toList(), weightGetter.applyAsInt(partition)));
+          createPlacement(
+              getCopyset(ring, start, offsets).stream().map(NodeInfo::id).toList(),
+              weightGetter.applyAsInt(partition)));
     }
     Map<Integer, List<Integer>> corrections;
     do {
       PlacementPlanner.Input input =
-          new PlacementPlanner.Input(nodes, placements.getFirst().withWeight(1), placements, Set.of(), Set.of());
+          new PlacementPlanner.Input(
+              nodes, placements.getFirst().withWeight(1), placements, Set.of(), Set.of());
       corrections =
           new PlacementPlanner(input, () -> DiskSpace.createForNewCluster(input), Integer.MAX_VALUE)
               .planTargets();
       corrections.remove(ClusterMetadata.METADATA_GROUP);
       corrections.forEach(
-          (partition, target) -> placements.set(partition, createPlacement(target, weightGetter.applyAsInt(partition))));
+          (partition, target) ->
+              placements.set(
+                  partition, createPlacement(target, weightGetter.applyAsInt(partition))));
     } while (!corrections.isEmpty());
     return placements;
   }

@@ -90,7 +90,7 @@ public final class PartitionWeigher {
         continue;
       }
       double weight =
-computeWeight(bytes[partition] / typicalBytes, rates[partition] / typicalRate);
+          computeWeight(bytes[partition] / typicalBytes, rates[partition] / typicalRate);
       int storedWeight = partitions.get(partition).weight();
       for (ChangeRule rule : rules) {
         int newWeight = rule.addSample(partition, weight, storedWeight);
