@@ -97,7 +97,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   @Override
   public long getMinOffset() {
     flushBuffer();
-    return Math.max(base.getOffset(), journal.getMinOffset());
+    return journal.getMinOffset();
   }
 
   /** Lets the rows discard what no answer from {@code newEvictionTime} on needs. */

@@ -111,6 +111,7 @@ class PastOffsetTest {
       view.rows.advanceMerge();
       view.rows.advanceMerge();
       assertThat(view.rows.getBase().getOffset()).isEqualTo(5000);
+      assertThat(view.rows.getStore().getMinOffset()).isEqualTo(5000);
 
       for (int i = 0; i < 10; i++) {
         appendRecords(view, Collections.nCopies(1000, "busy"));
