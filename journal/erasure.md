@@ -40,11 +40,12 @@ and for 7 minutes each live record costs a SHA-256 for each key. Above 100,000 i
 
 An independent tester (a model) found two gaps:
 
-- A leader dropped a covered record without a trace, so its retry with a later time counted. Until the ids are collected, the log now takes it as an alias.
-  After that, only the leader's `RecentIds` has it. That is open: the retry's alias has the key, and a new leader counts the retry.
-  The first version let a rekey copy that alias, which hid the event under the new key.
+- A leader dropped a covered record without a trace, so its retry with a later time counted. The log now takes an alias with hashes of the key and the id (`MaskedAliases`).
+  Its key names the partition, so it follows a split. Once a partition's `RecentIds` has seen one, each live record costs a SHA-256; that is not measured.
+  Under other entities, a conflict's alias gets the surrogate, since its stored copy may have it. A real conflict of that key's later events is then reported only by the key's own partition.
+  A first version stored the alias with its key until the batch, and afterwards only in the leader's memory. A rekey copied it in place of the event, and a new leader counted the retry.
 - A future-dated event can reach its keys' partitions on both sides of the erasure. Exports and rekeys then lost or repeated it, since they read it from its first key alone.
-  For 65 minutes of event time after an erasure, the next key yields it too, and the reader removes the copy.
+  The next key now also yields an erased key's later events, and the reader removes the copy.
 
 The restore test found a second bug. Applying a catalog delta numbered its erasures anew, so imported ones got their original times as ids.
 A segment that the original had rewritten later would then have counted as erased.

@@ -17,6 +17,9 @@ public final class Partitioner {
   /** Returns the partition id of the key that is {@code keyLength} bytes of {@code array}. */
   public static int computePartition(
       int entityId, byte[] array, int keyStart, int keyLength, int partitionCount) {
+    if (MaskedKeys.isMasked(array, keyStart, keyLength)) {
+      return MaskedKeys.computePartition(array, keyStart, partitionCount);
+    }
     long keyHash = HASHER.hashBytesToLong(array, keyStart, keyLength);
     long hash = HASHER.hashLongLongToLong(keyHash, entityId);
     return (int) Long.remainderUnsigned(hash, partitionCount);

@@ -93,8 +93,8 @@ final class EventTable {
   }
 
   /**
-   * An event has a second row if a resend added a key that precedes its first key, or if it is
-   * dated soon after an erasure of its first key.
+   * An event has a second row if a resend added a key that precedes its first key, or if its first
+   * key has an earlier erasure.
    */
   private String excludePartialCopies() throws SQLException {
     String candidates = "(FROM events WHERE entity <> " + stream.keys().getFirst().entityId() + ")";

@@ -57,7 +57,7 @@ class ErasureIntegrationTest {
       assertThat(findFilesWithKey()).isEmpty();
       assertThat(directory.resolve("store/erasures")).isNotEmptyDirectory();
 
-      // Soon after the erasure, each of the event's keys yields it.
+      // After the erasure, each of the event's keys yields it.
       cluster.writePayments(
           ClusterFixture.createPayment("later", System.currentTimeMillis(), CARD)
               .put("device_id", "d1"));

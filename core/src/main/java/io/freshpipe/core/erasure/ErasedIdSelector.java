@@ -112,7 +112,7 @@ public final class ErasedIdSelector {
     long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
     long windowEnd = startsResendWindow ? sourceTime + WINDOW_MILLIS : 0;
     if (Math.min(record.getTimeMillis(), sourceTime) > erasureTime) {
-      if (record.isAlias()) {
+      if (record.isAlias() && sourceTime <= erasureTime + WINDOW_MILLIS) {
         candidates.laterAliasIds.add(idHash);
         candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);
       }

@@ -7,7 +7,6 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
-import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +32,14 @@ public record RecordEraser(Catalog catalog, long maxId) {
             record,
             sourceTime)
         : record;
+  }
+
+  /** Replaces each other entity's key that has an erasure, whatever the record's times. */
+  public FieldValues replaceErasedFields(RecordCursor record) {
+    // The time is 0, and no erasure has an empty key.
+    ByteBuffer empty = ByteBuffer.allocate(0);
+    return Objects.requireNonNull(
+        eraseRecord(record.getStreamId(), record.getEntityId(), empty, empty, record, 0));
   }
 
   /**
@@ -82,23 +89,19 @@ public record RecordEraser(Catalog catalog, long maxId) {
 
   /**
    * Returns whether the record of the same event under {@code binding} may be erased, although
-   * {@code record} has that key. Each partition compares its own source time with the erasure's.
+   * {@code record} has that key. Each partition decides by its own source time and aliases.
    */
   public boolean mayEraseCopy(
       StreamSchema stream, StreamSchema.KeyBinding binding, FieldValues record) {
-    long minSourceTime = record.getTimeMillis() - RecordTimes.MAX_STORED_LEAD_MILLIS;
-    ByteBuffer key =
-        minSourceTime > maxId ? null : findKeyField(stream, binding.fieldIndex(), record);
+
+    ByteBuffer key = maxId == 0 ? null : findKeyField(stream, binding.fieldIndex(), record);
     return key != null
         && catalog
             .getErasures()
             .findErasures(key.array(), key.arrayOffset() + key.position(), key.remaining())
             .stream()
             .anyMatch(
-                erasure ->
-                    erasure.id() <= maxId
-                        && minSourceTime <= erasure.timeMillis()
-                        && erasure.entity().equals(binding.entity()));
+                erasure -> erasure.id() <= maxId && erasure.entity().equals(binding.entity()));
   }
 
   private boolean mayCover(FieldValues record, long sourceTime) {

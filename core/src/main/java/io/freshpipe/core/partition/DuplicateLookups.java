@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.history.LookupSize;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -107,14 +108,19 @@ final class DuplicateLookups {
     Lookup lookup = new Lookup(write, candidates, evictionLimit, host.getNowNanos());
     lookups.add(lookup);
     log.requestTicks();
+    LookupRecords searched =
+        new LookupRecords(
+            write,
+            candidates,
+            new MaskedAliases(host.getCatalog().getErasures(), host.getPartitionCount()));
     log.getHistory()
         .findDuplicates(
-            write.request.records(),
-            candidates,
+            searched.getRecords(),
+            searched.getCandidates(),
             write.request.backfill(),
             copies -> {
               if (lookups.contains(lookup) && lookup.isAwaited()) {
-                write.duplicates.setHistoryCopies(copies);
+                write.duplicates.setHistoryCopies(searched.mapIndexes(copies));
                 onFound.accept(lookup);
               } else {
                 endLookup(lookup);

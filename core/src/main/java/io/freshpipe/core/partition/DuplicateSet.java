@@ -17,8 +17,19 @@ final class DuplicateSet {
   private final List<Response.Duplicate> details = new ArrayList<>();
   private Map<Integer, StoredCopy> historyCopies = Map.of();
 
+  /** The masked copy of record {@code i} has the index {@code ~i}. */
   void setHistoryCopies(Map<Integer, StoredCopy> copiesByIndex) {
     historyCopies = copiesByIndex;
+  }
+
+  @Nullable StoredCopy findMaskedHistoryCopy(int recordIndex) {
+    return historyCopies.isEmpty() ? null : historyCopies.get(~recordIndex);
+  }
+
+  @Nullable StoredCopy selectCopy(int recordIndex, @Nullable StoredCopy recentCopy) {
+    return historyCopies.isEmpty()
+        ? recentCopy
+        : StoredCopy.selectClosest(historyCopies.get(recordIndex), recentCopy);
   }
 
   /** Returns the stored copy of the next record, which arrives at {@code nowMillis}, or null. */
@@ -28,10 +39,7 @@ final class DuplicateSet {
       long nowMillis,
       Write request,
       boolean hasSurrogate) {
-    StoredCopy copy =
-        historyCopies.isEmpty()
-            ? recentCopy
-            : StoredCopy.selectClosest(historyCopies.get(recordIndex), recentCopy);
+    StoredCopy copy = selectCopy(recordIndex, recentCopy);
     if (copy != null && hasSurrogate) {
       // The copy has the key or the surrogate, so a difference of the fields means nothing.
       copy = new StoredCopy(false, copy.maxSourceTime(), copy.hasExactLiveCopy(), copy.batchId());

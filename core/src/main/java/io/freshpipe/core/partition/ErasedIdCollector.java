@@ -26,16 +26,12 @@ public final class ErasedIdCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ErasedIdCollector.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** An erasure's time is 100 ms ahead, and covers the records that arrive until then. */
-  private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
   /** Limits what one partition adds to the metadata for one batch, to about 1 MB. */
   private static final int MAX_ID_COUNT = 100_000;
 
   private final PartitionLog log;
   private final PartitionHost host;
   private long requestedId;
-  private long requestTimeMillis;
   // The scan needs a proof after startNanos, and then has all records up to startTimeMillis.
   private long startNanos;
   private long startTimeMillis;
@@ -62,9 +58,8 @@ public final class ErasedIdCollector {
     if (id != requestedId) {
       cancelCollection();
       requestedId = id;
-      startNanos = nowNanos + START_DELAY_NANOS;
+      startNanos = nowNanos;
       startTimeMillis = host.getTrustedTimeMillis();
-      requestTimeMillis = Math.max(id, startTimeMillis);
     }
     if (id != 0
         && task == null
@@ -106,7 +101,8 @@ public final class ErasedIdCollector {
 
   private void onScanned(List<ErasedEvents> events) {
     long idCount = events.stream().mapToLong(erased -> erased.idHashes().size()).sum();
-    long windowEnd = requestTimeMillis + ErasedIdSelector.WINDOW_MILLIS;
+    // An erasure's id is at least its time.
+    long windowEnd = requestedId + ErasedIdSelector.WINDOW_MILLIS;
     if (idCount <= MAX_ID_COUNT) {
       storeEvents(events);
     } else if (startTimeMillis < windowEnd) {

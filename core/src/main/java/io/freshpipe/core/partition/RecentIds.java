@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.history.FieldHasher;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MaskedKeys;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
@@ -114,6 +115,7 @@ final class RecentIds {
   // The event loop reads it while a worker loads the table.
   private final AtomicLong memoryBytes = new AtomicLong();
   private int nextSweptShard;
+  private boolean mayHaveMaskedAliases;
 
   // Keeps the compiler from removing the loads of prefetchSlots.
   @SuppressWarnings("UnusedVariable")
@@ -228,6 +230,7 @@ final class RecentIds {
       int idLength,
       int recordFieldsHash) {
     fieldsHash = recordFieldsHash;
+    mayHaveMaskedAliases |= MaskedKeys.isMasked(keyArray, keyStart, keyLength);
     identity.truncate(0);
     identity.writeVarLong(streamId);
     identity.writeVarLong(entityId);
@@ -548,6 +551,10 @@ final class RecentIds {
   boolean needsHistoryLookup(long eventTime) {
     return RecordTimes.computeMinCopyTime(eventTime) <= horizonMillis
         || futureTimes.mayContain(eventTime, horizonMillis);
+  }
+
+  boolean mayHaveMaskedAliases() {
+    return mayHaveMaskedAliases;
   }
 
   void raiseHorizon(long eventTime) {

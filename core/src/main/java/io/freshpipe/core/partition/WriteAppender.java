@@ -1,9 +1,9 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.erasure.ErasedFields;
+import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.history.StoredCopy;
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
@@ -75,18 +75,29 @@ final class WriteAppender {
         continue;
       }
       FieldValues fields = eraser.eraseLogRecord(cursor, sourceTime);
-      if (fields == null) {
-        write.duplicates.addErasedRecord(i);
-        if (isLive) {
-          addErasedAlias(recentIds, entry);
+      if (fields == null
+          || recentIds.mayHaveMaskedAliases()
+          || write.duplicates.findMaskedHistoryCopy(i) != null) {
+        if (trySuppressRecord(write, i, fields == null, recentIds, entry)) {
+          write.duplicates.addErasedRecord(i);
+          continue;
         }
-        continue;
+        recentIds.selectIdentity(identities, i);
       }
-      RecordCursor record = eraser.encodeRecord(cursor, fields);
       StoredCopy recentCopy = recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime);
+      StoredCopy closestCopy = write.duplicates.selectCopy(i, recentCopy);
+      if (closestCopy != null && closestCopy.isConflict()) {
+        // The copy may have a surrogate, although this record's time is after the erasure.
+        fields = eraser.replaceErasedFields(cursor);
+      }
+      RecordCursor record = eraser.encodeRecord(cursor, Objects.requireNonNull(fields));
       StoredCopy copy =
           write.duplicates.checkRecord(
               i, recentCopy, sourceTime, write.request, fields instanceof ErasedFields);
+      if (fields instanceof ErasedFields) {
+        // Like a follower's table, the leader's gets the hash of the stored fields.
+        recentIds.selectIdentity(record);
+      }
       if (copy != null) {
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
@@ -111,27 +122,36 @@ final class WriteAppender {
   }
 
   /**
-   * Starts or continues the resend window of the erased record at the cursor. The log takes the
-   * alias only while a batch is certain to delete it.
+   * Returns whether the record at the cursor is erased, or is a copy of a masked alias. It then
+   * stores the record's own masked alias. It changes the selected identity.
    */
-  private void addErasedAlias(RecentIds recentIds, OpenEntry entry) {
-    StoredCopy copy = recentIds.findCopy(cursor.getTimeMillis(), true, entry.sourceTime);
-    if (copy != null && copy.hasExactLiveCopy()) {
-      return;
+  private boolean trySuppressRecord(
+      PendingWrite write, int recordIndex, boolean isErased, RecentIds recentIds, OpenEntry entry) {
+    boolean isLive = !write.request.backfill();
+    long eventTime = cursor.getTimeMillis();
+    RecordCursor masked =
+        new MaskedAliases(host.getCatalog().getErasures(), host.getPartitionCount())
+            .maskRecord(cursor);
+    if (masked == null) {
+      return isErased;
     }
-    RecordKind kind =
-        RecordKind.selectAliasKind(false, recentIds.isInResendWindow(entry.sourceTime));
-    Catalog catalog = host.getCatalog();
-    RecordEraser eraser =
-        new RecordEraser(
-            catalog,
-            Math.max(
-                catalog.getErasureProgress().batchId(),
-                catalog.getErasures().getResendFilter().collectedId()));
-    FieldValues fields = eraser.eraseLogRecord(cursor, entry.sourceTime);
-    recentIds.addAlias(cursor.getTimeMillis(), entry.sourceTime, kind);
-    if (fields != null) {
-      entry.addAlias(eraser.encodeRecord(cursor, fields), kind);
+    StoredCopy unmaskedCopy = recentIds.findCopy(eventTime, isLive, entry.sourceTime);
+    recentIds.selectIdentity(masked);
+    StoredCopy copy =
+        StoredCopy.selectClosest(
+            write.duplicates.findMaskedHistoryCopy(recordIndex),
+            recentIds.findCopy(eventTime, isLive, entry.sourceTime));
+    if (copy == null && !isErased) {
+      return false;
     }
+    copy = StoredCopy.selectClosest(copy, unmaskedCopy);
+    boolean isStored = copy != null && copy.hasExactLiveCopy();
+    if (isLive && !isStored) {
+      RecordKind kind =
+          RecordKind.selectAliasKind(false, recentIds.isInResendWindow(entry.sourceTime));
+      recentIds.addAlias(eventTime, entry.sourceTime, kind);
+      entry.addAlias(masked, kind);
+    }
+    return true;
   }
 }

@@ -7,7 +7,6 @@ import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
-import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
@@ -92,15 +91,11 @@ final class ScanPass {
   /**
    * Returns {@code stored} after the erasures, or null. A rekey may have skipped an event's other
    * keys before its first was erased, so it still gets that key's record. No batch that would
-   * delete the record starts during a rekey, and the copy's leader applies the erasure. An erased
-   * {@link RecordKind#ALIAS} may stand for an event that only the other keys have, whose copy would
-   * then be a duplicate.
+   * delete the record starts during a rekey, and the copy's leader applies the erasure.
    */
   @Nullable FieldValues eraseRecord(int streamId, byte[] key, byte[] eventId, FieldValues stored) {
     FieldValues record = applyEraser(eraser, streamId, key, eventId, stored);
-    return record == null
-            && query.kind() == ScanQuery.Kind.REKEYED_EVENTS
-            && stored.getKind() != RecordKind.ALIAS
+    return record == null && query.kind() == ScanQuery.Kind.REKEYED_EVENTS
         ? applyEraser(fallbackEraser, streamId, key, eventId, stored)
         : record;
   }
@@ -168,8 +163,8 @@ final class ScanPass {
   }
 
   /**
-   * An event has no record under a null key, or under one that an erasure has replaced. Soon after
-   * an erasure that is uncertain, so two keys can yield the event.
+   * An event has no record under a null key, or under one that an erasure has replaced. For an
+   * erased key's later events that is uncertain, so two keys can yield the event.
    */
   private boolean isFirstStoredKey(StreamSchema stream, FieldValues record) {
     for (StreamSchema.KeyBinding key : stream.keys()) {

@@ -3,9 +3,11 @@ package io.freshpipe.core.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
@@ -15,6 +17,7 @@ import io.freshpipe.protocol.record.RecordWriter;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,32 @@ class InvalidRecordEraserTest {
     assertThat(HexFormat.of().formatHex(store.readObject(key))).endsWith("0501a02b6f825bf9bade");
     assertThat(StoredErasures.readEvents(store, key))
         .isEqualTo(new ErasedEvents(0, 5, List.of(idHash)));
+  }
+
+  @Test
+  void maskedAliasKeepsItsFormatAndFollowsItsKeyThroughSplits() {
+    byte[] key = "c-1".getBytes(UTF_8);
+    RecordWriter writer = new RecordWriter();
+    writer.beginEvent("e-1".getBytes(UTF_8), 5);
+    ByteWriter record = new ByteWriter();
+    writer.writeRecord(1, 2, key, record);
+    Erasures erasures = Erasures.NONE.addErasures(List.of(createErasure("c-1")), 1);
+    for (int count = 3; count <= ClusterMetadata.MAX_PARTITION_COUNT; count *= 2) {
+      RecordCursor masked =
+          new MaskedAliases(erasures, count)
+              .maskRecord(RecordCursor.openRecord(record.toByteArray()));
+      byte[] maskedKey =
+          Arrays.copyOfRange(
+              masked.getArray(),
+              masked.getKeyStart(),
+              masked.getKeyStart() + masked.getKeyLength());
+      assertThat(HexFormat.of().formatHex(maskedKey))
+          .isEqualTo(
+              "ff%08x0ccac91fdb88887c".formatted(Partitioner.computePartition(2, key, 98_304)));
+      assertThat(masked.decodeEventId()).isEqualTo("05a3f3cd3d36b3bb");
+      assertThat(Partitioner.computePartition(2, maskedKey, count))
+          .isEqualTo(Partitioner.computePartition(2, key, count));
+    }
   }
 
   private static Erasure createErasure(String key) {

@@ -13,7 +13,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resend of an erased event stays erased, even if its event time is after the erasure. */
 class ErasedResendTest {
@@ -46,9 +45,7 @@ class ErasedResendTest {
           .satisfies(events -> assertThat(events.idHashes()).hasSize(isBatchAfterWindow ? 2 : 23));
 
       cluster.runSeconds(isBatchAfterWindow ? 0 : 135);
-      cluster.test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
-      cluster.test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
-      cluster.runSeconds(10);
+      restartNodes(cluster);
       assertThat(writeEvent(cluster, futureEvent)).isEqualTo(WriteStatus.DUPLICATE);
       assertThat(writeEvent(cluster, retry)).isEqualTo(WriteStatus.DUPLICATE);
       assertThat(cluster.findCopies(CARD)).isEmpty();
@@ -87,7 +84,7 @@ class ErasedResendTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void retryOfEventThatArrivedAfterTheErasureIsDuplicate(boolean isAfterBatch) throws IOException {
+  void retryOfEventThatArrivedAfterTheErasureStaysErased(boolean isAfterBatch) throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
       // This batch makes the next one wait for a day.
       cluster.eraseKey("card", "unknown", false);
@@ -96,23 +93,26 @@ class ErasedResendTest {
       cluster.eraseKey("card", CARD, isAfterBatch);
       cluster.test.timeline.runUntil(cluster::isComplete, 60 * Timeline.SECOND, Timeline.SECOND);
       writeEvent(cluster, lateEvent);
-      assertThat(writeEvent(cluster, createEvent(cluster, "late", 0)))
-          .isEqualTo(WriteStatus.DUPLICATE);
+      restartNodes(cluster);
+      Map<String, Object> retry = createEvent(cluster, "late", 0);
+      assertThat(writeEvent(cluster, retry)).isEqualTo(WriteStatus.DUPLICATE);
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+      // This batch seals the aliases, so only history has them after their resend window.
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+      cluster.runSeconds(135);
+      restartNodes(cluster);
+      assertThat(writeEvent(cluster, retry)).isEqualTo(WriteStatus.DUPLICATE);
       assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
       assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(10L);
-      if (!isAfterBatch) {
-        cluster.runSeconds(135);
-        cluster.eraseKey("card", "unknown", true);
-        cluster.waitUntilComplete();
-        assertThat(cluster.findCopies(CARD)).isEmpty();
-      }
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+      assertThat(writeEvent(cluster, createEvent(cluster, "later", 0)))
+          .isEqualTo(WriteStatus.ACCEPTED);
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no log has the id of an erased event that arrives after the batch",
-      withExceptions = AssertionError.class)
   void retryOfEventThatArrivedAfterTheBatchStoresNoKey() throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
       Map<String, Object> lateEvent = createEvent(cluster, "late", 0);
@@ -122,6 +122,12 @@ class ErasedResendTest {
       writeEvent(cluster, createEvent(cluster, "late", 0));
       assertThat(cluster.findCopies(CARD)).isEmpty();
     }
+  }
+
+  private static void restartNodes(ErasureFixture cluster) {
+    cluster.test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    cluster.test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    cluster.runSeconds(10);
   }
 
   private static Map<String, Object> createEvent(
