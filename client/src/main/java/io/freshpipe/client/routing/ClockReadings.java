@@ -10,8 +10,8 @@ import java.util.List;
 
 /**
  * Selects the clocks for the attempts that a decision sends at one instant. Their answers are
- * readings for each other, so another node is asked only if those would give a loose bound. The
- * selection affects only the size of a bound, and never its truth.
+ * readings for each other, and so are the {@link RecentClocks}. Another node is asked only if those
+ * would give a loose bound. The selection affects only the size of a bound, and never its truth.
  */
 final class ClockReadings {
   /** The most that old readings may add to a bound, before another frame is worth its cost. */
@@ -78,6 +78,9 @@ final class ClockReadings {
   void requestExpectedReadings(int partition, RemoteClock node) {
     long proofAt = estimateProofAt(node);
     boolean hasContact = hasReadingJustBefore(node, proofAt);
+    if (hasContact && expectsOtherReadings(node.estimateRoundTripNanos(sentAt))) {
+      return;
+    }
     boolean needsThirdClock = hasContact && sentAt - clocks.getLastOldProofAt() < OLD_PROOF_NANOS;
     boolean isMachineKnown = node.getMachineId() != UNKNOWN_MACHINE;
     List<Integer> replicaIds = context.routing().getReplicas(partition);
@@ -104,17 +107,21 @@ final class ClockReadings {
         peers.add(isFirst ? 0 : peers.size(), peer);
       }
     }
+    if (isMachineKnown && !peers.isEmpty() && expectsOtherReadings(MAX_BUSY_INTERVAL_NANOS)) {
+      // Other answers still give a looser bound if this peer is late.
+      RemoteClock peer = peers.stream().filter(this::isFast).findFirst().orElse(peers.get(0));
+      requestReading(peer);
+      addClock(peer);
+      return;
+    }
     boolean isBusy = sentAt - clocks.getLastAttemptAt() < MAX_BUSY_INTERVAL_NANOS;
     for (RemoteClock peer : peers) {
-      boolean isFast = peer.estimateRoundTripNanos(sentAt) < hedgeDelayNanos;
-      if (peer.getRequestedAt() < sentAt) {
-        clocks.requestReading(peer, sentAt);
-      }
+      requestReading(peer);
       addClock(peer);
       if (isMachineKnown
           && !needsThirdClock
           && isBusy
-          && isFast
+          && isFast(peer)
           && peer.isOnOtherMachineThan(node.getMachineId())) {
         return;
       }
@@ -126,7 +133,7 @@ final class ClockReadings {
     for (ClockBaselines.Peer peer : baselines.peers()) {
       RemoteClock clock = clocks.getClock(peer.nodeId());
       if (!clock.hasReadingSince(sentAt) && isResponsive(clock.nodeId)) {
-        clocks.requestReading(clock, sentAt);
+        requestReading(clock);
         if (!needsAll) {
           return;
         }
@@ -144,7 +151,24 @@ final class ClockReadings {
         candidates.add(clock);
       }
     }
+    clocks.getRecentClocks().collectClocks(sentAt, candidates);
     return candidates;
+  }
+
+  /** Returns whether other decisions' answers bring several readings in {@code waitNanos}. */
+  private boolean expectsOtherReadings(long waitNanos) {
+    return clocks.getRecentClocks().isRenewedSince(sentAt - Math.min(waitNanos, MAX_BUSY_INTERVAL_NANOS));
+  }
+
+  private boolean isFast(RemoteClock clock) {
+    return clock.estimateRoundTripNanos(sentAt) < hedgeDelayNanos;
+  }
+
+  /** A repeated request would only add to the load of a node that is slow to answer. */
+  private void requestReading(RemoteClock clock) {
+    if (clock.getRequestedAt() < sentAt) {
+      clocks.requestReading(clock, sentAt);
+    }
   }
 
   boolean hasPendingReading(List<RemoteClock> candidates) {

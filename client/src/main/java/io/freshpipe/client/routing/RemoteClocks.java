@@ -20,6 +20,7 @@ final class RemoteClocks {
   private final ConnectionPool pool;
   private final Scheduler.Timer timer;
   private final Map<Integer, RemoteClock> clocksByNode = new HashMap<>();
+  private final RecentClocks recentClocks = new RecentClocks();
   private final Set<RemoteClock> dueClocks = new LinkedHashSet<>();
   private final List<ReadAttempt> newAttempts = new ArrayList<>();
   private final List<ReadAttempt> waitingAttempts = new ArrayList<>();
@@ -35,6 +36,10 @@ final class RemoteClocks {
 
   RemoteClock getClock(int nodeId) {
     return clocksByNode.computeIfAbsent(nodeId, RemoteClock::new);
+  }
+
+  RecentClocks getRecentClocks() {
+    return recentClocks;
   }
 
   /**
@@ -82,6 +87,7 @@ final class RemoteClocks {
 
   private void addReading(RemoteClock clock, ClockReading reading, long sentAt, long now) {
     clock.addReading(reading, sentAt, now);
+    recentClocks.recordReading(clock, now);
     wakeWaitingAttempts();
   }
 

@@ -33,8 +33,12 @@ final class LargeFakeCluster {
   private static final long COMMIT_NANOS = 12 * MILLISECOND;
 
   final int[] writeFrameCounts;
+  final int[] readCounts;
+  final int[] clockRequestCounts;
   // By node id, the further delay of a frame of responses.
   IntToLongFunction responseDelayNanos = nodeId -> 0;
+  // By node id, the age of the proof in an answer.
+  IntToLongFunction proofAgeNanos = nodeId -> 10 * MILLISECOND;
   int silentNodeId = NodeAddress.NO_NODE;
   long now;
 
@@ -152,6 +156,8 @@ final class LargeFakeCluster {
 
   LargeFakeCluster(int nodeCount) {
     writeFrameCounts = new int[nodeCount + 1];
+    readCounts = new int[nodeCount + 1];
+    clockRequestCounts = new int[nodeCount + 1];
     table =
         new RoutingTable(
             1,
@@ -205,9 +211,12 @@ final class LargeFakeCluster {
     } else if (request instanceof Request.Inspect inspect) {
       return new Response.ReplicaStatus(id, getLeaderId(inspect.partition()), 1, null, List.of());
     } else if (request instanceof Request.ReadClock) {
+      clockRequestCounts[nodeId]++;
       return new Response.Clock(id, reading);
     }
-    long proofNanos = now - 10 * MILLISECOND;
+    readCounts[nodeId]++;
+    long proofAgeNanos = this.proofAgeNanos.applyAsLong(nodeId);
+    long proofNanos = now - proofAgeNanos;
     List<ClockBaselines.Peer> peers =
         table.replicas().get(((Request.Read) request).partition()).stream()
             .filter(peerId -> peerId != nodeId)
@@ -219,7 +228,7 @@ final class LargeFakeCluster {
         1,
         1,
         Fixtures.CLUSTER_TIME,
-        10 * MILLISECOND,
+        proofAgeNanos,
         Stage.INDEX,
         null,
         new byte[] {ValueTag.LONG, 6},
