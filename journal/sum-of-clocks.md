@@ -18,6 +18,8 @@ The first version asked both other replicas of every key for their clocks: 8.7 f
 3. The client cannot know which holds, so `ProofAge` takes the larger limit.
 4. Where those contacts are over 45 ms old, it asks one replica, whose baseline is in the answer. A client with few reads asks both.
 5. While proofs are over 35 ms old, it asks for a third clock.
+6. Rules 4 and 5 [flooded the slow nodes of a large cluster](hundred-machines-repeat.md). So the last six nodes that answered any read count too (`RecentClocks`). If they all did within the
+   answering node's round trip, the client asks for nothing; if within 10 ms, at most one replica. In `BusyNodesTest`, three slow nodes got 1,026 requests instead of 4,030, with the same bounds.
 
 These are simulated, for one client with 750 decisions of three keys a second, on an idle cluster:
 

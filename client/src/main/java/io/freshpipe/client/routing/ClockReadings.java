@@ -157,7 +157,9 @@ final class ClockReadings {
 
   /** Returns whether other decisions' answers bring several readings in {@code waitNanos}. */
   private boolean expectsOtherReadings(long waitNanos) {
-    return clocks.getRecentClocks().isRenewedSince(sentAt - Math.min(waitNanos, MAX_BUSY_INTERVAL_NANOS));
+    return clocks
+        .getRecentClocks()
+        .isRenewedSince(sentAt - Math.min(waitNanos, MAX_BUSY_INTERVAL_NANOS));
   }
 
   private boolean isFast(RemoteClock clock) {

@@ -1,7 +1,6 @@
 package io.freshpipe.client.routing;
 
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
@@ -28,21 +27,35 @@ class BusyNodesTest {
 
   @Test
   void slowNodesGetFewClockRequests() {
-    client.schedule(0, () -> client.core.read(List.of(BUSY_KEY), ReadOptions.DEFAULT, decisions::add));
+    client.schedule(
+        0, () -> client.core.read(List.of(BUSY_KEY), ReadOptions.DEFAULT, decisions::add));
     cluster.runFor(200);
-    List<Integer> busyIds = client.core.getRoutingTable().replicas().get(decisions.remove(0).results().get(0).partition());
-    cluster.responseDelayNanos = nodeId -> busyIds.contains(nodeId) ? 10 * MILLISECOND + random.nextLong(15 * MILLISECOND) : MILLISECOND + random.nextLong(5 * MILLISECOND);
+    List<Integer> busyIds =
+        client
+            .core
+            .getRoutingTable()
+            .replicas()
+            .get(decisions.remove(0).results().get(0).partition());
+    cluster.responseDelayNanos =
+        nodeId ->
+            busyIds.contains(nodeId)
+                ? 10 * MILLISECOND + random.nextLong(15 * MILLISECOND)
+                : MILLISECOND + random.nextLong(5 * MILLISECOND);
     cluster.proofAgeNanos = nodeId -> (busyIds.contains(nodeId) ? 100 : 25) * MILLISECOND;
 
     for (int i = 0; i < DECISION_COUNT; i++) {
       List<KeyRead> reads = List.of(drawKey(), drawKey(), i % 10 == 0 ? BUSY_KEY : drawKey());
-      client.schedule(random.nextLong(30 * Scheduler.SECOND), () -> client.core.read(reads, ReadOptions.DEFAULT, decisions::add));
+      client.schedule(
+          random.nextLong(30 * Scheduler.SECOND),
+          () -> client.core.read(reads, ReadOptions.DEFAULT, decisions::add));
     }
     cluster.runFor(32_000);
 
     int readCount = busyIds.stream().mapToInt(id -> cluster.readCounts[id]).sum();
     int clockRequestCount = busyIds.stream().mapToInt(id -> cluster.clockRequestCounts[id]).sum();
-    assertThat(decisions).hasSize(DECISION_COUNT).allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
+    assertThat(decisions)
+        .hasSize(DECISION_COUNT)
+        .allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
     assertThat(clockRequestCount).isLessThan(readCount / 2);
   }
 
