@@ -12,8 +12,8 @@ import io.freshpipe.protocol.ByteWriter;
  * @param gapCount how many gaps the sender has seen in the receiver's sequence
  * @param roundTripMillis the sender's shortest recent round trip to any peer
  * @param walPeakMillis the sender's {@link WalLatency#computePeakNanos}
- * @param isRecovering whether the sender is rebuilding replicas, which leaves little CPU for
- *     leading
+ * @param defersLeadership whether the sender is rebuilding replicas, which leaves little CPU for
+ *     leading, or is in its {@link LeadershipBackoff}
  * @param isWarmingUp whether the sender has started too recently to take over a peer's load
  * @param isLosingPackets whether many of the sender's packets to the receiver are lost
  */
@@ -22,7 +22,7 @@ public record Heartbeat(
     long gapCount,
     int roundTripMillis,
     long walPeakMillis,
-    boolean isRecovering,
+    boolean defersLeadership,
     boolean requestsAnswer,
     boolean isWarmingUp,
     boolean isLosingPackets) {
@@ -31,7 +31,7 @@ public record Heartbeat(
     writer.writeVarLong(gapCount);
     writer.writeVarLong(roundTripMillis);
     writer.writeVarLong(walPeakMillis);
-    writer.writeBoolean(isRecovering);
+    writer.writeBoolean(defersLeadership);
     writer.writeBoolean(requestsAnswer);
     writer.writeBoolean(isWarmingUp);
     writer.writeBoolean(isLosingPackets);

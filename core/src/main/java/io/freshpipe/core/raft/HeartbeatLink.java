@@ -102,7 +102,7 @@ final class HeartbeatLink {
   Heartbeat createHeartbeat(
       int roundTripMillis,
       long walPeakMillis,
-      boolean isRecovering,
+      boolean defersLeadership,
       boolean isWarmingUp,
       long nowNanos) {
     boolean requestsAnswer = nowNanos >= answerDeadlineNanos && isUsed(nowNanos);
@@ -112,7 +112,7 @@ final class HeartbeatLink {
         gapCount,
         roundTripMillis,
         walPeakMillis,
-        isRecovering,
+        defersLeadership,
         requestsAnswer,
         isWarmingUp,
         isLosingPackets);
@@ -143,7 +143,7 @@ final class HeartbeatLink {
       comparableLinkNanos = nowNanos;
     }
     if (gapNanos > MAX_STABLE_GAP_NANOS
-        || heartbeat.isRecovering()
+        || heartbeat.defersLeadership()
         || RoundTripMonitor.exceedsLatencyRatio(heartbeat.roundTripMillis(), ownRoundTripMillis)) {
       stableSinceNanos = nowNanos;
     }
@@ -156,7 +156,7 @@ final class HeartbeatLink {
     return peerShards.computeIfAbsent(frameStamp.senderShard(), _ -> new PeerShard());
   }
 
-  /** Returns since when the peer has sent heartbeats promptly, and rebuilt no replica. */
+  /** Returns since when the peer has sent heartbeats promptly, and not deferred leadership. */
   long getStableSinceNanos() {
     return stableSinceNanos;
   }

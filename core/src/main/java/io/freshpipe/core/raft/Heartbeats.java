@@ -30,6 +30,7 @@ public final class Heartbeats {
 
   private final List<HeartbeatLink> dueLinks = new ArrayList<>();
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
+  private final LeadershipBackoff backoff = new LeadershipBackoff();
   private long silenceEndNanos = Long.MAX_VALUE;
   private long graceEndNanos;
   private long stallEndNanos = Long.MIN_VALUE;
@@ -68,6 +69,9 @@ public final class Heartbeats {
     for (HeartbeatLink link : links.values()) {
       if (link.isUsed(nowNanos)) {
         scheduleHeartbeat(link.peerId);
+      }
+      if (link.isPeerFaster() && link.hasRecentHeartbeat(nowNanos)) {
+        backoff.recordSlowRoundTrips(nowNanos);
       }
     }
   }
@@ -121,7 +125,7 @@ public final class Heartbeats {
       link.isDue = false;
       sender.accept(
           link.createHeartbeat(
-              roundTrips.getMinMillis(), walPeakMillis, isRecovering, isWarmingUp, nowNanos),
+              roundTrips.getMinMillis(), walPeakMillis, isRecovering || backoff.isActive(nowNanos), isWarmingUp, nowNanos),
           link.peerId);
     }
     dueLinks.clear();

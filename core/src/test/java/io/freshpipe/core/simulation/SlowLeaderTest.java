@@ -9,7 +9,10 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +79,34 @@ class SlowLeaderTest {
                   .containsKey(TransferReason.FASTER_LINK))
           .isEqualTo(expectsTransfer);
     }
+  }
+
+  @Test
+  void leadershipReturnsLaterAfterEachRepeatedSlowPeriod() {
+    try (DirectedCluster test = new DirectedCluster(3, 3)) {
+      test.timeline.runFor(10 * SECOND);
+
+      assertThat(measureSecondsUntilReturn(test)).isLessThan(6);
+      assertThat(measureSecondsUntilReturn(test)).isBetween(30, 36);
+      assertThat(measureSecondsUntilReturn(test)).isBetween(60, 66);
+      test.timeline.runFor(65 * SECOND);
+      assertThat(measureSecondsUntilReturn(test)).isLessThan(6);
+    }
+  }
+
+  /** Slows the links of node 1 until it has yielded, and returns the time until it leads again. */
+  private static int measureSecondsUntilReturn(DirectedCluster test) {
+    for (int peerId : List.of(2, 3)) {
+      test.cluster.getNetwork().delayLink(new SimulatedNetwork.Link(1, peerId), 100 * MILLISECOND, 4 * SECOND);
+    }
+    test.timeline.runFor(4 * SECOND);
+    List<RaftGroup> groups = IntStream.range(0, 3).mapToObj(id -> NodeInspector.findGroup(test.cluster.findProcess(1).getNode(), id)).toList();
+    assertThat(groups).noneMatch(RaftGroup::isLeader);
+    int seconds = 0;
+    for (; seconds < 100 && groups.stream().noneMatch(RaftGroup::isLeader); seconds++) {
+      test.timeline.runFor(SECOND);
+    }
+    return seconds;
   }
 
   @Test
