@@ -223,11 +223,26 @@ final class BaseIndex implements AutoCloseable {
 
   /** Reads a leaf from the base's file. The caller closes it. */
   BlockTable readLeaf(int leaf, BaseFileReader file) throws IOException {
-    byte[] encoding = new byte[root.getLength(leaf)];
+    return decodeLeaf(leaf, readEncodedLeaves(leaf, 0, file));
+  }
+
+  /** Reads the leaves from {@code firstLeaf} on that fit in {@code maxBytes}, and one at least. */
+  ByteReader readEncodedLeaves(int firstLeaf, int maxBytes, BaseFileReader file) throws IOException {
+    long startPosition = root.getPosition(firstLeaf);
+    int endLeaf = firstLeaf + 1;
+    while (endLeaf < getLeafCount() && root.getPosition(endLeaf + 1) - startPosition <= maxBytes) {
+      endLeaf++;
+    }
+    byte[] encoding = new byte[(int) (root.getPosition(endLeaf) - startPosition)];
     long firstLeafPosition = file.getSizeBytes() - TRAILER_BYTES - root.getPosition(getLeafCount());
-    file.readBlocks(firstLeafPosition, root, leaf, leaf + 1, encoding);
+    file.readBlocks(firstLeafPosition, root, firstLeaf, endLeaf, encoding);
+    return new ByteReader(encoding);
+  }
+
+  /** Decodes the leaf that is next in {@code input}. The caller closes it. */
+  BlockTable decodeLeaf(int leaf, ByteReader input) {
     BlockTable blocks = new BlockTable(memory, leafStartPositions[leaf]);
-    for (ByteReader input = new ByteReader(encoding); input.hasRemaining(); ) {
+    for (int end = input.getPosition() + root.getLength(leaf); input.getPosition() < end; ) {
       blocks.readEntry(input);
     }
     return blocks;

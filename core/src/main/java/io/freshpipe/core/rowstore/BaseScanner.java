@@ -1,5 +1,6 @@
 package io.freshpipe.core.rowstore;
 
+import io.freshpipe.protocol.ByteReader;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -8,11 +9,15 @@ import org.jspecify.annotations.Nullable;
 final class BaseScanner implements Closeable {
   private static final int CHUNK_BYTES = 256 << 10;
 
+  /** Leaves are read in bulk, since a remote file discards its read-ahead at each seek. */
+  private static final int LEAF_WINDOW_BYTES = 64 << 10;
+
   final BlockCursor row = new BlockCursor();
 
   private final RowBase base;
   private final @Nullable BaseFileReader file;
   private BlockTable blocks;
+  private ByteReader encodedLeaves = new ByteReader(new byte[0]);
   private int nextLeaf;
   private int nextBlock;
   private boolean isClosed;
@@ -35,7 +40,10 @@ final class BaseScanner implements Closeable {
   int readChunk() throws IOException {
     int leafCount = base.getIndex().getLeafCount();
     if (file != null && nextBlock == blocks.getBlockCount() && nextLeaf < leafCount) {
-      BlockTable leaf = base.getIndex().readLeaf(nextLeaf++, file);
+      if (!encodedLeaves.hasRemaining()) {
+        encodedLeaves = base.getIndex().readEncodedLeaves(nextLeaf, LEAF_WINDOW_BYTES, file);
+      }
+      BlockTable leaf = base.getIndex().decodeLeaf(nextLeaf++, encodedLeaves);
       blocks.close();
       blocks = leaf;
       nextBlock = 0;

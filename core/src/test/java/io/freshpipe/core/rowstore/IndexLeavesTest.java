@@ -1,5 +1,7 @@
 package io.freshpipe.core.rowstore;
 
+import java.util.List;
+import io.freshpipe.core.runtime.RemoteFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -83,6 +85,63 @@ class IndexLeavesTest {
           .isInstanceOf(MalformedDataException.class)
           .hasMessageContaining("checksum");
       assertThat(directory.listFiles()).isEmpty();
+    }
+  }
+
+  /** A remote reader discards its read-ahead at each seek. */
+  @Test
+  void copySeeksOnceForManyLeaves() throws IOException {
+    try (BaseWriter writer = new BaseWriter(directory, 1, 1, largeMemory, BaseWriter.Target.FILE)) {
+      byte[] data = new byte[BaseWriter.BLOCK_BYTES];
+      for (int index = 0; index < 2000; index++) {
+        byte[] key = ("key-" + (100_000 + index)).getBytes(UTF_8);
+        writer.addRow(key, 0, key.length, data.length, data, 0, data.length);
+      }
+      try (RowBase base = writer.finishBase(new BaseSummary(1, 1, 2000, 0))) {
+        assertThat(base.getIndex().getLeafCount()).isGreaterThan(10);
+      }
+    }
+    SeekCountingPeer peer = new SeekCountingPeer();
+    BaseDirectory target = BaseDirectory.forReplica(new MemoryFileStore(), 0);
+
+    try (CopyBaseTask task = CopyBaseTask.createFileCopy(peer, 2, target, 1, 1, largeMemory);
+        RowBase copy = SlicedTask.runToCompletion(task)) {
+      assertThat(copy.getRowCount()).isEqualTo(2000);
+    }
+
+    assertThat(peer.seekCount).as("trailer, index, leaves and blocks").isEqualTo(4);
+  }
+
+  private final class SeekCountingPeer implements RemoteFiles {
+    int seekCount;
+    private long nextPosition;
+
+    @Override
+    public List<FileStore.FileInfo> listFiles(int nodeId, String path) throws IOException {
+      return directory.files().listFiles(path);
+    }
+
+    @Override
+    public FileStore.Reader openFile(int nodeId, String name) throws IOException {
+      FileStore.Reader file = directory.files().openFile(name);
+      return new FileStore.Reader() {
+        @Override
+        public long getSizeBytes() {
+          return file.getSizeBytes();
+        }
+
+        @Override
+        public void readFully(long position, byte[] destination, int start, int length) throws IOException {
+          seekCount += position == nextPosition ? 0 : 1;
+          nextPosition = position + length;
+          file.readFully(position, destination, start, length);
+        }
+
+        @Override
+        public void close() throws IOException {
+          file.close();
+        }
+      };
     }
   }
 
