@@ -347,7 +347,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
           manager
               .getExecutor()
               .submitTask(
-                  WorkClass.REPAIR,
+                  WorkClass.MAINTENANCE,
                   programId,
                   new LocateRowsTask(base.duplicate()),
                   locator -> {
