@@ -194,6 +194,11 @@ public final class PartitionHistory {
     return segments.refreshCoverage().covers(new OffsetRange(afterOffset, throughOffset));
   }
 
+  /** Returns whether an urgent copy of offsets after {@code offset} has failed, or lacks space. */
+  public boolean isUrgentCopyBlocked(long offset) {
+    return urgentFetcher.isWaitingForSpace() || urgentFetcher.hasFailedGap(new OffsetRange(offset, Long.MAX_VALUE));
+  }
+
   /** Returns whether a segment has held an event of the stream from before {@code timeMillis}. */
   public boolean hasEventBefore(int streamId, long timeMillis) {
     return segments.getOldestEventTimes().hasEventBefore(streamId, timeMillis);

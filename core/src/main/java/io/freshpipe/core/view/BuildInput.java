@@ -41,10 +41,23 @@ final class BuildInput {
    * applied.
    */
   boolean isCompleteAfter(long offset) {
-    long erasureId = host.getCatalog().getErasureProgress().getAppliedId(job.getViewId());
     return offset >= log.getSnapshotWatermark().getOffset()
         || (log.getHistory().covers(offset, log.getSealedMark().getOffset())
-            && log.getHistory().isErasedAfter(offset, erasureId));
+            && isErasedAfter(offset));
+  }
+
+  /**
+   * Returns whether any newer base is better than the one at {@code offset}, since history cannot replace it soon. A short
+   * gap is copied in any case, and is far smaller than a base.
+   */
+  boolean needsPeerBase(long offset) {
+    return !isCompleteAfter(offset)
+        && (offset == 0 || shouldQueryPeers(offset) || !isErasedAfter(offset) || log.getHistory().isUrgentCopyBlocked(offset));
+  }
+
+  private boolean isErasedAfter(long offset) {
+    long erasureId = host.getCatalog().getErasureProgress().getAppliedId(job.getViewId());
+    return log.getHistory().isErasedAfter(offset, erasureId);
   }
 
   /** Returns whether a peer's base could save much of the fold after {@code offset}. */
@@ -87,7 +100,7 @@ final class BuildInput {
     LocateBaseTask search =
         createSearch(
             log.getGroup().getHostPeerIds(),
-            isCompleteAfter(offset) ? BaseCosts.computeMinPeerGain(getMinCopiedRecords()) : 0);
+            needsPeerBase(offset) ? 0 : BaseCosts.computeMinPeerGain(getMinCopiedRecords()));
     SplitChild child = log.getSplitChild();
     if (child.findParent() >= 0) {
       search.setParentCopy(

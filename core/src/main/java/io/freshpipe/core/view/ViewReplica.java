@@ -377,12 +377,12 @@ final class ViewReplica implements LiveRows.Owner {
         : BuildPriority.LOCAL;
   }
 
-  /** While history is missing, a peer's base may replace it at any time. */
+  /** While much history is missing, a peer's base may replace it at any time. */
   private boolean isPeerQueryDue(Waiting waiting) {
     long offset = waiting.getInputOffset();
     return input.isCompleteAfter(offset)
         ? !waiting.hasAskedPeers() && input.shouldQueryPeers(offset)
-        : !waiting.hasAskedPeers() || host.getNowNanos() >= nextPeerQueryNanos;
+        : !waiting.hasAskedPeers() || (host.getNowNanos() >= nextPeerQueryNanos && input.needsPeerBase(offset));
   }
 
   /** The index may have yet to reach a base, or to leave entries that are compacted. */

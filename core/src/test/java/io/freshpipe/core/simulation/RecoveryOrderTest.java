@@ -88,6 +88,41 @@ class RecoveryOrderTest {
   }
 
   @Test
+  void shortGapIsFoldedAlthoughPeersHaveNewerBases() {
+    createShortGap();
+    follower.startProcess();
+
+    test.waitUntil(() -> getNode().findUnreadyReason() == null);
+
+    assertThat(getFoldedCount()).isEqualTo(2 * ROUND_EVENT_COUNT);
+  }
+
+  @Test
+  void peersBaseReplacesAShortGapThatNoPeerSupplies() {
+    createShortGap();
+    for (SimulatedMachine peer : test.cluster.getMachines().subList(0, 2)) {
+      peer.getDisk().listHistoryFiles().forEach(name -> peer.getDisk().getFiles().corruptByte(name, 20));
+    }
+    follower.startProcess();
+
+    test.waitUntil(() -> getNode().findUnreadyReason() == null);
+
+    assertThat(getFoldedCount()).isZero();
+  }
+
+  /** Leaves the follower with a base and a slow disk. The peers have merged two more rounds. */
+  private void createShortGap() {
+    follower.startProcess();
+    test.timeline.runFor(30 * SECOND);
+    follower.killProcess();
+    writeRound();
+    test.timeline.runFor(300 * SECOND);
+    writeRound();
+    test.timeline.runFor(15 * SECOND);
+    follower.setExtraDiskNanos(100 * MILLISECOND);
+  }
+
+  @Test
   void recentIdsAreLoadedAfterTheRows() {
     follower.setExtraDiskNanos(100 * MILLISECOND);
     follower.startProcess();
