@@ -72,4 +72,4 @@ The hot merchant's partition had the most late decisions. Generator 0's one prod
 ## The repeat
 
 [The last runs](../docs/benchmarks.md#twelve-machines-on-day-35) were worse than the first: 2.8% not fresh against 1.6% on two cores, with a median age of 89 ms against 50,
-and 78% against 40% on eight. They had other machines and a later build. The cause was not isolated; append rounds and read shedding are the changes to compare first.
+and 78% against 40% on eight. They had other machines and a later build. [The machines were the cause](hundred-machines-tail.md#no-regression) on two cores, as far as one machine can show.

@@ -196,7 +196,8 @@ public final class PartitionHistory {
 
   /** Returns whether an urgent copy of offsets after {@code offset} has failed, or lacks space. */
   public boolean isUrgentCopyBlocked(long offset) {
-    return urgentFetcher.isWaitingForSpace() || urgentFetcher.hasFailedGap(new OffsetRange(offset, Long.MAX_VALUE));
+    return urgentFetcher.isWaitingForSpace()
+        || urgentFetcher.hasFailedGap(new OffsetRange(offset, Long.MAX_VALUE));
   }
 
   /** Returns whether a segment has held an event of the stream from before {@code timeMillis}. */

@@ -125,7 +125,11 @@ public final class Heartbeats {
       link.isDue = false;
       sender.accept(
           link.createHeartbeat(
-              roundTrips.getMinMillis(), walPeakMillis, isRecovering || backoff.isActive(nowNanos), isWarmingUp, nowNanos),
+              roundTrips.getMinMillis(),
+              walPeakMillis,
+              isRecovering || backoff.isActive(nowNanos),
+              isWarmingUp,
+              nowNanos),
           link.peerId);
     }
     dueLinks.clear();

@@ -227,7 +227,8 @@ final class BaseIndex implements AutoCloseable {
   }
 
   /** Reads the leaves from {@code firstLeaf} on that fit in {@code maxBytes}, and one at least. */
-  ByteReader readEncodedLeaves(int firstLeaf, int maxBytes, BaseFileReader file) throws IOException {
+  ByteReader readEncodedLeaves(int firstLeaf, int maxBytes, BaseFileReader file)
+      throws IOException {
     long startPosition = root.getPosition(firstLeaf);
     int endLeaf = firstLeaf + 1;
     while (endLeaf < getLeafCount() && root.getPosition(endLeaf + 1) - startPosition <= maxBytes) {

@@ -47,12 +47,15 @@ final class BuildInput {
   }
 
   /**
-   * Returns whether any newer base is better than the one at {@code offset}, since history cannot replace it soon. A short
-   * gap is copied in any case, and is far smaller than a base.
+   * Returns whether any newer base is better than the one at {@code offset}, since history cannot
+   * replace it soon. A short gap is copied in any case, and is far smaller than a base.
    */
   boolean needsPeerBase(long offset) {
     return !isCompleteAfter(offset)
-        && (offset == 0 || shouldQueryPeers(offset) || !isErasedAfter(offset) || log.getHistory().isUrgentCopyBlocked(offset));
+        && (offset == 0
+            || shouldQueryPeers(offset)
+            || !isErasedAfter(offset)
+            || log.getHistory().isUrgentCopyBlocked(offset));
   }
 
   private boolean isErasedAfter(long offset) {

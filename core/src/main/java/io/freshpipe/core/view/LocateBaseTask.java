@@ -23,9 +23,9 @@ import org.slf4j.LoggerFactory;
  * Opens a program's newest base in a partition, or the empty one. If peers are given and one has a
  * base more than {@code minPeerGain} offsets newer, the newest is copied instead.
  *
- * <p>A {@code minPeerGain} of 0 means that history cannot soon supply the records after the local base. Its result
- * then decides how much history is copied before the replica serves, so the task fails if an I/O
- * error has hidden all peers, or a newer base.
+ * <p>A {@code minPeerGain} of 0 means that history cannot soon supply the records after the local
+ * base. Its result then decides how much history is copied before the replica serves, so the task
+ * fails if an I/O error has hidden all peers, or a newer base.
  */
 final class LocateBaseTask implements SlicedTask<RowBase> {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocateBaseTask.class);

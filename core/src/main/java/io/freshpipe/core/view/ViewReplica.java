@@ -382,7 +382,8 @@ final class ViewReplica implements LiveRows.Owner {
     long offset = waiting.getInputOffset();
     return input.isCompleteAfter(offset)
         ? !waiting.hasAskedPeers() && input.shouldQueryPeers(offset)
-        : !waiting.hasAskedPeers() || (host.getNowNanos() >= nextPeerQueryNanos && input.needsPeerBase(offset));
+        : !waiting.hasAskedPeers()
+            || (host.getNowNanos() >= nextPeerQueryNanos && input.needsPeerBase(offset));
   }
 
   /** The index may have yet to reach a base, or to leave entries that are compacted. */

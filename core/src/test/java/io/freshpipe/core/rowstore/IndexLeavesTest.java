@@ -1,17 +1,17 @@
 package io.freshpipe.core.rowstore;
 
-import java.util.List;
-import io.freshpipe.core.runtime.RemoteFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.runtime.RemoteFiles;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -131,7 +131,8 @@ class IndexLeavesTest {
         }
 
         @Override
-        public void readFully(long position, byte[] destination, int start, int length) throws IOException {
+        public void readFully(long position, byte[] destination, int start, int length)
+            throws IOException {
           seekCount += position == nextPosition ? 0 : 1;
           nextPosition = position + length;
           file.readFully(position, destination, start, length);

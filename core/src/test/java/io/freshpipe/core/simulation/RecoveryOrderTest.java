@@ -101,7 +101,9 @@ class RecoveryOrderTest {
   void peersBaseReplacesAShortGapThatNoPeerSupplies() {
     createShortGap();
     for (SimulatedMachine peer : test.cluster.getMachines().subList(0, 2)) {
-      peer.getDisk().listHistoryFiles().forEach(name -> peer.getDisk().getFiles().corruptByte(name, 20));
+      peer.getDisk()
+          .listHistoryFiles()
+          .forEach(name -> peer.getDisk().getFiles().corruptByte(name, 20));
     }
     follower.startProcess();
 

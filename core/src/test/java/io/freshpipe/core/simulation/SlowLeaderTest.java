@@ -5,12 +5,12 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Stage;
-import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.raft.RaftGroup;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -97,10 +97,15 @@ class SlowLeaderTest {
   /** Slows the links of node 1 until it has yielded, and returns the time until it leads again. */
   private static int measureSecondsUntilReturn(DirectedCluster test) {
     for (int peerId : List.of(2, 3)) {
-      test.cluster.getNetwork().delayLink(new SimulatedNetwork.Link(1, peerId), 100 * MILLISECOND, 4 * SECOND);
+      test.cluster
+          .getNetwork()
+          .delayLink(new SimulatedNetwork.Link(1, peerId), 100 * MILLISECOND, 4 * SECOND);
     }
     test.timeline.runFor(4 * SECOND);
-    List<RaftGroup> groups = IntStream.range(0, 3).mapToObj(id -> NodeInspector.findGroup(test.cluster.findProcess(1).getNode(), id)).toList();
+    List<RaftGroup> groups =
+        IntStream.range(0, 3)
+            .mapToObj(id -> NodeInspector.findGroup(test.cluster.findProcess(1).getNode(), id))
+            .toList();
     assertThat(groups).noneMatch(RaftGroup::isLeader);
     int seconds = 0;
     for (; seconds < 100 && groups.stream().noneMatch(RaftGroup::isLeader); seconds++) {
