@@ -147,7 +147,8 @@ class FoldHeapTest {
   @Test
   void pausedReplayDoesNotBlockBackfillInThePartitionWithItsGroupId() {
     writeSegments(30, 10);
-    long eventTime = fixture.timeline.getWallMillis() - 3_600_000;
+    // Only a time that the segments cover needs a lookup.
+    long eventTime = fixture.timeline.getWallMillis() - 20_000;
     startAndPauseViews(List.of("paused"));
     assertThat(fixture.cluster.getNewestMetadata().catalog().findView("paused", 1).listGroupIds())
         .containsExactly(1);

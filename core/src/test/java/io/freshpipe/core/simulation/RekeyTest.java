@@ -643,10 +643,10 @@ class RekeyTest {
     assertThat(restoreCatalog(rekeyedTime - 1).isRekeying()).isTrue();
     assertThat(restoreCatalog(rekeyedTime - 1).findView("ips", 1).state())
         .isEqualTo(ViewState.REPLAYING);
+    Catalog catalog = test.cluster.getNewestMetadata().catalog();
     assertThat(restoreCatalog(rekeyedTime + 5000))
-        .usingRecursiveComparison()
-        .ignoringFields("erasures")
-        .isEqualTo(test.cluster.getNewestMetadata().catalog());
+        .isEqualTo(
+            catalog.withErasureProgress(catalog.getErasureProgress().withImportPending(true)));
   }
 
   private Catalog restoreCatalog(long completeTime) {
