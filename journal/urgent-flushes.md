@@ -43,4 +43,30 @@ The first three were switched every second within one run.
 | `O_DIRECT` with `O_DSYNC` | In a bare loop, 1.00 ms instead of 1.08, and 258 µs of CPU instead of 313. It would need another defense against [SIGKILL](bug-sigkill-reported-as-wal-damage.md). |
 | Followers build their id tables only on election | By calculation, a stall of 50 ms at the nominal load, and more in proportion. Not built. |
 
-The kept intervals were not compared with the earlier ones in alternating runs. **No run here met either target of a decision.**
+The kept intervals were not compared with the earlier ones in alternating runs. No run above met either target of a decision.
+
+## The release
+
+**On an idle machine, the targets are met at factor 1, with no margin in p99 or CPU time.** These are three runs of 1ecfcd0e, each beside a cluster with the same writes and plain reads, on
+other CPUs of a 32-core EPYC. Every decision was fresh.
+
+| figure | measured | target |
+| --- | --- | --- |
+| p50 | 5.6; 5.7; 5.7 | 6 |
+| p99 | 14.9; 12.8; 13.3 | 15 |
+| cores of all nodes; those of the other cluster | 2.65; 2.69; 2.70 against 2.31; 2.33; 2.36 | |
+| their ratio | 1.15; 1.15; 1.14 | 1.15 |
+
+A slower host, with its CPUs all busy and 125 s of steal time, gave 15 and 43 ms. The roofline of the median is two syncs in turn, or 0.9 ms at 0.47 each, plus four messages of under 0.1.
+By the stage times above, most of the rest is the wait for flushes. The added CPU time is in the loop (0.09 core a node) and the WAL (0.04).
+
+**The load of [twelve eight-core machines](twelve-machines-in-zones.md) is not held, and nothing was changed for it.** A profile of three of their nodes and one generator showed no single cause:
+
+| thread | share of its time |
+| --- | --- |
+| shards | Reads at a position 29%: opening and folding rows 15, and appending buffered updates 6. Ticks 13%, of which 9 are folds that are due anyway. |
+| row loads | 11% of the shards' time, on workers. |
+| client | Checking a decision again after each response 12%; `PositionRead`'s hedge timer 8%; socket calls 5%. |
+
+Two leads were not tried. A position's hedge delay comes from plain reads, so a client that only decides keeps the minimum of 3 ms however slow its answers are, and these hedges are in no counter.
+Position reads also bypass [`ReadBacklog`](read-overload.md), so past capacity they all become late.
