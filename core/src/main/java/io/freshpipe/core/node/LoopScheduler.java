@@ -26,13 +26,8 @@ final class LoopScheduler {
   /** Ends a slice under a virtual clock, which does not advance. */
   private static final int MAX_SLICE_STEP_COUNT = 128;
 
-  /** After a turn, a replica's backlog yields to the work that has waited longer than this. */
-  private static final long MAX_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
-  // A turn is the running time for which a backlog keeps its deadline. With one batch in each, a
-  // late loop would commit records faster than it folds them (journal/read-overload.md).
-  private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long MAX_TOTAL_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** The longest time for which one replica's backlog delays later work. */
+  private static final long MAX_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Keeps ordinary inactive versions readable while an election takes all slack. */
   private static final double MIN_INACTIVE_SHARE = 0.2;
@@ -75,7 +70,7 @@ final class LoopScheduler {
     boolean runStep(long nowNanos);
   }
 
-  private record Entry(long deadlineNanos, long sequence, Priority priority, Step step, long turnNanos)
+  private record Entry(long deadlineNanos, long sequence, Priority priority, Step step)
       implements Comparable<Entry> {
     @Override
     public int compareTo(Entry other) {
@@ -98,7 +93,7 @@ final class LoopScheduler {
         && getQueue(Priority.CATCH_UP).isEmpty()) {
       precedingTaskSequence = sharedQueue.getLastSequence();
     }
-    addEntry(clock.getMonotonicNanos() + priority.delayNanos, priority, step, 0);
+    addEntry(clock.getMonotonicNanos() + priority.delayNanos, priority, step);
   }
 
   /** Schedules {@code action}, which receives the monotonic time at which it starts. */
@@ -156,22 +151,15 @@ final class LoopScheduler {
     if (priority == Priority.INACTIVE_GROUP) {
       inactivePermits.charge((double) Math.min(endNanos - startNanos, INACTIVE_BURST_NANOS));
     }
-    if (isUnfinished && priority == Priority.STAGE) {
-      continueStage(entry, entry.turnNanos() + endNanos - startNanos, endNanos);
-    } else if (isUnfinished) {
-      addEntry(endNanos + priority.delayNanos, priority, entry.step(), 0);
+    if (isUnfinished) {
+      addEntry(
+          priority == Priority.STAGE
+              ? Math.max(entry.deadlineNanos(), endNanos - MAX_OVERDUE_NANOS)
+              : endNanos + priority.delayNanos,
+          priority,
+          entry.step());
     }
     return endNanos;
-  }
-
-  private void continueStage(Entry entry, long turnNanos, long nowNanos) {
-    int stageCount = 1 + getQueue(Priority.STAGE).size();
-    if (turnNanos < Math.min(MAX_TURN_NANOS, MAX_TOTAL_TURN_NANOS / stageCount)) {
-      addEntry(entry.deadlineNanos(), Priority.STAGE, entry.step(), turnNanos);
-    } else {
-      long deadlineNanos = Math.max(entry.deadlineNanos(), nowNanos - MAX_OVERDUE_NANOS);
-      addEntry(deadlineNanos, Priority.STAGE, entry.step(), 0);
-    }
   }
 
   private @Nullable Entry findNextEntry(long nowNanos) {
@@ -196,8 +184,8 @@ final class LoopScheduler {
     };
   }
 
-  private void addEntry(long deadlineNanos, Priority priority, Step step, long turnNanos) {
-    getQueue(priority).add(new Entry(deadlineNanos, ++lastSequence, priority, step, turnNanos));
+  private void addEntry(long deadlineNanos, Priority priority, Step step) {
+    getQueue(priority).add(new Entry(deadlineNanos, ++lastSequence, priority, step));
     entryCount++;
   }
 

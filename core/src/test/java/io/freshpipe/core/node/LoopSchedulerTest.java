@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class LoopSchedulerTest implements NodeClock {
@@ -56,23 +55,6 @@ class LoopSchedulerTest implements NodeClock {
     }
 
     assertThat(startTimes).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 10", "20, 200", "100, 200"})
-  void backlogsOnLateLoopGetOneBoundedTurnEach(int replicaCount, long expectedMillis) {
-    for (int i = 0; i < replicaCount; i++) {
-      scheduleEndlessStep(Priority.STAGE);
-    }
-    nowNanos = MILLISECOND;
-    scheduler.scheduleAction(Priority.TIMER, startTimes::add);
-    nowNanos = 100 * MILLISECOND;
-
-    while (nowNanos < 500 * MILLISECOND) {
-      scheduler.runSlice();
-    }
-
-    assertThat(startTimes).containsExactly((100 + expectedMillis) * MILLISECOND);
   }
 
   @Test
