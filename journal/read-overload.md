@@ -71,3 +71,7 @@ Two changes to d1a8f7f0 ran at factor 12, two clusters at a time. That host had 
 | both | 41; 26 | 2.4; 8.1 | 0.3; 0.5 |
 
 The first did not lower the lateness. With the second alone, over 1% of one run's writes failed. Neither makes goodput level.
+
+The reverted commit "Give a replica's backlog a turn of up to 10 ms on a late loop" has the second change in a bounded form: all turns total 200 ms, and a backlog then yields to work that is 40 ms old.
+In one pair of runs at factor 5, with no replay, three CPUs for the nodes and a saturated generator, it raised the fresh decisions from 49 to 76%. It passed 30 simulator seeds.
+It is not in the release, since it lets backlogs delay heartbeats for longer, and no fault drill has run with it.
