@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -36,6 +37,7 @@ final class Simulation {
   private final ClientHistory history;
   private final Workload workload;
   private int loadPositionCount;
+  private boolean wasSessionReset;
 
   /**
    * How much a run did. Equal seeds give equal summaries. {@code loadPositionCount} omits the
@@ -131,19 +133,7 @@ final class Simulation {
     requireProgress("writes are acknowledged", () -> successCount[0] == workload.getCardCount());
     successCount[0] = 0;
     List<KeyRead> reads = workload.listAllReads();
-    reads.forEach(
-        read ->
-            workload.readKeys(
-                clients.getFirst(),
-                List.of(read),
-                true,
-                result -> {
-                  if (result.status() != ReadStatus.FRESH) {
-                    throw new InvariantViolation(
-                        "progress", "after the faults, a read gave " + result);
-                  }
-                  successCount[0]++;
-                }));
+    reads.forEach(read -> requireFreshRead(read, () -> successCount[0]++));
     requireProgress("reads are answered", () -> successCount[0] == reads.size());
     loadPositionCount = history.getPositionCount();
     // The faults may have kept every earlier decision from its position.
@@ -179,6 +169,27 @@ final class Simulation {
   private boolean areReplaysFinished() {
     return cluster.getNewestMetadata().catalog().views().stream()
         .noneMatch(view -> view.state() == ViewState.REPLAYING);
+  }
+
+  /**
+   * A recorded loss refuses a session once. {@link ClientHistory} checks that there may have been
+   * one.
+   */
+  private void requireFreshRead(KeyRead read, Runnable onSuccess) {
+    workload.readKeys(
+        clients.getFirst(),
+        List.of(read),
+        true,
+        result -> {
+          if (result.status() == ReadStatus.FRESH) {
+            onSuccess.run();
+          } else if (result.cause() == ReadCause.CLUSTER_RESTORED && !wasSessionReset) {
+            wasSessionReset = true;
+            requireFreshRead(read, onSuccess);
+          } else {
+            throw new InvariantViolation("progress", "after the faults, a read gave " + result);
+          }
+        });
   }
 
   private void requireProgress(String goal, BooleanSupplier condition) {
