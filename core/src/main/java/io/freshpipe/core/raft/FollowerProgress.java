@@ -135,6 +135,11 @@ final class FollowerProgress {
     return nanos - link.getReceivedNanos() >= RESPONSIVE_NANOS;
   }
 
+  /** Returns whether the node's heartbeats have arrived without a gap since {@code sinceNanos}. */
+  boolean isLinkStableSince(long sinceNanos, long nowNanos) {
+    return link.getStableSinceNanos() <= sinceNanos && !wasLinkSilentAt(nowNanos);
+  }
+
   boolean isResponsive(long nowNanos) {
     return reply != null && nowNanos - repliedNanos < RESPONSIVE_NANOS;
   }

@@ -96,7 +96,7 @@ record Reconfiguration(List<Integer> voters, long epoch) {
    * Returns whether the remaining voters form a quorum only with the leader, and none of them is
    * down. Stepping down would then only add an election to the load of a slow follower
    * (journal/bug-starved-follower-blocks-writes.md). A voter does not remain if it fell silent
-   * while the leader still had its quorum.
+   * while the leader still had its quorum, or if it has kept running since then without following.
    */
   static boolean isIrreplaceable(
       Leadership leadership, RaftLog log, long commitIndex, RaftHost host) {
@@ -108,6 +108,10 @@ record Reconfiguration(List<Integer> voters, long epoch) {
             // A voter whose removal is not committed can still vote.
             .filter(follower -> follower.isVoter || !isCommitted)
             .filter(follower -> isCommittedPair || !follower.wasLinkSilentAt(contactNanos))
+            .filter(
+                follower ->
+                    isCommittedPair
+                        || !follower.isLinkStableSince(contactNanos, host.getNowNanos()))
             .toList();
     return remaining.size() == log.getMembership().getQuorumSize() - 1
         && remaining.stream()
