@@ -24,6 +24,7 @@ class Load:
     def __init__(
         self, cluster: Cluster, duration_seconds: int, options: tuple[object, ...], workload: str, warm_up_seconds: int,
     ) -> None:
+        self.duration_seconds = duration_seconds
         self.warm_up_seconds = warm_up_seconds
         self.drill = cluster.drill
         self.output_file = self.drill.directory / "bench.log"
@@ -56,7 +57,9 @@ class Load:
 
     def collect_result(self, must_be_running: bool = True) -> Json:
         """Waits for the read-back, records the figures, and checks that no promise was broken."""
-        self.drill.check_condition(not must_be_running or self.process.poll() is None, "the load outlasts the faults")
+        # The process also runs during the read-back, when it sends no load.
+        is_running = self.process.poll() is None and time.monotonic() - self.start < self.duration_seconds
+        self.drill.check_condition(is_running or not must_be_running, "the load outlasts the faults")
         self.process.wait()
         lines = [line for line in self.output_file.read_text().splitlines() if line.startswith("{")]
         if not lines:
