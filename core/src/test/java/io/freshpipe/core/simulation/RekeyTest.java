@@ -480,13 +480,18 @@ class RekeyTest {
     assertThat(readAmounts()).isEqualTo(List.of(1L));
   }
 
-  @Test
-  void eventWhoseFirstKeyIsErasedIsCopiedFromItsNextKey() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eventWhoseFirstKeyIsErasedIsCopiedFromItsNextKey(boolean awaitsBatch) {
     Map<String, Object> event = new HashMap<>(createEvent(1, 0));
     event.put("device", "d");
     writeEvent(event);
-    assertThat(test.runCommand(1, new AdminCommand.Erase("card", "c", false, 1, 2)).status().name())
+    assertThat(test.runCommand(1, new AdminCommand.Erase("card", "c", awaitsBatch, 1, 2)).status().name())
         .isEqualTo("OK");
+    if (awaitsBatch) {
+      test.waitUntil(
+          () -> test.cluster.getNewestMetadata().catalog().getErasureProgress().purgedId() > 0);
+    }
 
     test.applyPipeline(1, NEW_KEY);
 
