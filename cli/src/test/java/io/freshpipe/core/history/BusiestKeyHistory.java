@@ -47,14 +47,14 @@ final class BusiestKeyHistory {
 
   private static void writeSegment(SegmentDirectory directory, long index, long endMillis) {
     long ageMillis = (SEGMENT_COUNT - 1 - index) * SEGMENT_MILLIS;
-    long sourceTime = endMillis - ageMillis;
+    long logAppendTime = endMillis - ageMillis;
     SegmentName name =
         new SegmentName(index * SEGMENT_RECORD_COUNT + 1, (index + 1) * SEGMENT_RECORD_COUNT, 1);
     SortedRun records =
         createRecords(
             name.firstOffset(),
             ageMillis < 86_400_000 ? SEGMENT_RECORD_COUNT / 100 * 17 : 100,
-            sourceTime);
+            logAppendTime);
     try (SegmentOutput output = new SegmentOutput(directory.createFile(name));
         PageEncoder pages = new PageEncoder()) {
       if (index >= SEGMENT_COUNT - 30) {
@@ -82,9 +82,9 @@ final class BusiestKeyHistory {
               new SegmentSummary(
                   name.firstOffset(),
                   name.lastOffset(),
-                  sourceTime,
-                  sourceTime,
-                  sourceTime,
+                  logAppendTime,
+                  logAppendTime,
+                  logAppendTime,
                   List.of(copyWithFullCount(section))),
               pages)
           .publish();
@@ -93,18 +93,18 @@ final class BusiestKeyHistory {
     }
   }
 
-  private static SortedRun createRecords(long firstOffset, int recordCount, long sourceTime) {
+  private static SortedRun createRecords(long firstOffset, int recordCount, long logAppendTime) {
     SplittableRandom random = new SplittableRandom(firstOffset);
     RecordWriter writer = new RecordWriter();
     ByteWriter encoded = new ByteWriter();
     for (long i = 0; i < recordCount; i++) {
-      long arrivalTime = sourceTime - (recordCount - i) * SEGMENT_MILLIS / recordCount;
+      long arrivalTime = logAppendTime - (recordCount - i) * SEGMENT_MILLIS / recordCount;
       writer.beginEvent(
           ("e" + (firstOffset + i)).getBytes(UTF_8),
           arrivalTime - (i % 17 == 0 ? drawLatenessMillis(random) : 0));
       writer.writeRecord(1, 1, KEY.getBytes(UTF_8), encoded);
     }
-    RecordBatch batch = RecordBatch.create(firstOffset, recordCount, sourceTime, false, encoded);
+    RecordBatch batch = RecordBatch.create(firstOffset, recordCount, logAppendTime, false, encoded);
     SortedRun records = new SortedRun();
     RecordCursor cursor = new RecordCursor();
     batch.resetCursor(cursor);

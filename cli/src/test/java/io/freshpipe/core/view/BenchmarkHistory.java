@@ -93,7 +93,7 @@ final class BenchmarkHistory implements NodeClock, TaskExecutor {
 
   /** Returns a batch for each partition, which follows its element of {@code offsets}. */
   List<RecordBatch> encodeBatches(
-      List<GeneratedEvent> events, long[] offsets, long sourceTime, boolean backfill) {
+      List<GeneratedEvent> events, long[] offsets, long logAppendTime, boolean backfill) {
     List<ByteWriter> records = Stream.generate(ByteWriter::new).limit(offsets.length).toList();
     int[] recordCounts = new int[offsets.length];
     for (GeneratedEvent event : events) {
@@ -119,7 +119,7 @@ final class BenchmarkHistory implements NodeClock, TaskExecutor {
         .mapToObj(
             i ->
                 RecordBatch.create(
-                    offsets[i] + 1, recordCounts[i], sourceTime, backfill, records.get(i)))
+                    offsets[i] + 1, recordCounts[i], logAppendTime, backfill, records.get(i)))
         .toList();
   }
 

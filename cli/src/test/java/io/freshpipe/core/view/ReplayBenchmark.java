@@ -132,7 +132,7 @@ final class ReplayBenchmark {
     long startNanos = getCpuNanos();
     for (List<RecordBatch> round : rounds) {
       for (int partition = 0; partition < builds.size(); partition++) {
-        builds.get(partition).foldBatch(round.get(partition), round.get(partition).sourceTime());
+        builds.get(partition).foldBatch(round.get(partition), round.get(partition).logAppendTime());
       }
     }
     System.out.printf(

@@ -82,7 +82,7 @@ final class SealBenchmark implements NodeClock {
     long sealNanos = 0;
     long maintenanceNanos = 0;
     for (List<RecordBatch> batches : minutes) {
-      logTimeMillis = batches.getLast().sourceTime();
+      logTimeMillis = batches.getLast().logAppendTime();
       HistoryContext context =
           new HistoryContext(
               batches.getLast().getLastOffset(), 0, List.of(), workspace.catalog, logTimeMillis);

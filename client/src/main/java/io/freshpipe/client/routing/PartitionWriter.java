@@ -600,7 +600,8 @@ final class PartitionWriter {
         sentBatch
             .records
             .get(i)
-            .acknowledge(recordOffset, written.sourceTime(), outcomes.get(i), sentBatch.historyId);
+            .acknowledge(
+                recordOffset, written.logAppendTime(), outcomes.get(i), sentBatch.historyId);
       }
     }
   }

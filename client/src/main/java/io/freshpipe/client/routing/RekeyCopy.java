@@ -160,7 +160,10 @@ final class RekeyCopy {
   private EncodedEvent createAlias(Event event) {
     RecordOrigin origin =
         new RecordOrigin(
-            RecordKind.RETRY_ALIAS, false, event.origin().sourceTime(), RecordTimes.NO_ORDER_CAP);
+            RecordKind.RETRY_ALIAS,
+            false,
+            event.origin().logAppendTime(),
+            RecordTimes.NO_ORDER_CAP);
     return Objects.requireNonNull(encoder.apply(event.openSource(), origin));
   }
 

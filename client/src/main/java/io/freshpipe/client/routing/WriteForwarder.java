@@ -60,7 +60,7 @@ final class WriteForwarder {
       return new Response.Written(
           requestId,
           written.lastOffset(),
-          written.sourceTime(),
+          written.logAppendTime(),
           written.duplicates(),
           written.duplicateDetails(),
           written.deferred());

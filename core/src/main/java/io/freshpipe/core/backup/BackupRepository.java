@@ -162,11 +162,13 @@ public final class BackupRepository {
         store, metadata, history.readTopics(store, completeTime), logs, completeTime);
   }
 
-  /** Source times never decrease, so a prefix has all that was acknowledged before its last one. */
+  /**
+   * Log append times never decrease, so a prefix has all that was acknowledged before its last one.
+   */
   private long readCompleteTime(StoredLog log) throws IOException {
     return log.completeTime() > 0
         ? log.completeTime()
-        : ObjectManifest.readObject(store, log.manifestKey()).getMaxSourceTime();
+        : ObjectManifest.readObject(store, log.manifestKey()).getMaxLogAppendTime();
   }
 
   private UploadHistory findLatestHistory() throws IOException {

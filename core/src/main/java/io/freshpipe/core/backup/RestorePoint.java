@@ -144,7 +144,7 @@ public record RestorePoint(
   private Watermark sealChunks(FileStore files, StoredLog log, ObjectManifest manifest)
       throws IOException {
     long offset = manifest.getLastOffset();
-    long sourceTime = manifest.getMaxSourceTime();
+    long logAppendTime = manifest.getMaxLogAppendTime();
     List<RecordBatch> batches = new ArrayList<>();
     long batchBytes = 0;
     for (LogTail.Chunk chunk : log.chunks()) {
@@ -153,7 +153,7 @@ public record RestorePoint(
           batches.add(batch);
           batchBytes += batch.payload().length;
           offset = batch.getLastOffset();
-          sourceTime = batch.sourceTime();
+          logAppendTime = batch.logAppendTime();
         }
       }
       if (batchBytes >= SEGMENT_INPUT_BYTES || offset == log.getLastOffset()) {
@@ -162,6 +162,6 @@ public record RestorePoint(
         batchBytes = 0;
       }
     }
-    return new Watermark(offset, sourceTime, Watermark.NO_PROOF);
+    return new Watermark(offset, logAppendTime, Watermark.NO_PROOF);
   }
 }

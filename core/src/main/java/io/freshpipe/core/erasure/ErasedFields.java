@@ -54,8 +54,8 @@ public final class ErasedFields implements FieldValues {
   }
 
   @Override
-  public long getSourceTimeMillis() {
-    return record.getSourceTimeMillis();
+  public long getLogAppendTimeMillis() {
+    return record.getLogAppendTimeMillis();
   }
 
   @Override

@@ -44,7 +44,7 @@ public final class ErasedIdSelector {
     long maxTimeMillis;
   }
 
-  /** The records must include all with a source time up to {@code scanTimeMillis}. */
+  /** The records must include all with a log append time up to {@code scanTimeMillis}. */
   public ErasedIdSelector(Catalog catalog, long scanTimeMillis) {
     this.catalog = catalog;
     this.scanTimeMillis = scanTimeMillis;
@@ -60,7 +60,7 @@ public final class ErasedIdSelector {
     return entities.contains(entity);
   }
 
-  /** Returns the time before which neither a source time nor an event time matters. */
+  /** Returns the time before which neither a log append time nor an event time matters. */
   public long computeMinTime() {
     return erasures.stream().mapToLong(Erasure::timeMillis).min().orElse(scanTimeMillis)
         - WINDOW_MILLIS;
@@ -108,11 +108,11 @@ public final class ErasedIdSelector {
     Candidates candidates =
         candidatesByErasureId.computeIfAbsent(erasure.id(), _ -> new Candidates());
     long erasureTime = erasure.timeMillis();
-    long sourceTime = record.getSourceTimeMillis();
+    long logAppendTime = record.getLogAppendTimeMillis();
     long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
-    long windowEnd = startsResendWindow ? sourceTime + WINDOW_MILLIS : 0;
-    if (Math.min(record.getTimeMillis(), sourceTime) > erasureTime) {
-      if (record.isAlias() && sourceTime <= erasureTime + WINDOW_MILLIS) {
+    long windowEnd = startsResendWindow ? logAppendTime + WINDOW_MILLIS : 0;
+    if (Math.min(record.getTimeMillis(), logAppendTime) > erasureTime) {
+      if (record.isAlias() && logAppendTime <= erasureTime + WINDOW_MILLIS) {
         candidates.laterAliasIds.add(idHash);
         candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);
       }

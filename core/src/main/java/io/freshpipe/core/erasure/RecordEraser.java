@@ -22,15 +22,15 @@ public record RecordEraser(Catalog catalog, long maxId) {
   }
 
   /** Like {@link #eraseRecord}, for the record at a cursor. */
-  public @Nullable FieldValues eraseLogRecord(RecordCursor record, long sourceTime) {
-    return mayCover(record, sourceTime)
+  public @Nullable FieldValues eraseLogRecord(RecordCursor record, long logAppendTime) {
+    return mayCover(record, logAppendTime)
         ? eraseRecord(
             record.getStreamId(),
             record.getEntityId(),
             ByteBuffer.wrap(record.getArray(), record.getKeyStart(), record.getKeyLength()),
             ByteBuffer.wrap(record.getArray(), record.getEventIdStart(), record.getEventIdLength()),
             record,
-            sourceTime)
+            logAppendTime)
         : record;
   }
 
@@ -52,13 +52,13 @@ public record RecordEraser(Catalog catalog, long maxId) {
       ByteBuffer key,
       ByteBuffer eventId,
       FieldValues record,
-      long sourceTime) {
-    StreamSchema stream = mayCover(record, sourceTime) ? catalog.findStream(streamId) : null;
+      long logAppendTime) {
+    StreamSchema stream = mayCover(record, logAppendTime) ? catalog.findStream(streamId) : null;
     // An invalid Kafka record lacks the stream's fields. InvalidRecordEraser masks it in segments.
     if (stream == null || entityId == RejectedFormat.ENTITY_ID) {
       return record;
     }
-    long time = Math.min(record.getTimeMillis(), sourceTime);
+    long time = Math.min(record.getTimeMillis(), logAppendTime);
     ErasedFields erased = null;
     for (StreamSchema.KeyBinding binding : stream.keys()) {
       boolean isRecordKey = binding.entityId() == entityId;
@@ -89,7 +89,7 @@ public record RecordEraser(Catalog catalog, long maxId) {
 
   /**
    * Returns whether the record of the same event under {@code binding} may be erased, although
-   * {@code record} has that key. Each partition decides by its own source time and aliases.
+   * {@code record} has that key. Each partition decides by its own log append time and aliases.
    */
   public boolean mayEraseCopy(
       StreamSchema stream, StreamSchema.KeyBinding binding, FieldValues record) {
@@ -104,9 +104,9 @@ public record RecordEraser(Catalog catalog, long maxId) {
                 erasure -> erasure.id() <= maxId && erasure.entity().equals(binding.entity()));
   }
 
-  private boolean mayCover(FieldValues record, long sourceTime) {
+  private boolean mayCover(FieldValues record, long logAppendTime) {
     return maxId != 0
-        && Math.min(record.getTimeMillis(), sourceTime)
+        && Math.min(record.getTimeMillis(), logAppendTime)
             <= Math.max(maxId, catalog.getErasures().getResendFilter().maxTimeMillis());
   }
 

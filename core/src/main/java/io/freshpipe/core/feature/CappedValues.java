@@ -10,7 +10,7 @@ import java.util.PriorityQueue;
 
 /**
  * The values of a {@code first}, {@code last} or {@code last_n} whose order time is capped by their
- * source time. An answer merges them with the feature's main section.
+ * log append time. An answer merges them with the feature's main section.
  *
  * <p>Capped values arrive in their order, except for a rekey's copies, and precede any other value
  * of the same rank. They leave the window by event time, so a value is removed only when {@code

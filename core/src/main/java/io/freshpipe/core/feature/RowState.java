@@ -26,7 +26,9 @@ public final class RowState {
   /** Takes the place of the first section's length, which is always lower. */
   private static final int OVERSIZED_TAG = Integer.MAX_VALUE;
 
-  /** An event is at most an hour ahead of its source time, and the eviction time is behind that. */
+  /**
+   * An event is at most an hour ahead of its log append time, and the eviction time is behind that.
+   */
   private static final long MAX_EVENT_LEAD_MILLIS =
       TimeUnit.HOURS.toMillis(1) + FreshnessBudget.MILLIS;
 

@@ -124,7 +124,7 @@ final class StreamProjector {
     long[] positions = newBlock.getPositions();
     updates.clearExtensions();
     aliases.clear();
-    if (newBlock.hasSourceTimes()) {
+    if (newBlock.hasLogAppendTimes()) {
       for (int i = 0; i < count; i++) {
         setTimes(i, times[i], newBlock.getOrderCap(i), (positions[i] & 1) != 0);
         if (!stream.legacyOrder.isEvent(newBlock.getKind(i), times[i])) {

@@ -14,12 +14,12 @@ public record IndexedWatermark(long index, Watermark watermark) {
     return watermark.offset();
   }
 
-  public long getSourceTime() {
-    return watermark.sourceTime();
+  public long getLogAppendTime() {
+    return watermark.logAppendTime();
   }
 
   public IndexedWatermark withProof(long proofNanos) {
-    return new IndexedWatermark(index, new Watermark(getOffset(), getSourceTime(), proofNanos));
+    return new IndexedWatermark(index, new Watermark(getOffset(), getLogAppendTime(), proofNanos));
   }
 
   /** Returns the mark after the next entry, whose records are {@code batch}, or null if none. */
@@ -28,6 +28,6 @@ public record IndexedWatermark(long index, Watermark watermark) {
         index + 1,
         batch == null
             ? watermark
-            : new Watermark(batch.getLastOffset(), batch.sourceTime(), watermark.proofNanos()));
+            : new Watermark(batch.getLastOffset(), batch.logAppendTime(), watermark.proofNanos()));
   }
 }

@@ -6,10 +6,10 @@ import io.freshpipe.protocol.ClockSum;
  * A stage's progress in one partition. Every event that the log accepted before {@code proofNanos},
  * and that ever commits, is at or below {@code offset}.
  *
- * @param sourceTime the source time of the record at {@code offset}
+ * @param logAppendTime the log append time of the record at {@code offset}
  * @param proofNanos a reading of this node's monotonic clock, or {@link #NO_PROOF}
  */
-public record Watermark(long offset, long sourceTime, long proofNanos) {
+public record Watermark(long offset, long logAppendTime, long proofNanos) {
   public static final long NO_PROOF = 0;
   public static final Watermark INITIAL = new Watermark(0, 0, NO_PROOF);
 

@@ -57,8 +57,8 @@ final class BlockBuilder {
     long position = offset << 1 | (record.isBackfill() ? 1 : 0);
     columns[SegmentFormat.OFFSET_COLUMN].addValue(ValueTag.LONG, position);
     columns[SegmentFormat.TIME_COLUMN].addValue(ValueTag.LONG, time);
-    columns[SegmentFormat.SOURCE_TIME_COLUMN].addValue(
-        ValueTag.LONG, SegmentFormat.encodeSourceTime(record));
+    columns[SegmentFormat.LOG_APPEND_TIME_COLUMN].addValue(
+        ValueTag.LONG, SegmentFormat.encodeLogAppendTime(record));
     byte[] idArray = record.getEventIdArray();
     int idStart = record.getEventIdStart();
     int idLength = record.getEventIdLength();

@@ -12,7 +12,7 @@ import java.util.List;
  * @param encoding the decompressed index page
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-record BlockIndex(List<Block> blocks, byte[] encoding, boolean hasSourceTimes) {
+record BlockIndex(List<Block> blocks, byte[] encoding, boolean hasLogAppendTimes) {
   private static final int BLOCK_HEAP_BYTES = 160;
 
   /** A block's summary rarely compresses to less. */
@@ -34,12 +34,12 @@ record BlockIndex(List<Block> blocks, byte[] encoding, boolean hasSourceTimes) {
       Stripe stripe = new Stripe(blocks.size(), blockCount, position);
       for (int i = 0; i < blockCount; i++) {
         blocks.add(new Block(BlockSummary.read(reader), stripe, reader.getPosition()));
-        for (int pageLength : readPageLengths(reader, section.hasSourceTimes())) {
+        for (int pageLength : readPageLengths(reader, section.hasLogAppendTimes())) {
           position += pageLength;
         }
       }
     }
-    return new BlockIndex(blocks, reader.getArray(), section.hasSourceTimes());
+    return new BlockIndex(blocks, reader.getArray(), section.hasLogAppendTimes());
   }
 
   /** Returns the pages of each block of {@code stripe}. */
@@ -48,7 +48,8 @@ record BlockIndex(List<Block> blocks, byte[] encoding, boolean hasSourceTimes) {
     for (int i = 0; i < stripe.blockCount(); i++) {
       int start = blocks.get(stripe.firstBlockIndex() + i).lengthsStart();
       int[] pageLengths =
-          readPageLengths(new ByteReader(encoding, start, encoding.length - start), hasSourceTimes);
+          readPageLengths(
+              new ByteReader(encoding, start, encoding.length - start), hasLogAppendTimes);
       pages.add(new Pages(new long[pageLengths.length], pageLengths));
     }
     assignPositions(pages, stripe.position());
@@ -91,12 +92,14 @@ record BlockIndex(List<Block> blocks, byte[] encoding, boolean hasSourceTimes) {
     return bytes;
   }
 
-  private static int[] readPageLengths(ByteReader reader, boolean hasSourceTimes) {
-    int[] pageLengths = new int[reader.readVarInt() + (hasSourceTimes ? 0 : 1)];
+  private static int[] readPageLengths(ByteReader reader, boolean hasLogAppendTimes) {
+    int[] pageLengths = new int[reader.readVarInt() + (hasLogAppendTimes ? 0 : 1)];
     Arrays.setAll(
         pageLengths,
         column ->
-            hasSourceTimes || column != SegmentFormat.SOURCE_TIME_COLUMN ? reader.readVarInt() : 0);
+            hasLogAppendTimes || column != SegmentFormat.LOG_APPEND_TIME_COLUMN
+                ? reader.readVarInt()
+                : 0);
     return pageLengths;
   }
 

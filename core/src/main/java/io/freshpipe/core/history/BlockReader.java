@@ -106,7 +106,7 @@ final class BlockReader {
           columns[SegmentFormat.OFFSET_COLUMN].numbers);
       if (column == SegmentFormat.OFFSET_COLUMN || column == SegmentFormat.TIME_COLUMN) {
         columns[i].resolveDeltas(block.summary().recordCount());
-      } else if (column == SegmentFormat.SOURCE_TIME_COLUMN) {
+      } else if (column == SegmentFormat.LOG_APPEND_TIME_COLUMN) {
         columns[i].resolveDelays(
             columns[SegmentFormat.TIME_COLUMN].numbers, block.summary().recordCount());
       }

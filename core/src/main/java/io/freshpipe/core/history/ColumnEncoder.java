@@ -35,7 +35,7 @@ final class ColumnEncoder {
         PositionCodec.writePositions(column.numbers, count, scratch, raw);
       }
       case SegmentFormat.TIME_COLUMN -> writeTimes(columns, column);
-      case SegmentFormat.SOURCE_TIME_COLUMN -> writeSourceTimes(columns, column);
+      case SegmentFormat.LOG_APPEND_TIME_COLUMN -> writeLogAppendTimes(columns, column);
       default -> {
         return writeValues(column, output);
       }
@@ -49,8 +49,10 @@ final class ColumnEncoder {
     PositionCodec.writeTimes(column.numbers, positions, column.valueCount, scratch, raw);
   }
 
-  /** Event times predict a punctual record's source time; offsets predict a backfilled one's. */
-  private void writeSourceTimes(List<ColumnBuilder> columns, ColumnBuilder column) {
+  /**
+   * Event times predict a punctual record's log append time; offsets predict a backfilled one's.
+   */
+  private void writeLogAppendTimes(List<ColumnBuilder> columns, ColumnBuilder column) {
     writeTimes(columns, column);
     int timesBytes = raw.getSize();
     writeHeader(column.tags, column.valueCount, ColumnEncoding.DELAYS);

@@ -14,7 +14,7 @@ enum ColumnEncoding implements CodedEnum {
   SORTED_STRINGS(6),
   POSITIONS(7),
   TIMES(8),
-  /** Source times, as their differences from the event times. */
+  /** Log append times, as their differences from the event times. */
   DELAYS(9);
 
   static final ColumnEncoding[] CONSTANTS = values();

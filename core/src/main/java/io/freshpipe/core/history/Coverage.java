@@ -151,7 +151,7 @@ final class Coverage {
     if (batch.firstOffset() == 1) {
       return Long.MIN_VALUE;
     }
-    long maxTime = batch.sourceTime() + RecordTimes.MAX_STORED_LEAD_MILLIS;
+    long maxTime = batch.logAppendTime() + RecordTimes.MAX_STORED_LEAD_MILLIS;
     for (SegmentRange range :
         findRanges(new OffsetRange(batch.firstOffset() - 2, Long.MAX_VALUE))) {
       maxTime = Math.min(maxTime, range.getSegment().getSummary().maxPrefixTime());

@@ -108,7 +108,7 @@ final class EventProbe {
               copy,
               new StoredCopy(
                   isConflict,
-                  record.getSourceTimeMillis(),
+                  record.getLogAppendTimeMillis(),
                   time == eventTime && !record.isBackfill(),
                   RecordBatch.NO_BATCH_ID));
     }

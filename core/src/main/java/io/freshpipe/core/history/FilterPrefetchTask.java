@@ -80,7 +80,7 @@ final class FilterPrefetchTask implements SlicedTask<Boolean> {
     Iterator<SegmentRange> newest = snapshot.getCoverage().searchDescending(_ -> true);
     for (int i = 0; i < SAMPLED_SEGMENT_COUNT && newest.hasNext(); i++) {
       SegmentSummary summary = newest.next().getSegment().getSummary();
-      if (summary.maxLiveSourceTime() != Long.MIN_VALUE) {
+      if (summary.maxLiveLogAppendTime() != Long.MIN_VALUE) {
         minTime = Math.min(minTime, summary.getMinEventTime());
       }
     }

@@ -100,7 +100,7 @@ final class ImportPlanner {
         ? null
         : new ImportTask.Plan(
             new OffsetRange(first.firstOffset() - 1, last.lastOffset()),
-            last.maxSourceTime(),
+            last.maxLogAppendTime(),
             source.manifests().metadata().partitionCount(),
             objects);
   }

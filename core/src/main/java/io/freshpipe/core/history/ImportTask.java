@@ -23,13 +23,13 @@ final class ImportTask implements SlicedTask<Segment> {
   /**
    * What to import.
    *
-   * @param maxSourceTime that of the last of {@code offsets}
+   * @param maxLogAppendTime that of the last of {@code offsets}
    * @param partitionCount that of the other history
    * @param objectsByPartition each list holds all of {@code offsets}
    */
   record Plan(
       OffsetRange offsets,
-      long maxSourceTime,
+      long maxLogAppendTime,
       int partitionCount,
       Map<Integer, List<StoredObject>> objectsByPartition) {}
 
@@ -64,7 +64,7 @@ final class ImportTask implements SlicedTask<Segment> {
               directory,
               ranges,
               sequence,
-              plan.maxSourceTime(),
+              plan.maxLogAppendTime(),
               range ->
                   new PartitionKeys(
                       range.getSegment().getDirectory().getPartition(), plan.partitionCount()));

@@ -47,7 +47,7 @@ final class LoadTask implements SlicedTask<LoadTask.Result> {
       // An earlier release may have cached the summary of a file whose version byte is damaged.
       if (entry == null
           || entry.sizeBytes() != file.sizeBytes()
-          || !entry.summary().sections().stream().allMatch(SectionSummary::hasSourceTimes)) {
+          || !entry.summary().sections().stream().allMatch(SectionSummary::hasLogAppendTimes)) {
         unreadFiles.add(file);
         continue;
       }

@@ -287,9 +287,9 @@ public final class PartitionHistory {
   }
 
   /**
-   * Yields at least every live record whose source time or event time is {@code minTimeMillis} or
-   * later. It fails if an offset between {@link #getRecentAfterOffset} and the sealed offset of the
-   * last tick is missing.
+   * Yields at least every live record whose log append time or event time is {@code minTimeMillis}
+   * or later. It fails if an offset between {@link #getRecentAfterOffset} and the sealed offset of
+   * the last tick is missing.
    *
    * @param jobId the scheduler job to which the scan belongs
    * @param throughOffset segments that start above it are skipped, since the caller's log has their
@@ -319,7 +319,9 @@ public final class PartitionHistory {
         });
   }
 
-  /** Returns an offset up to which no record has a source time or event time that recent, or 0. */
+  /**
+   * Returns an offset up to which no record has a log append time or event time that recent, or 0.
+   */
   public long getRecentAfterOffset(long minTimeMillis) {
     Iterator<SegmentRange> older =
         segments

@@ -5,8 +5,8 @@ import io.freshpipe.protocol.record.RecordKind;
 /** Receives the identities of recent live records on a worker. Arrays are valid during the call. */
 public interface RecentRecordConsumer {
   /**
-   * {@code maxSourceTime} is an upper bound of the record's source time, and {@code fieldsHash} is
-   * from {@link FieldHasher}.
+   * {@code maxLogAppendTime} is an upper bound of the record's log append time, and {@code
+   * fieldsHash} is from {@link FieldHasher}.
    */
   void accept(
       int streamId,
@@ -19,6 +19,6 @@ public interface RecentRecordConsumer {
       int eventIdLength,
       int fieldsHash,
       long eventTime,
-      long maxSourceTime,
+      long maxLogAppendTime,
       RecordKind kind);
 }

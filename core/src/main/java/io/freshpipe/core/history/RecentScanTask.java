@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Yields the live records whose source time or event time may be {@code minTimeMillis} or later,
- * and returns an upper bound of the event times of all others.
+ * Yields the live records whose log append time or event time may be {@code minTimeMillis} or
+ * later, and returns an upper bound of the event times of all others.
  */
 final class RecentScanTask implements SlicedTask<Long> {
   private static final int RECORDS_PER_SLICE = 1024;
@@ -28,7 +28,7 @@ final class RecentScanTask implements SlicedTask<Long> {
   private long heapBytes;
 
   private record SectionScan(
-      SegmentRange range, long sectionId, int fieldCount, long maxSourceTime) {}
+      SegmentRange range, long sectionId, int fieldCount, long maxLogAppendTime) {}
 
   RecentScanTask(
       HistorySnapshot snapshot,
@@ -98,12 +98,12 @@ final class RecentScanTask implements SlicedTask<Long> {
     for (SectionSummary section : summary.sections()) {
       boolean hasLiveRecords = section.maxLiveTime() != Long.MIN_VALUE;
       if (hasLiveRecords
-          && Math.max(summary.maxLiveSourceTime(), section.maxLiveTime()) >= minTimeMillis) {
+          && Math.max(summary.maxLiveLogAppendTime(), section.maxLiveTime()) >= minTimeMillis) {
         heapBytes =
             Math.max(heapBytes, BlockReader.estimateHeapBytes(section, section.fieldCount()));
         scans.add(
             new SectionScan(
-                range, section.sectionId(), section.fieldCount(), summary.maxLiveSourceTime()));
+                range, section.sectionId(), section.fieldCount(), summary.maxLiveLogAppendTime()));
       } else {
         maxOmittedTime = Math.max(maxOmittedTime, section.maxTime());
       }
@@ -112,11 +112,11 @@ final class RecentScanTask implements SlicedTask<Long> {
 
   private void visitRecord(SectionScan scan, SegmentScanner record) {
     long eventTime = record.getTimeMillis();
-    long sourceTime =
-        record.getSourceTimeMillis() == RecordTimes.UNKNOWN_SOURCE_TIME
-            ? scan.maxSourceTime()
-            : record.getSourceTimeMillis();
-    if (record.isBackfill() || Math.max(sourceTime, eventTime) < minTimeMillis) {
+    long logAppendTime =
+        record.getLogAppendTimeMillis() == RecordTimes.UNKNOWN_LOG_APPEND_TIME
+            ? scan.maxLogAppendTime()
+            : record.getLogAppendTimeMillis();
+    if (record.isBackfill() || Math.max(logAppendTime, eventTime) < minTimeMillis) {
       maxOmittedTime = Math.max(maxOmittedTime, eventTime);
       return;
     }
@@ -131,7 +131,7 @@ final class RecentScanTask implements SlicedTask<Long> {
         record.getEventIdLength(),
         hasher.hashStoredFields(record),
         eventTime,
-        sourceTime,
+        logAppendTime,
         record.getKind());
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** Chooses the adjacent ranges to rewrite next, for retention or for size-tiered merging. */
 final class RewritePlanner {
-  /** Live segments stay unmerged for this long, so that their source times remain precise. */
+  /** Live segments stay unmerged for this long, so that their log append times remain precise. */
   static final long RECENT_MILLIS = 3 * 60_000;
 
   private static final long MAX_PUNCTUAL_AGE_MILLIS = 15 * 60_000;
@@ -31,19 +31,19 @@ final class RewritePlanner {
   private final long maxSpanMillis;
   private final long maxHeapBytes;
   // In an idle partition, scans for recent records count back from the last record, not from now.
-  private final long sealedSourceTime;
+  private final long sealedLogAppendTime;
 
   RewritePlanner(
       List<SegmentRange> ranges,
       RetentionRules rules,
       long logTimeMillis,
-      long sealedSourceTime,
+      long sealedLogAppendTime,
       long maxHeapBytes) {
     this.maxHeapBytes = maxHeapBytes;
     this.ranges = ranges;
     this.rules = rules;
     this.logTimeMillis = logTimeMillis;
-    this.sealedSourceTime = sealedSourceTime;
+    this.sealedLogAppendTime = sealedLogAppendTime;
     maxSpanMillis = rules.getShortestRetentionMillis() / MIN_SPANS_PER_RETENTION;
   }
 
@@ -111,7 +111,7 @@ final class RewritePlanner {
     long newestTime = Long.MIN_VALUE;
     for (int index = start; index < Math.min(ranges.size(), start + MAX_FAN_IN); index++) {
       SegmentRange range = ranges.get(index);
-      if (isRecent(range, Math.min(logTimeMillis, sealedSourceTime))
+      if (isRecent(range, Math.min(logTimeMillis, sealedLogAppendTime))
           || (index > start
               && ranges.get(index - 1).getLastOffset() + 1 < range.getFirstOffset())) {
         break;
@@ -144,7 +144,7 @@ final class RewritePlanner {
   }
 
   static boolean isRecent(SegmentRange range, long nowMillis) {
-    return range.getSegment().getSummary().maxLiveSourceTime() >= nowMillis - RECENT_MILLIS;
+    return range.getSegment().getSummary().maxLiveLogAppendTime() >= nowMillis - RECENT_MILLIS;
   }
 
   /**
@@ -171,7 +171,7 @@ final class RewritePlanner {
     for (SectionSummary section : summary.sections()) {
       for (FilterSummary filter : section.filters()) {
         totalBytes += filter.getSizeBytes();
-        boolean isOld = filter.minTime() < summary.maxSourceTime() - MAX_PUNCTUAL_AGE_MILLIS;
+        boolean isOld = filter.minTime() < summary.maxLogAppendTime() - MAX_PUNCTUAL_AGE_MILLIS;
         oldBytes += isOld ? filter.getSizeBytes() : 0;
       }
     }

@@ -36,8 +36,8 @@ final class RewriteSearch {
       long freeBytes,
       boolean allowsMerge) {
     Iterator<SegmentRange> newest = coverage.searchDescending(_ -> true);
-    long sealedSourceTime =
-        newest.hasNext() ? newest.next().getSegment().getSummary().maxSourceTime() : 0;
+    long sealedLogAppendTime =
+        newest.hasNext() ? newest.next().getSegment().getSummary().maxLogAppendTime() : 0;
     Function<List<SegmentRange>, List<SegmentRange>> planRewrite =
         window -> {
           RewritePlanner planner =
@@ -45,12 +45,12 @@ final class RewriteSearch {
                   window.stream().filter(range -> isInput.test(range.getSegment())).toList(),
                   rules,
                   logTimeMillis,
-                  sealedSourceTime,
+                  sealedLogAppendTime,
                   maxHeapBytes.getAsLong());
           List<SegmentRange> expired = planner.planRetention(freeBytes);
           return expired.isEmpty() && allowsMerge ? planner.planMerge() : expired;
         };
-    List<SegmentRange> window = collectWindow(coverage, windowEndOffset, sealedSourceTime);
+    List<SegmentRange> window = collectWindow(coverage, windowEndOffset, sealedLogAppendTime);
     List<SegmentRange> inputs = planRewrite.apply(window);
     boolean isNewestWindow = windowEndOffset == Long.MAX_VALUE;
     if (inputs.isEmpty() || isNewestWindow) {
@@ -61,19 +61,19 @@ final class RewriteSearch {
               : window.get(RewritePlanner.MAX_FAN_IN).getLastOffset();
     }
     return inputs.isEmpty() && !isNewestWindow
-        ? planRewrite.apply(collectWindow(coverage, Long.MAX_VALUE, sealedSourceTime))
+        ? planRewrite.apply(collectWindow(coverage, Long.MAX_VALUE, sealedLogAppendTime))
         : inputs;
   }
 
   /** Recent ranges cannot be merged, so they do not count toward the window's size. */
   private static List<SegmentRange> collectWindow(
-      Coverage coverage, long endOffset, long sealedSourceTime) {
+      Coverage coverage, long endOffset, long sealedLogAppendTime) {
     List<SegmentRange> window = new ArrayList<>();
     Iterator<SegmentRange> ranges =
         coverage.searchDescending(bounds -> bounds.firstOffset() <= endOffset);
     for (int olderCount = 0; olderCount < WINDOW_RANGE_COUNT && ranges.hasNext(); ) {
       window.add(ranges.next());
-      olderCount += RewritePlanner.isRecent(window.getLast(), sealedSourceTime) ? 0 : 1;
+      olderCount += RewritePlanner.isRecent(window.getLast(), sealedLogAppendTime) ? 0 : 1;
     }
     Collections.reverse(window);
     return window;

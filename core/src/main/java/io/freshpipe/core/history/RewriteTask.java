@@ -25,8 +25,8 @@ final class RewriteTask implements SlicedTask<Segment> {
   private final long heapBytes;
   private final TreeSet<Long> remainingSectionIds = new TreeSet<>();
   private final List<SegmentFile> files = new ArrayList<>();
-  private long maxSourceTime = Long.MIN_VALUE;
-  private long maxLiveSourceTime = Long.MIN_VALUE;
+  private long maxLogAppendTime = Long.MIN_VALUE;
+  private long maxLiveLogAppendTime = Long.MIN_VALUE;
   // Null unless the inputs are from another history.
   private @Nullable Function<SegmentRange, PartitionKeys> importedKeys;
   private @Nullable SegmentWriter writer;
@@ -52,8 +52,8 @@ final class RewriteTask implements SlicedTask<Segment> {
             ranges.getFirst().getFirstOffset(), ranges.getLast().getLastOffset(), sequence);
     for (SegmentRange range : ranges) {
       SegmentSummary summary = range.getSegment().getSummary();
-      maxSourceTime = Math.max(maxSourceTime, summary.maxSourceTime());
-      maxLiveSourceTime = Math.max(maxLiveSourceTime, summary.maxLiveSourceTime());
+      maxLogAppendTime = Math.max(maxLogAppendTime, summary.maxLogAppendTime());
+      maxLiveLogAppendTime = Math.max(maxLiveLogAppendTime, summary.maxLiveLogAppendTime());
       summary.sections().forEach(section -> remainingSectionIds.add(section.sectionId()));
     }
   }
@@ -68,12 +68,12 @@ final class RewriteTask implements SlicedTask<Segment> {
       SegmentDirectory directory,
       List<SegmentRange> ranges,
       long sequence,
-      long sourceTimeLimit,
+      long logAppendTimeLimit,
       Function<SegmentRange, PartitionKeys> importedKeys) {
     this(directory, ranges, new RetentionRules(Catalog.EMPTY), sequence);
     this.importedKeys = importedKeys;
-    maxSourceTime = Math.min(maxSourceTime, sourceTimeLimit);
-    maxLiveSourceTime = Math.min(maxLiveSourceTime, sourceTimeLimit);
+    maxLogAppendTime = Math.min(maxLogAppendTime, logAppendTimeLimit);
+    maxLiveLogAppendTime = Math.min(maxLiveLogAppendTime, logAppendTimeLimit);
   }
 
   @Override
@@ -101,7 +101,7 @@ final class RewriteTask implements SlicedTask<Segment> {
                 .min()
                 .orElseThrow());
         long maxPrefixTime = inputs.getLast().getSegment().getSummary().maxPrefixTime();
-        return writer.publishSegment(maxSourceTime, maxLiveSourceTime, maxPrefixTime);
+        return writer.publishSegment(maxLogAppendTime, maxLiveLogAppendTime, maxPrefixTime);
       }
       startSection(writer, sectionId);
     }

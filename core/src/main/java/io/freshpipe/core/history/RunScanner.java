@@ -47,7 +47,7 @@ public final class RunScanner implements RecordBlock, Closeable {
             sectionId,
             query.fieldIndexes(),
             /* readsEventIds= */ false,
-            /* readsSourceTimes= */ false,
+            /* readsLogAppendTimes= */ false,
             query.minEventTime());
     timeEquivalence = query.timeEquivalence();
     this.index = index;
@@ -115,8 +115,8 @@ public final class RunScanner implements RecordBlock, Closeable {
   }
 
   @Override
-  public boolean hasSourceTimes() {
-    return records.hasSourceTimes();
+  public boolean hasLogAppendTimes() {
+    return records.hasLogAppendTimes();
   }
 
   @Override

@@ -26,8 +26,8 @@ final class SealTask implements SlicedTask<Segment> {
   private final long[] cachedSectionIds = new long[RUN_CACHE_SIZE];
   private final long maxPrecedingTime;
   private long nextOffset;
-  private long maxSourceTime = Long.MIN_VALUE;
-  private long maxLiveSourceTime = Long.MIN_VALUE;
+  private long maxLogAppendTime = Long.MIN_VALUE;
+  private long maxLiveLogAppendTime = Long.MIN_VALUE;
   private @Nullable SegmentWriter writer;
 
   SealTask(
@@ -51,7 +51,7 @@ final class SealTask implements SlicedTask<Segment> {
     } else if (!writer.runStep()) {
       Map.Entry<Long, SortedRun> section = runsBySection.pollFirstEntry();
       if (section == null) {
-        return writer.publishSegment(maxSourceTime, maxLiveSourceTime, maxPrecedingTime);
+        return writer.publishSegment(maxLogAppendTime, maxLiveLogAppendTime, maxPrecedingTime);
       }
       writer.startSection(
           section.getKey(), RetentionRule.KEEP_ALL, List.of(section.getValue()), _ -> true);
@@ -74,9 +74,9 @@ final class SealTask implements SlicedTask<Segment> {
           .addRecord(cursor, nextOffset++, batch.backfill());
     }
     requireNextOffset(batch.getLastOffset() + 1);
-    maxSourceTime = Math.max(maxSourceTime, batch.sourceTime());
+    maxLogAppendTime = Math.max(maxLogAppendTime, batch.logAppendTime());
     if (!batch.backfill() && batch.recordCount() > 0) {
-      maxLiveSourceTime = Math.max(maxLiveSourceTime, batch.sourceTime());
+      maxLiveLogAppendTime = Math.max(maxLiveLogAppendTime, batch.logAppendTime());
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.List;
  * @param purgedBeforeTime retention has been applied to the records before this event time
  * @param retainedFieldsHash identifies the fields whose newest values retention kept
  * @param version the format version of the file
- * @param hasCappedOrAliasRecords whether a fold needs the source time column
+ * @param hasCappedOrAliasRecords whether a fold needs the log append time column
  */
 record SectionSummary(
     long sectionId,
@@ -44,10 +44,10 @@ record SectionSummary(
     long dataPosition = reader.readVarLong();
     long indexPosition = reader.readVarLong();
     int indexLength = reader.readVarInt();
-    boolean hasSourceTimes = version >= SegmentFormat.FIRST_SOURCE_TIME_VERSION;
-    boolean hasCappedOrAliasRecords = hasSourceTimes && reader.readBoolean();
+    boolean hasLogAppendTimes = version >= SegmentFormat.FIRST_LOG_APPEND_TIME_VERSION;
+    boolean hasCappedOrAliasRecords = hasLogAppendTimes && reader.readBoolean();
     List<FilterSummary> filters =
-        hasSourceTimes
+        hasLogAppendTimes
             ? reader.readList(() -> FilterSummary.read(reader))
             : List.of(
                 new FilterSummary(
@@ -135,13 +135,13 @@ record SectionSummary(
         <= Math.clamp(totalBytes / 8, MAX_TINY_FILTER_BYTES, MAX_SPARSE_FILTER_BYTES);
   }
 
-  boolean hasSourceTimes() {
-    return version >= SegmentFormat.FIRST_SOURCE_TIME_VERSION;
+  boolean hasLogAppendTimes() {
+    return version >= SegmentFormat.FIRST_LOG_APPEND_TIME_VERSION;
   }
 
   /** Returns whether the filters hash exact event times, and not their seconds. */
   boolean hashesExactTimes() {
-    return !hasSourceTimes();
+    return !hasLogAppendTimes();
   }
 
   /** Returns true if the section holds only newest values that outlived retention. */

@@ -37,7 +37,8 @@ public final class SegmentDownloads {
    * The state to reach.
    *
    * @param manifest committed, so that a restart knows it to be
-   * @param evictionTime objects with an earlier {@link StoredObject#maxSourceTime} need only a stub
+   * @param evictionTime objects with an earlier {@link StoredObject#maxLogAppendTime} need only a
+   *     stub
    * @param maxEvictedOffset local records above this offset stay
    */
   public record Target(
@@ -94,7 +95,7 @@ public final class SegmentDownloads {
     }
     boolean isUrgent = urgentFetcher.hasFailedGap(offsets);
     boolean isEvictable =
-        (object.maxSourceTime() < target.evictionTime()
+        (object.maxLogAppendTime() < target.evictionTime()
                 || runtime.files().getFreeBytes() < resources.getMinFreeBytes())
             && (!hasLocalRecords || object.lastOffset() <= target.maxEvictedOffset().getAsLong());
     if (isEvictable && hasLocalRecords) {

@@ -16,8 +16,10 @@ import java.util.zip.CRC32C;
 final class SegmentFormat {
   static final int VERSION = 3;
 
-  /** Earlier versions lack source times, and have one filter, of exact event times, a section. */
-  static final int FIRST_SOURCE_TIME_VERSION = 3;
+  /**
+   * Earlier versions lack log append times, and have one filter, of exact event times, a section.
+   */
+  static final int FIRST_LOG_APPEND_TIME_VERSION = 3;
 
   /** "FPHIST" and a zero byte. With the version as their highest byte, they end a file. */
   static final long MAGIC = 0x00_54_53_49_48_50_46L;
@@ -35,7 +37,7 @@ final class SegmentFormat {
   static final int RUN_LENGTH_COLUMN = 1;
   static final int OFFSET_COLUMN = 2;
   static final int TIME_COLUMN = 3;
-  static final int SOURCE_TIME_COLUMN = 4;
+  static final int LOG_APPEND_TIME_COLUMN = 4;
   static final int EVENT_ID_COLUMN = 5;
   static final int FIRST_FIELD_COLUMN = 6;
 
@@ -48,7 +50,7 @@ final class SegmentFormat {
   /** Replaces a column's common tag when each value has its own. */
   static final int MIXED_TAGS = 255;
 
-  /** The position of the order cap in a value of {@link #SOURCE_TIME_COLUMN}. */
+  /** The position of the order cap in a value of {@link #LOG_APPEND_TIME_COLUMN}. */
   private static final int ORDER_CAP_SHIFT = 52;
 
   private static final VarHandle INT_VIEW =
@@ -75,31 +77,31 @@ final class SegmentFormat {
   }
 
   /**
-   * Returns the value of {@link #SOURCE_TIME_COLUMN}. It is negative if it also has a kind or an
-   * order cap.
+   * Returns the value of {@link #LOG_APPEND_TIME_COLUMN}. It is negative if it also has a kind or
+   * an order cap.
    */
-  static long encodeSourceTime(FieldValues record) {
-    long sourceTime = record.getSourceTimeMillis();
+  static long encodeLogAppendTime(FieldValues record) {
+    long logAppendTime = record.getLogAppendTimeMillis();
     long capReduction =
         record.isCapped()
-            ? sourceTime + RecordTimes.MAX_ORDER_LEAD_MILLIS - record.getOrderCapMillis()
+            ? logAppendTime + RecordTimes.MAX_ORDER_LEAD_MILLIS - record.getOrderCapMillis()
             : 0;
     long attributes = capReduction << ORDER_CAP_SHIFT | record.getKind().getCode();
-    return attributes == 0 ? sourceTime : -(attributes | sourceTime << RecordKind.CODE_BITS);
+    return attributes == 0 ? logAppendTime : -(attributes | logAppendTime << RecordKind.CODE_BITS);
   }
 
-  static long decodeSourceTime(long encodedTime) {
+  static long decodeLogAppendTime(long encodedTime) {
     return encodedTime < 0
         ? (-encodedTime & ((1L << ORDER_CAP_SHIFT) - 1)) >> RecordKind.CODE_BITS
         : encodedTime;
   }
 
   static long decodeOrderCap(long encodedTime, boolean isBackfill) {
-    if (isBackfill || encodedTime == RecordTimes.UNKNOWN_SOURCE_TIME) {
+    if (isBackfill || encodedTime == RecordTimes.UNKNOWN_LOG_APPEND_TIME) {
       return RecordTimes.NO_ORDER_CAP;
     }
     long capReduction = encodedTime < 0 ? -encodedTime >> ORDER_CAP_SHIFT : 0;
-    return decodeSourceTime(encodedTime) + RecordTimes.MAX_ORDER_LEAD_MILLIS - capReduction;
+    return decodeLogAppendTime(encodedTime) + RecordTimes.MAX_ORDER_LEAD_MILLIS - capReduction;
   }
 
   static RecordKind decodeKind(long encodedTime) {

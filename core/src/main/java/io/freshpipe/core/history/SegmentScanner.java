@@ -32,7 +32,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   private final long[] runLengths;
   private final long[] positions;
   private final long[] times;
-  private final long[] sourceTimes;
+  private final long[] logAppendTimes;
   private DecodedColumn eventIds;
   private final DecodedColumn[] fields;
   private final BitSet selectedBlocks = new BitSet();
@@ -65,7 +65,8 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   /**
    * Creates a scanner that shares {@code file} with others on the same thread.
    *
-   * @param readsSourceTimes if false, source times are unknown unless an order time depends on them
+   * @param readsLogAppendTimes if false, log append times are unknown unless an order time depends
+   *     on them
    */
   SegmentScanner(
       SegmentRange range,
@@ -73,7 +74,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
       long sectionId,
       int[] fieldIndexes,
       boolean readsEventIds,
-      boolean readsSourceTimes,
+      boolean readsLogAppendTimes,
       long minEventTime) {
     this.file = file;
     section = range.getSegment().getSummary().findSection(sectionId);
@@ -85,9 +86,9 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     runLengths = selectColumn(SegmentFormat.RUN_LENGTH_COLUMN).numbers;
     positions = selectColumn(SegmentFormat.OFFSET_COLUMN).numbers;
     times = selectColumn(SegmentFormat.TIME_COLUMN).numbers;
-    sourceTimes =
-        readsSourceTimes || (section != null && section.hasCappedOrAliasRecords())
-            ? selectColumn(SegmentFormat.SOURCE_TIME_COLUMN).numbers
+    logAppendTimes =
+        readsLogAppendTimes || (section != null && section.hasCappedOrAliasRecords())
+            ? selectColumn(SegmentFormat.LOG_APPEND_TIME_COLUMN).numbers
             : NULL_COLUMN.numbers;
     eventIds = readsEventIds ? selectColumn(SegmentFormat.EVENT_ID_COLUMN) : NULL_COLUMN;
     fields = new DecodedColumn[section == null ? 0 : section.fieldCount()];
@@ -181,8 +182,8 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   }
 
   @Override
-  public long getSourceTimeMillis() {
-    return SegmentFormat.decodeSourceTime(sourceTimes[row]);
+  public long getLogAppendTimeMillis() {
+    return SegmentFormat.decodeLogAppendTime(logAppendTimes[row]);
   }
 
   @Override
@@ -196,7 +197,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   }
 
   RecordKind getKind(int recordIndex) {
-    return SegmentFormat.decodeKind(sourceTimes[recordIndex]);
+    return SegmentFormat.decodeKind(logAppendTimes[recordIndex]);
   }
 
   @Override
@@ -260,13 +261,13 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  boolean hasSourceTimes() {
-    return sourceTimes != NULL_COLUMN.numbers;
+  boolean hasLogAppendTimes() {
+    return logAppendTimes != NULL_COLUMN.numbers;
   }
 
   long getOrderCap(int recordIndex) {
     return SegmentFormat.decodeOrderCap(
-        sourceTimes[recordIndex], (positions[recordIndex] & 1) != 0);
+        logAppendTimes[recordIndex], (positions[recordIndex] & 1) != 0);
   }
 
   /** Moves to a record of the current block, whether or not it is in the range. */
@@ -317,7 +318,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     BlockSummary block = blockReader.getSummary(nextIndex);
     boolean skipsTimes =
         coversWholeSegment
-            && !hasSourceTimes()
+            && !hasLogAppendTimes()
             && timeEquivalence.areTimesEquivalent(block.minTime(), block.maxTime());
     blockReader.decodeBlock(nextIndex, skipsTimes);
     rowCount = block.recordCount();

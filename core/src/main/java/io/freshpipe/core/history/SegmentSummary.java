@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The footer of a segment, and the only part that stays in memory.
  *
- * @param maxSourceTime the source time of the last batch
- * @param maxLiveSourceTime that of the last batch that was not backfilled, or {@link
+ * @param maxLogAppendTime the log append time of the last batch
+ * @param maxLiveLogAppendTime that of the last batch that was not backfilled, or {@link
  *     Long#MIN_VALUE}
- * @param maxPrefixTime an upper bound of the event times and source times of all offsets from 1 to
- *     {@code lastOffset}
+ * @param maxPrefixTime an upper bound of the event times and log append times of all offsets from 1
+ *     to {@code lastOffset}
  * @param stub null unless the file is a stub. Positions are those in the whole segment.
  * @param partitionCount the segment has exactly its partition's keys under this count; 0 for the
  *     count before the first split
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 record SegmentSummary(
     long firstOffset,
     long lastOffset,
-    long maxSourceTime,
-    long maxLiveSourceTime,
+    long maxLogAppendTime,
+    long maxLiveLogAppendTime,
     long maxPrefixTime,
     List<SectionSummary> sections,
     @Nullable Stub stub,
@@ -36,15 +36,15 @@ record SegmentSummary(
   SegmentSummary(
       long firstOffset,
       long lastOffset,
-      long maxSourceTime,
-      long maxLiveSourceTime,
+      long maxLogAppendTime,
+      long maxLiveLogAppendTime,
       long maxPrefixTime,
       List<SectionSummary> sections) {
     this(
         firstOffset,
         lastOffset,
-        maxSourceTime,
-        maxLiveSourceTime,
+        maxLogAppendTime,
+        maxLiveLogAppendTime,
         maxPrefixTime,
         sections,
         null,
@@ -65,8 +65,8 @@ record SegmentSummary(
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(firstOffset);
     writer.writeVarLong(lastOffset);
-    writer.writeLong(maxSourceTime);
-    writer.writeLong(maxLiveSourceTime);
+    writer.writeLong(maxLogAppendTime);
+    writer.writeLong(maxLiveLogAppendTime);
     writer.writeLong(maxPrefixTime);
     writer.writeList(sections, section -> section.writeTo(writer));
   }
@@ -75,8 +75,8 @@ record SegmentSummary(
     return new SegmentSummary(
         firstOffset,
         lastOffset,
-        maxSourceTime,
-        maxLiveSourceTime,
+        maxLogAppendTime,
+        maxLiveLogAppendTime,
         maxPrefixTime,
         sections.stream().map(mapper).toList(),
         stub,
@@ -88,8 +88,8 @@ record SegmentSummary(
     return new SegmentSummary(
         firstOffset,
         lastOffset,
-        maxSourceTime,
-        maxLiveSourceTime,
+        maxLogAppendTime,
+        maxLiveLogAppendTime,
         maxPrefixTime,
         sections,
         newStub,
@@ -101,8 +101,8 @@ record SegmentSummary(
     return new SegmentSummary(
         firstOffset,
         lastOffset,
-        maxSourceTime,
-        maxLiveSourceTime,
+        maxLogAppendTime,
+        maxLiveLogAppendTime,
         maxPrefixTime,
         sections,
         stub,
@@ -114,8 +114,8 @@ record SegmentSummary(
     return new SegmentSummary(
         firstOffset,
         lastOffset,
-        maxSourceTime,
-        maxLiveSourceTime,
+        maxLogAppendTime,
+        maxLiveLogAppendTime,
         maxPrefixTime,
         sections,
         stub,

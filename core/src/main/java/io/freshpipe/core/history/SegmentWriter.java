@@ -92,7 +92,7 @@ final class SegmentWriter implements Closeable {
             ByteBuffer.wrap(
                 record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength()),
             record,
-            record.getSourceTimeMillis());
+            record.getLogAppendTimeMillis());
   }
 
   /** Records the erasures that all inputs have applied. */
@@ -124,9 +124,9 @@ final class SegmentWriter implements Closeable {
   }
 
   /** {@code maxPrecedingTime} bounds the event times of all offsets before the segment. */
-  Segment publishSegment(long maxSourceTime, long maxLiveSourceTime, long maxPrecedingTime)
+  Segment publishSegment(long maxLogAppendTime, long maxLiveLogAppendTime, long maxPrecedingTime)
       throws IOException {
-    long maxPrefixTime = Math.max(maxSourceTime, maxPrecedingTime);
+    long maxPrefixTime = Math.max(maxLogAppendTime, maxPrecedingTime);
     for (SectionSummary section : sections) {
       maxPrefixTime = Math.max(maxPrefixTime, section.maxTime());
     }
@@ -134,8 +134,8 @@ final class SegmentWriter implements Closeable {
         new SegmentSummary(
                 name.firstOffset(),
                 name.lastOffset(),
-                maxSourceTime,
-                maxLiveSourceTime,
+                maxLogAppendTime,
+                maxLiveLogAppendTime,
                 maxPrefixTime,
                 List.copyOf(sections))
             .withPartitionCount(keys.partitionCount())

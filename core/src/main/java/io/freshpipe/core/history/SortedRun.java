@@ -30,13 +30,13 @@ final class SortedRun implements SortedRecords {
   private int chunkIndex;
   private int chunkSize;
   private int[] keyStarts = new int[256];
-  // For each record: its array's index and its start there, its position, and its source time.
+  // For each record: its array's index and its start there, its position, and its log append time.
   private long[] attributes = new long[3 * keyStarts.length];
   private long[] sortKeys = new long[0];
   private int recordCount;
   private int nextIndex;
   private long position;
-  private long sourceTime;
+  private long logAppendTime;
 
   // Keeps the compiler from removing the loads of prefetchRecords.
   @SuppressWarnings("UnusedVariable")
@@ -53,7 +53,7 @@ final class SortedRun implements SortedRecords {
     }
     attributes[3 * recordCount] = storeRecord(record);
     attributes[3 * recordCount + 1] = offset << 1 | (isBackfill ? 1 : 0);
-    attributes[3 * recordCount + 2] = SegmentFormat.encodeSourceTime(record);
+    attributes[3 * recordCount + 2] = SegmentFormat.encodeLogAppendTime(record);
     keys.writeRaw(record.getArray(), record.getKeyStart(), record.getKeyLength());
     keyStarts[++recordCount] = keys.getSize();
   }
@@ -74,7 +74,7 @@ final class SortedRun implements SortedRecords {
     byte[] array = arrays.get((int) (attributes[first] >>> Integer.SIZE));
     int start = (int) attributes[first];
     position = attributes[first + 1];
-    sourceTime = attributes[first + 2];
+    logAppendTime = attributes[first + 2];
     cursor.reset(array, start, array.length - start);
     return cursor.next();
   }
@@ -201,18 +201,18 @@ final class SortedRun implements SortedRecords {
   }
 
   @Override
-  public long getSourceTimeMillis() {
-    return SegmentFormat.decodeSourceTime(sourceTime);
+  public long getLogAppendTimeMillis() {
+    return SegmentFormat.decodeLogAppendTime(logAppendTime);
   }
 
   @Override
   public long getOrderCapMillis() {
-    return SegmentFormat.decodeOrderCap(sourceTime, isBackfill());
+    return SegmentFormat.decodeOrderCap(logAppendTime, isBackfill());
   }
 
   @Override
   public RecordKind getKind() {
-    return SegmentFormat.decodeKind(sourceTime);
+    return SegmentFormat.decodeKind(logAppendTime);
   }
 
   @Override

@@ -7,15 +7,15 @@ import org.jspecify.annotations.Nullable;
  * The stored record that makes a new one a duplicate.
  *
  * @param isConflict whether their fields differ
- * @param maxSourceTime an upper bound of its source time, or 0 if it was stored without one
+ * @param maxLogAppendTime an upper bound of its log append time, or 0 if it was stored without one
  * @param hasExactLiveCopy whether any copy that was found is live, and has the same event time
  * @param batchId its {@link RecordBatch#batchId}, which history does not keep
  */
 public record StoredCopy(
-    boolean isConflict, long maxSourceTime, boolean hasExactLiveCopy, int batchId) {
+    boolean isConflict, long maxLogAppendTime, boolean hasExactLiveCopy, int batchId) {
 
-  public StoredCopy(boolean isConflict, long maxSourceTime) {
-    this(isConflict, maxSourceTime, false, RecordBatch.NO_BATCH_ID);
+  public StoredCopy(boolean isConflict, long maxLogAppendTime) {
+    this(isConflict, maxLogAppendTime, false, RecordBatch.NO_BATCH_ID);
   }
 
   /** Returns a copy with equal fields if there is one, and otherwise any. */
@@ -27,7 +27,7 @@ public record StoredCopy(
     StoredCopy closest = left.isConflict ? right : left;
     return new StoredCopy(
         closest.isConflict,
-        closest.maxSourceTime,
+        closest.maxLogAppendTime,
         left.hasExactLiveCopy || right.hasExactLiveCopy,
         Math.max(left.batchId, right.batchId));
   }

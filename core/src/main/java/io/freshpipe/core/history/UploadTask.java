@@ -83,7 +83,7 @@ final class UploadTask implements SlicedTask<StoredObject> {
         summary.lastOffset(),
         verified.getSizeBytes(),
         verified.getObjectChecksum(),
-        summary.maxSourceTime());
+        summary.maxLogAppendTime());
   }
 
   private <T> T readSource(SlicedTask<T> read) throws IOException {

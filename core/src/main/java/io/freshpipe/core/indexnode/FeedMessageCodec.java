@@ -147,7 +147,7 @@ public final class FeedMessageCodec {
         // The log's watermark is usually equal to the batch's, so each difference takes one byte.
         Watermark base = batch.position().mark().watermark();
         output.writeSignedVarLong(batch.logWatermark().offset() - base.offset());
-        output.writeSignedVarLong(batch.logWatermark().sourceTime() - base.sourceTime());
+        output.writeSignedVarLong(batch.logWatermark().logAppendTime() - base.logAppendTime());
         output.writeSignedVarLong(batch.logWatermark().proofNanos() - base.proofNanos());
         writeFields(output, batch.leaderId(), batch.minPartitionCount(), batch.recordCount());
         output.writeList(
@@ -195,7 +195,7 @@ public final class FeedMessageCodec {
         position,
         new Watermark(
             base.offset() + input.readSignedVarLong(),
-            base.sourceTime() + input.readSignedVarLong(),
+            base.logAppendTime() + input.readSignedVarLong(),
             base.proofNanos() + input.readSignedVarLong()),
         input.readVarInt(),
         input.readVarInt(),
@@ -234,7 +234,7 @@ public final class FeedMessageCodec {
         output,
         mark.index(),
         mark.getOffset(),
-        mark.getSourceTime(),
+        mark.getLogAppendTime(),
         mark.watermark().proofNanos(),
         position.term());
   }

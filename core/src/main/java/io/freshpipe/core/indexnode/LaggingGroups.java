@@ -21,7 +21,7 @@ final class LaggingGroups {
     Lag advanceTo(long offset, Watermark indexWatermark, long nowNanos) {
       boolean hasArrived = offset >= target.offset();
       Watermark proven = hasArrived ? target : watermark;
-      Watermark advanced = new Watermark(offset, proven.sourceTime(), proven.proofNanos());
+      Watermark advanced = new Watermark(offset, proven.logAppendTime(), proven.proofNanos());
       return hasArrived
           ? new Lag(advanced, indexWatermark, nowNanos)
           : new Lag(advanced, target, targetNanos);

@@ -81,7 +81,7 @@ final class Subscriber {
         watermark.hasProof() ? claims.lowerEntry(watermark.proofNanos()) : null;
     return new Watermark(
         watermark.offset(),
-        watermark.sourceTime(),
+        watermark.logAppendTime(),
         claim == null ? Watermark.NO_PROOF : claim.getValue());
   }
 

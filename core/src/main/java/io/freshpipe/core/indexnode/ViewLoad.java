@@ -198,7 +198,7 @@ final class ViewLoad implements LiveRows.Owner {
 
   void applyCatchUp(FeedMessage.CatchUp catchUp) {
     LayeredRows rows = ((Joining) state).rows();
-    rows.applyUpdates(catchUp.updates(), index.getMark().getSourceTime());
+    rows.applyUpdates(catchUp.updates(), index.getMark().getLogAppendTime());
     state = new Joining(rows, catchUp.offset());
     foldedCount += catchUp.inputCount();
   }

@@ -317,7 +317,7 @@ final class NodeMonitor {
                 replica ->
                     context
                         .getClusterClock()
-                        .isInFuture(replica.getLog().getMark().getSourceTime()))
+                        .isInFuture(replica.getLog().getMark().getLogAppendTime()))
         ? "refusing reads of partitions whose log is ahead of cluster time; most wall clocks are or were wrong"
         : null;
   }

@@ -21,8 +21,8 @@ import java.util.function.Consumer;
 
 /**
  * Finds the log position just before the event of a decision's read, and passes the read to the
- * {@link ReadQueue}. A position is a {@link Watermark} with the event's source time. It is known
- * only once the event is committed. See journal/deciding-on-an-event.md.
+ * {@link ReadQueue}. A position is a {@link Watermark} with the event's log append time. It is
+ * known only once the event is committed. See journal/deciding-on-an-event.md.
  */
 final class PositionFinder {
   private final PartitionHost host;
@@ -160,7 +160,7 @@ final class PositionFinder {
             : 0;
     for (int i = 0; i < claimedReads.size(); i++) {
       if (response instanceof Response.Written written && written.isAppended(i)) {
-        Watermark position = new Watermark(offset++, written.sourceTime(), arrivalNanos);
+        Watermark position = new Watermark(offset++, written.logAppendTime(), arrivalNanos);
         claimedReads.get(i).forEach(read -> passRead(read, position));
       } else {
         claimedReads
@@ -184,7 +184,7 @@ final class PositionFinder {
     for (long offset = batch.firstOffset(); cursor.next(); offset++) {
       List<WaitingRead> foundReads = dueReads.remove(RecordId.of(cursor));
       if (foundReads != null) {
-        Watermark position = new Watermark(offset - 1, batch.sourceTime(), proofNanos);
+        Watermark position = new Watermark(offset - 1, batch.logAppendTime(), proofNanos);
         foundReads.forEach(
             position.computeBoundNanos(nowNanos) > FreshnessBudget.NANOS
                 ? this::failExpiredRead

@@ -401,8 +401,8 @@ final class ReadQueue implements ReadHandler {
     boolean isReached = true;
     for (RowStore rows : groups) {
       if (position.offset() < rows.getMinOffset()
-          || position.sourceTime() < plan.getRekeyedTime()
-          || position.sourceTime() < rows.getEvictionTime()) {
+          || position.logAppendTime() < plan.getRekeyedTime()
+          || position.logAppendTime() < rows.getEvictionTime()) {
         fail(
             read,
             ErrorCode.POSITION_UNAVAILABLE,
@@ -493,10 +493,10 @@ final class ReadQueue implements ReadHandler {
     boolean isPrepared = true;
     long evaluatedAt =
         read.position() != null
-            ? watermark.sourceTime()
+            ? watermark.logAppendTime()
             : Math.max(
                 context.getClusterClock().getTimeMillis(),
-                stages.index().getMark().getSourceTime());
+                stages.index().getMark().getLogAppendTime());
     for (RowStore rows : groups) {
       isPrepared &= rows.prepareRow(key, watermark.offset(), listener);
       evaluatedAt = Math.max(evaluatedAt, rows.getEvictionTime());

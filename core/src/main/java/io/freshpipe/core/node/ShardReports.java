@@ -93,7 +93,7 @@ final class ShardReports {
         first.streamId(),
         first.recordCount() + second.recordCount(),
         first.delaySumMillis() + second.delaySumMillis(),
-        Math.max(first.lastSourceTime(), second.lastSourceTime()),
+        Math.max(first.lastLogAppendTime(), second.lastLogAppendTime()),
         first.conflictCount() + second.conflictCount());
   }
 

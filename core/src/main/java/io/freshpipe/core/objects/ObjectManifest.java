@@ -54,8 +54,8 @@ public record ObjectManifest(List<StoredObject> objects) {
     return objects.isEmpty() ? 0 : objects.getLast().lastOffset();
   }
 
-  public long getMaxSourceTime() {
-    return objects.isEmpty() ? 0 : objects.getLast().maxSourceTime();
+  public long getMaxLogAppendTime() {
+    return objects.isEmpty() ? 0 : objects.getLast().maxLogAppendTime();
   }
 
   public boolean containsObject(StoredObject object) {

@@ -10,7 +10,7 @@ import io.freshpipe.protocol.message.HistoryId;
  * @param historyId the id under which a leader uploaded it, in {@code term}
  * @param sequence distinguishes that leader's uploads
  * @param checksum the CRC-32C of all its bytes
- * @param maxSourceTime that of its last batch
+ * @param maxLogAppendTime that of its last batch
  */
 public record StoredObject(
     HistoryId historyId,
@@ -20,7 +20,7 @@ public record StoredObject(
     long lastOffset,
     long sizeBytes,
     long checksum,
-    long maxSourceTime) {
+    long maxLogAppendTime) {
   public static StoredObject readFrom(ByteReader reader) {
     return new StoredObject(
         HistoryId.readFrom(reader),
@@ -41,7 +41,7 @@ public record StoredObject(
     writer.writeVarLong(lastOffset);
     writer.writeVarLong(sizeBytes);
     writer.writeVarLong(checksum);
-    writer.writeSignedVarLong(maxSourceTime);
+    writer.writeSignedVarLong(maxLogAppendTime);
   }
 
   public String formatKey(int partition) {

@@ -30,12 +30,12 @@ final class AliasBuffer {
         .writeRaw(record.getArray(), record.getRecordStart(), record.getRecordLength());
   }
 
-  void appendToLog(PartitionLog log, long sourceTime) {
+  void appendToLog(PartitionLog log, long logAppendTime) {
     for (int i = 0; i < entries.size(); i++) {
       int count =
           Math.min(WriteQueue.MAX_ENTRY_RECORDS, recordCount - i * WriteQueue.MAX_ENTRY_RECORDS);
       RecordBatch batch =
-          RecordBatch.create(log.getLastOffset() + 1, count, sourceTime, kind, entries.get(i));
+          RecordBatch.create(log.getLastOffset() + 1, count, logAppendTime, kind, entries.get(i));
       log.getGroup().propose(batch.payload());
     }
   }

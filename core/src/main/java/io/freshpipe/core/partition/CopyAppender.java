@@ -16,7 +16,7 @@ import java.util.Objects;
 /**
  * Appends one write of a rekey's copies. A copy is a duplicate only by its event time, since its
  * first key has already applied the resend window. A live event's copy is live, and has an earlier
- * source time than its entry, which gives it the original's order time and resend window.
+ * log append time than its entry, which gives it the original's order time and resend window.
  */
 final class CopyAppender {
   private final PendingWrite write;
@@ -41,14 +41,15 @@ final class CopyAppender {
     for (int i = 0; record.next(); i++) {
       recentIds.selectIdentity(identities, i);
       RecordOrigin origin = write.request.origins().get(i);
-      FieldValues fields = eraser.eraseLogRecord(record, origin.sourceTime());
+      FieldValues fields = eraser.eraseLogRecord(record, origin.logAppendTime());
       if (fields == null) {
         write.duplicates.addErasedRecord(i);
         continue;
       }
-      StoredCopy recentCopy = recentIds.findCopy(record.getTimeMillis(), false, entry.sourceTime);
+      StoredCopy recentCopy =
+          recentIds.findCopy(record.getTimeMillis(), false, entry.logAppendTime);
       StoredCopy stored =
-          write.duplicates.checkRecord(i, recentCopy, entry.sourceTime, write.request, false);
+          write.duplicates.checkRecord(i, recentCopy, entry.logAppendTime, write.request, false);
       if (origin.kind().isAlias()) {
         if (stored == null || !stored.hasExactLiveCopy()) {
           addAlias(eraser.encodeRecord(record, fields), origin);
@@ -63,39 +64,42 @@ final class CopyAppender {
 
   private void addAlias(RecordCursor copy, RecordOrigin origin) {
     RecordKind kind = origin.kind();
-    if (kind.matchesOnlyItsTime() || origin.sourceTime() > computeMaxExpiredTime()) {
-      recentIds.addAlias(record.getTimeMillis(), entry.sourceTime, kind);
+    if (kind.matchesOnlyItsTime() || origin.logAppendTime() > computeMaxExpiredTime()) {
+      recentIds.addAlias(record.getTimeMillis(), entry.logAppendTime, kind);
       entry.addAlias(copy, kind);
     }
   }
 
   private void addEvent(RecordCursor copy, RecordOrigin origin) {
-    long sourceTime = origin.isBackfill() ? entry.sourceTime : selectSourceTime(origin);
-    if (sourceTime < entry.sourceTime) {
-      recentIds.addLaggedRecord(record.getTimeMillis(), sourceTime, entry.sourceTime);
+    long logAppendTime = origin.isBackfill() ? entry.logAppendTime : selectLogAppendTime(origin);
+    if (logAppendTime < entry.logAppendTime) {
+      recentIds.addLaggedRecord(record.getTimeMillis(), logAppendTime, entry.logAppendTime);
     } else {
       recentIds.addRecord(
-          record.getTimeMillis(), !origin.isBackfill(), sourceTime, RecordBatch.NO_BATCH_ID);
+          record.getTimeMillis(), !origin.isBackfill(), logAppendTime, RecordBatch.NO_BATCH_ID);
     }
-    entry.addCopy(copy, origin.isBackfill(), sourceTime);
+    entry.addCopy(copy, origin.isBackfill(), logAppendTime);
   }
 
   /**
-   * Returns the source time of a live event's copy. Unless its order cap matters, the time is
+   * Returns the log append time of a live event's copy. Unless its order cap matters, the time is
    * rounded up, so that many copies share an entry.
    */
-  private long selectSourceTime(RecordOrigin origin) {
+  private long selectLogAppendTime(RecordOrigin origin) {
     long roundedTime =
-        origin.sourceTime() <= computeMaxExpiredTime()
+        origin.logAppendTime() <= computeMaxExpiredTime()
             ? computeMaxExpiredTime()
-            : origin.sourceTime() / 1000 * 1000 + 999;
+            : origin.logAppendTime() / 1000 * 1000 + 999;
     long minOrderCap = origin.isCapped() ? origin.orderCap() : record.getTimeMillis() + 1;
     long time = minOrderCap - MAX_ORDER_LEAD_MILLIS;
-    return Math.clamp(origin.isCapped() ? time : Math.max(time, roundedTime), 1, entry.sourceTime);
+    return Math.clamp(
+        origin.isCapped() ? time : Math.max(time, roundedTime), 1, entry.logAppendTime);
   }
 
-  /** Returns the highest source time whose resend window has ended, after rounding to seconds. */
+  /**
+   * Returns the highest log append time whose resend window has ended, after rounding to seconds.
+   */
   private long computeMaxExpiredTime() {
-    return entry.sourceTime - RESEND_WINDOW_MILLIS - 1000;
+    return entry.logAppendTime - RESEND_WINDOW_MILLIS - 1000;
   }
 }

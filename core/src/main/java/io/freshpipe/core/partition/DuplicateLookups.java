@@ -192,10 +192,12 @@ final class DuplicateLookups {
     return lookups.isEmpty() ? log.getEvictionLimit() : lookups.iterator().next().evictionLimit;
   }
 
-  /** Keeps the ids from {@code sourceTime} on for the pending lookups, which do not cover them. */
-  void lowerEvictionLimits(long sourceTime) {
+  /**
+   * Keeps the ids from {@code logAppendTime} on for the pending lookups, which do not cover them.
+   */
+  void lowerEvictionLimits(long logAppendTime) {
     for (Lookup lookup : lookups) {
-      lookup.evictionLimit = lookup.evictionLimit.lowerTo(sourceTime);
+      lookup.evictionLimit = lookup.evictionLimit.lowerTo(logAppendTime);
     }
   }
 

@@ -42,13 +42,14 @@ final class DuplicateSet {
     StoredCopy copy = selectCopy(recordIndex, recentCopy);
     if (copy != null && hasSurrogate) {
       // The copy has the key or the surrogate, so a difference of the fields means nothing.
-      copy = new StoredCopy(false, copy.maxSourceTime(), copy.hasExactLiveCopy(), copy.batchId());
+      copy =
+          new StoredCopy(false, copy.maxLogAppendTime(), copy.hasExactLiveCopy(), copy.batchId());
     }
     if (copy != null) {
       long ageMillis =
-          copy.maxSourceTime() == RecordTimes.UNKNOWN_SOURCE_TIME
+          copy.maxLogAppendTime() == RecordTimes.UNKNOWN_LOG_APPEND_TIME
               ? Long.MAX_VALUE
-              : Math.max(0, nowMillis - copy.maxSourceTime());
+              : Math.max(0, nowMillis - copy.maxLogAppendTime());
       int batchId = request.batchId();
       if (batchId != RecordBatch.NO_BATCH_ID && copy.batchId() != RecordBatch.NO_BATCH_ID) {
         // The client takes a copy that is no older than its batch for its own.

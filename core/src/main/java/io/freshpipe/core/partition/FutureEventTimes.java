@@ -5,33 +5,33 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The event times of records that were dated after their source time. Such a record leaves {@link
- * RecentIds} like any other, while its event time is still above the horizon. Only an event with
- * the same millisecond then needs a history lookup. The size depends on the clock error, not on the
- * event rate.
+ * The event times of records that were dated after their log append time. Such a record leaves
+ * {@link RecentIds} like any other, while its event time is still above the horizon. Only an event
+ * with the same millisecond then needs a history lookup. The size depends on the clock error, not
+ * on the event rate.
  */
 final class FutureEventTimes {
   private final NavigableMap<Long, Second> seconds = new TreeMap<>();
 
   private static final class Second {
     final BitSet millis = new BitSet();
-    long minSourceTime = Long.MAX_VALUE;
+    long minLogAppendTime = Long.MAX_VALUE;
   }
 
-  void addRecord(long eventTime, long sourceTime) {
+  void addRecord(long eventTime, long logAppendTime) {
     Second second = seconds.computeIfAbsent(eventTime / 1000, _ -> new Second());
     second.millis.set((int) (eventTime % 1000));
-    second.minSourceTime = Math.min(second.minSourceTime, sourceTime);
+    second.minLogAppendTime = Math.min(second.minLogAppendTime, logAppendTime);
   }
 
   /**
-   * Returns whether a record with a source time up to {@code horizon} may be a copy of one with
+   * Returns whether a record with a log append time up to {@code horizon} may be a copy of one with
    * {@code eventTime}.
    */
   boolean mayContain(long eventTime, long horizon) {
     Second second = seconds.isEmpty() ? null : seconds.get(eventTime / 1000);
     return second != null
-        && second.minSourceTime <= horizon
+        && second.minLogAppendTime <= horizon
         && (eventTime % 1000 == 0 || second.millis.get((int) (eventTime % 1000)));
   }
 

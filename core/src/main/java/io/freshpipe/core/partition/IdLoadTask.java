@@ -38,9 +38,11 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
         }
         if (batch.hasLag()) {
           ids.selectIdentity(cursor);
-          ids.addLaggedRecord(cursor.getTimeMillis(), batch.recordSourceTime(), batch.sourceTime());
+          ids.addLaggedRecord(
+              cursor.getTimeMillis(), batch.recordLogAppendTime(), batch.logAppendTime());
         } else {
-          ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime(), batch.getBatchIdOrTag(i));
+          ids.bufferRecord(
+              cursor, !batch.backfill(), batch.logAppendTime(), batch.getBatchIdOrTag(i));
         }
       }
       recordCount += batch.recordCount();

@@ -18,8 +18,9 @@ public final class IngestStatistics {
   /**
    * One stream's totals since the node started.
    *
-   * @param delaySumMillis the sum of source time minus event time, up to 5 minutes for each record
-   * @param lastSourceTime 0 before the first live record
+   * @param delaySumMillis the sum of log append time minus event time, up to 5 minutes for each
+   *     record
+   * @param lastLogAppendTime 0 before the first live record
    * @param conflictCount the duplicates, live or backfilled, whose fields differed from the stored
    *     copy
    */
@@ -27,13 +28,13 @@ public final class IngestStatistics {
       int streamId,
       long recordCount,
       long delaySumMillis,
-      long lastSourceTime,
+      long lastLogAppendTime,
       long conflictCount) {}
 
   private static final class Totals {
     long recordCount;
     long delaySumMillis;
-    long lastSourceTime;
+    long lastLogAppendTime;
     long conflictCount;
   }
 
@@ -49,7 +50,7 @@ public final class IngestStatistics {
                     entry.getKey(),
                     entry.getValue().recordCount,
                     entry.getValue().delaySumMillis,
-                    entry.getValue().lastSourceTime,
+                    entry.getValue().lastLogAppendTime,
                     entry.getValue().conflictCount))
         .toList();
   }
@@ -58,15 +59,15 @@ public final class IngestStatistics {
     totalsByStreamId.computeIfAbsent(streamId, _ -> new Totals()).conflictCount++;
   }
 
-  void addRecord(int partition, RecordCursor record, Catalog catalog, long sourceTime) {
+  void addRecord(int partition, RecordCursor record, Catalog catalog, long logAppendTime) {
     if (record.getEntityId() == RejectedFormat.ENTITY_ID) {
       return;
     }
-    hotKeys.addRecord(partition, record, catalog, sourceTime);
+    hotKeys.addRecord(partition, record, catalog, logAppendTime);
     Totals totals = totalsByStreamId.computeIfAbsent(record.getStreamId(), _ -> new Totals());
     totals.recordCount++;
     totals.delaySumMillis +=
-        Math.clamp(sourceTime - record.getTimeMillis(), 0, MAX_COUNTED_DELAY_MILLIS);
-    totals.lastSourceTime = sourceTime;
+        Math.clamp(logAppendTime - record.getTimeMillis(), 0, MAX_COUNTED_DELAY_MILLIS);
+    totals.lastLogAppendTime = logAppendTime;
   }
 }

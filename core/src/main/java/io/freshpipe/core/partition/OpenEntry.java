@@ -15,7 +15,7 @@ import java.util.Map;
 /** The records of an entry that is not yet in the log. It lasts for one step of the event loop. */
 final class OpenEntry {
 
-  final long sourceTime;
+  final long logAppendTime;
   private final PartitionLog log;
   private final OrderCaps orderCaps;
   private boolean isBackfill;
@@ -42,11 +42,11 @@ final class OpenEntry {
     }
 
     // A plausible event time can show that cluster time lags, by at most its uncertainty.
-    sourceTime =
+    logAppendTime =
         Math.max(
-            Math.max(log.getLastSourceTime(), host.getClusterClock().getTimeMillis()),
+            Math.max(log.getLastLogAppendTime(), host.getClusterClock().getTimeMillis()),
             maxPlausibleTime + 1 - MAX_ORDER_LEAD_MILLIS);
-    orderCaps.startEntry(log, sourceTime);
+    orderCaps.startEntry(log, logAppendTime);
     // Later heartbeats prove nothing until this entry commits.
     log.getGroup().applyHeartbeats(host.getNowNanos());
     records = new ByteWriter((int) Math.min(expectedBytes, 1 << 16));
@@ -73,15 +73,16 @@ final class OpenEntry {
   }
 
   /** Adds a rekey's copy of an event. Other attributes than the last one's start a new entry. */
-  void addCopy(RecordCursor record, boolean isBackfillRow, long recordSourceTime) {
-    if (isBackfillRow != isBackfill || sourceTime - recordSourceTime != options.lagMillis) {
+  void addCopy(RecordCursor record, boolean isBackfillRow, long recordLogAppendTime) {
+    if (isBackfillRow != isBackfill || logAppendTime - recordLogAppendTime != options.lagMillis) {
       appendToLog();
       isBackfill = isBackfillRow;
-      options.lagMillis = sourceTime - recordSourceTime;
+      options.lagMillis = logAppendTime - recordLogAppendTime;
     }
     if (!isBackfill) {
       orderCaps.raiseKeyCap(
-          record, Math.min(record.getTimeMillis() + 1, recordSourceTime + MAX_ORDER_LEAD_MILLIS));
+          record,
+          Math.min(record.getTimeMillis() + 1, recordLogAppendTime + MAX_ORDER_LEAD_MILLIS));
     }
     writeRecord(record);
   }
@@ -106,11 +107,11 @@ final class OpenEntry {
   /** Appends the remaining records, and moves the writes to {@code commitQueue}. */
   void close(WriteDeque commitQueue) {
     appendToLog();
-    aliasesByKind.values().forEach(aliases -> aliases.appendToLog(log, sourceTime));
+    aliasesByKind.values().forEach(aliases -> aliases.appendToLog(log, logAppendTime));
     // A duplicate's first copy is at or below the log's end, so a write waits for that to commit.
     for (PendingWrite write : writes) {
       write.index = log.getGroup().getLastIndex();
-      write.sourceTime = sourceTime;
+      write.logAppendTime = logAppendTime;
       commitQueue.addLast(write);
       if (write.index == write.arrivalIndex) {
         log.getGroup().requestProof();
@@ -123,12 +124,12 @@ final class OpenEntry {
   private void selectOrderCap(RecordCursor record) {
     long eventTime = record.getTimeMillis();
     long leadMillis = options.orderLeadMillis;
-    if (eventTime >= sourceTime + MAX_ORDER_LEAD_MILLIS) {
+    if (eventTime >= logAppendTime + MAX_ORDER_LEAD_MILLIS) {
       // Cluster time may have decreased since a step that stored no record.
-      leadMillis = Math.min(orderCaps.selectCap(record) - sourceTime, MAX_ORDER_LEAD_MILLIS);
+      leadMillis = Math.min(orderCaps.selectCap(record) - logAppendTime, MAX_ORDER_LEAD_MILLIS);
     } else {
       orderCaps.raiseKeyCap(record, eventTime + 1);
-      leadMillis = eventTime < sourceTime + leadMillis ? leadMillis : MAX_ORDER_LEAD_MILLIS;
+      leadMillis = eventTime < logAppendTime + leadMillis ? leadMillis : MAX_ORDER_LEAD_MILLIS;
     }
     if (leadMillis != options.orderLeadMillis) {
       appendToLog();
@@ -140,7 +141,7 @@ final class OpenEntry {
     if (recordCount > 0) {
       RecordBatch batch =
           RecordBatch.create(
-              log.getLastOffset() + 1, recordCount, sourceTime, isBackfill, options, records);
+              log.getLastOffset() + 1, recordCount, logAppendTime, isBackfill, options, records);
       log.getGroup().propose(batch.payload());
       options.clearBatchTags();
       records.truncate(0);

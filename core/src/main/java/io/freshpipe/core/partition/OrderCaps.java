@@ -11,9 +11,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * A leader's order times for future-dated records. Such a record is ordered at its source time, or
- * just after its key's earlier live records if that is later. No order time exceeds its source time
- * by more than {@code MAX_ORDER_LEAD_MILLIS}. See journal/bug-other-keys-clock-hides-events.md.
+ * A leader's order times for future-dated records. Such a record is ordered at its log append time,
+ * or just after its key's earlier live records if that is later. No order time exceeds its log
+ * append time by more than {@code MAX_ORDER_LEAD_MILLIS}. See
+ * journal/bug-other-keys-clock-hides-events.md.
  */
 final class OrderCaps {
   // The caps above minCap that a key needs. A collision can only raise one.
@@ -36,16 +37,16 @@ final class OrderCaps {
   }
 
   /** Must precede each entry. */
-  void startEntry(PartitionLog log, long sourceTime) {
+  void startEntry(PartitionLog log, long logAppendTime) {
     if (log.getGroup().getTerm() != term) {
       term = log.getGroup().getTerm();
-      loadKeyCaps(log, sourceTime);
+      loadKeyCaps(log, logAppendTime);
     }
-    advanceTo(sourceTime);
+    advanceTo(logAppendTime);
   }
 
-  void advanceTo(long sourceTime) {
-    minCap = Math.max(minCap, sourceTime);
+  void advanceTo(long logAppendTime) {
+    minCap = Math.max(minCap, logAppendTime);
     if (minCap - prunedCap >= MAX_ORDER_LEAD_MILLIS) {
       capsByKeyHash.values().removeIf(cap -> cap <= minCap);
       prunedCap = minCap;
@@ -64,18 +65,18 @@ final class OrderCaps {
     return Math.max(minCap, capsByKeyHash.getOrDefault(hashKey(record), 0L));
   }
 
-  /** Reads the records of earlier terms whose order time can be above {@code sourceTime}. */
-  private void loadKeyCaps(PartitionLog log, long sourceTime) {
+  /** Reads the records of earlier terms whose order time can be above {@code logAppendTime}. */
+  private void loadKeyCaps(PartitionLog log, long logAppendTime) {
     IndexedWatermark sealed = log.getSealedMark();
     capsByKeyHash.clear();
-    minCap = Math.max(sourceTime, sealed.getSourceTime() + MAX_ORDER_LEAD_MILLIS);
+    minCap = Math.max(logAppendTime, sealed.getLogAppendTime() + MAX_ORDER_LEAD_MILLIS);
     RecordCursor record = new RecordCursor();
     for (long index = log.getGroup().getLastIndex(); index > sealed.index(); index--) {
       RecordBatch batch = log.getBatch(index);
       if (batch == null || batch.backfill() || batch.kind().isAlias()) {
         continue;
       }
-      if (batch.sourceTime() + MAX_ORDER_LEAD_MILLIS <= minCap) {
+      if (batch.logAppendTime() + MAX_ORDER_LEAD_MILLIS <= minCap) {
         return;
       }
       for (batch.resetCursor(record); record.next(); ) {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log stage of one replica: a Raft group whose entries are record batches. It assigns offsets
- * and source times, removes duplicates, seals history, and publishes the log's watermark.
+ * and log append times, removes duplicates, seals history, and publishes the log's watermark.
  */
 public final class PartitionLog implements RaftListener {
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -65,10 +65,10 @@ public final class PartitionLog implements RaftListener {
   private final RecentEntries recentEntries;
   private IndexedWatermark mark;
   private long lastOffset;
-  private long lastSourceTime;
-  // The entry that ends at lastOffset, or 0 if that is unknown, and its source time.
+  private long lastLogAppendTime;
+  // The entry that ends at lastOffset, or 0 if that is unknown, and its log append time.
   private long lastBatchIndex;
-  private long lastBatchSourceTime;
+  private long lastBatchLogAppendTime;
   private long logTime;
   // Since when commits are unpublished, if any are, and that age at the last call of onProgress.
   private long unpublishedSinceNanos = Long.MAX_VALUE;
@@ -136,10 +136,10 @@ public final class PartitionLog implements RaftListener {
     writes = new WriteQueue(this, host);
     recentIds = new RecentIdsMaintainer(this, host);
     lastOffset = mark.getOffset();
-    lastSourceTime = mark.getSourceTime();
+    lastLogAppendTime = mark.getLogAppendTime();
     collectBatches(lastOffset, group.getLastIndex()).forEach(this::trackLastBatch);
     trackSplitPoint(splits.getLastPoint());
-    recentIds.addUncountedRange(Long.MIN_VALUE, lastSourceTime);
+    recentIds.addUncountedRange(Long.MIN_VALUE, lastLogAppendTime);
     List<RecordBatch> committedBatches =
         collectBatches(mark.getOffset(), group.getDurableCommitIndex());
     long committedOffset =
@@ -384,10 +384,10 @@ public final class PartitionLog implements RaftListener {
     boolean wasSealed = lastOffset == getSealedMark().getOffset();
     trackLastBatch(batch);
     lastBatchIndex = entry.index();
-    lastBatchSourceTime = batch.sourceTime();
+    lastBatchLogAppendTime = batch.logAppendTime();
     RecentIds idTable = wasSealed ? recentIds.getTable() : null;
     if (idTable != null) {
-      writes.getLookups().lowerEvictionLimits(batch.sourceTime());
+      writes.getLookups().lowerEvictionLimits(batch.logAppendTime());
       idTable.setEvictionLimit(writes.getLookups().computeEvictionLimit());
     }
     boolean isCopy = splits.getLastPoint().isCopying();
@@ -454,7 +454,8 @@ public final class PartitionLog implements RaftListener {
         // Decoding the entries would miss the CPU cache several times for each.
         mark =
             new IndexedWatermark(
-                lastBatchIndex, new Watermark(lastOffset, lastBatchSourceTime, Watermark.NO_PROOF));
+                lastBatchIndex,
+                new Watermark(lastOffset, lastBatchLogAppendTime, Watermark.NO_PROOF));
       }
       while (mark.index() < readableIndex) {
         mark = mark.advance(getBatch(mark.index() + 1));
@@ -489,8 +490,8 @@ public final class PartitionLog implements RaftListener {
     splits.loadPoints();
     lastBatchIndex = 0;
     lastOffset = mark.getOffset();
-    recentIds.addUncountedRange(lastSourceTime, mark.getSourceTime());
-    lastSourceTime = Math.max(lastSourceTime, mark.getSourceTime());
+    recentIds.addUncountedRange(lastLogAppendTime, mark.getLogAppendTime());
+    lastLogAppendTime = Math.max(lastLogAppendTime, mark.getLogAppendTime());
     restartFromSnapshot();
   }
 
@@ -503,7 +504,7 @@ public final class PartitionLog implements RaftListener {
       SplitPoint skip = splits.getPoint(index);
       mark =
           new IndexedWatermark(
-              index, new Watermark(skip.offset(), skip.sourceTime(), Watermark.NO_PROOF));
+              index, new Watermark(skip.offset(), skip.logAppendTime(), Watermark.NO_PROOF));
       archiver.compactThrough(mark);
       restartFromSnapshot();
     }
@@ -512,7 +513,7 @@ public final class PartitionLog implements RaftListener {
   private void trackSplitPoint(SplitPoint point) {
     if (point.offset() > lastOffset) {
       lastOffset = point.offset();
-      lastSourceTime = Math.max(lastSourceTime, point.sourceTime());
+      lastLogAppendTime = Math.max(lastLogAppendTime, point.logAppendTime());
       lastBatchIndex = 0;
     }
   }
@@ -628,8 +629,8 @@ public final class PartitionLog implements RaftListener {
   }
 
   RecentIds.EvictionLimit getEvictionLimit() {
-    // The table rounds source times up, so an idle log needs a limit beyond the last one.
-    long sealedTime = getSealedMark().getSourceTime();
+    // The table rounds log append times up, so an idle log needs a limit beyond the last one.
+    long sealedTime = getSealedMark().getLogAppendTime();
     boolean isIdle = lastOffset == getSealedMark().getOffset();
     return new RecentIds.EvictionLimit(isIdle ? sealedTime + 1000 : sealedTime, logTime);
   }
@@ -646,8 +647,8 @@ public final class PartitionLog implements RaftListener {
     return lastOffset;
   }
 
-  long getLastSourceTime() {
-    return lastSourceTime;
+  long getLastLogAppendTime() {
+    return lastLogAppendTime;
   }
 
   /** Returns why the replica admits no more writes, or null. */
@@ -673,7 +674,7 @@ public final class PartitionLog implements RaftListener {
     }
     // The expiry of recent ids follows the log's time. Cluster time advances it while
     // the partition is idle or refuses writes, or a full id table would refuse them forever.
-    logTime = Math.max(mark.getSourceTime(), host.getTrustedTimeMillis());
+    logTime = Math.max(mark.getLogAppendTime(), host.getTrustedTimeMillis());
     history.onTick(
         offeredSnapshot == null
             ? new HistoryContext(
@@ -710,7 +711,7 @@ public final class PartitionLog implements RaftListener {
       }
     }
     lastOffset = batch.getLastOffset();
-    lastSourceTime = Math.max(lastSourceTime, batch.sourceTime());
+    lastLogAppendTime = Math.max(lastLogAppendTime, batch.logAppendTime());
   }
 
   private long getTailBytes() {

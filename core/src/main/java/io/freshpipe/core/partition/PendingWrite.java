@@ -35,7 +35,7 @@ final class PendingWrite {
   // The log's end after the append.
   long index;
   long lastOffset;
-  long sourceTime;
+  long logAppendTime;
 
   // The cost of a backfill write's features.
   boolean isMeasuring;
@@ -81,7 +81,7 @@ final class PendingWrite {
         new Response.Written(
             request.requestId(),
             lastOffset,
-            sourceTime,
+            logAppendTime,
             duplicates.getIndexes(),
             duplicates.getDetails(),
             deferred,

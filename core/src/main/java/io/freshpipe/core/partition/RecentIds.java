@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The identities of a partition's recent records, for finding duplicates without reading history.
  *
- * <p>A record stays until it is sealed and, if live, until its source time is older than the resend
- * window. The horizon rises before a record becomes evictable, so an absent record's event time is
- * at or below it, or else is in {@link FutureEventTimes}. An identity is a 76-bit hash of stream,
- * entity, key and event id. A backfill record's hash also covers a bucket of event times, since any
- * number of them can share an id, and would otherwise share one probe sequence. So can aliases that
- * start no resend window. The table is sharded so that no rebuild pauses the event loop for long.
- * See journal/live-path.md.
+ * <p>A record stays until it is sealed and, if live, until its log append time is older than the
+ * resend window. The horizon rises before a record becomes evictable, so an absent record's event
+ * time is at or below it, or else is in {@link FutureEventTimes}. An identity is a 76-bit hash of
+ * stream, entity, key and event id. A backfill record's hash also covers a bucket of event times,
+ * since any number of them can share an id, and would otherwise share one probe sequence. So can
+ * aliases that start no resend window. The table is sharded so that no rebuild pauses the event
+ * loop for long. See journal/live-path.md.
  */
 final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
@@ -88,7 +88,7 @@ final class RecentIds {
   private final Identities buffer = new Identities(PREFETCH_COUNT);
   private final boolean[] bufferedLiveFlags = new boolean[PREFETCH_COUNT];
   private final boolean[] bufferedRetryFlags = new boolean[PREFETCH_COUNT];
-  private final long[] bufferedSourceTimes = new long[PREFETCH_COUNT];
+  private final long[] bufferedLogAppendTimes = new long[PREFETCH_COUNT];
   private final int[] bufferedBatchIds = new int[PREFETCH_COUNT];
   private int bufferedCount;
 
@@ -121,10 +121,10 @@ final class RecentIds {
   @SuppressWarnings("UnusedVariable")
   private long prefetchChecksum;
 
-  /** Records with a source time before {@code sealedBeforeMillis} are in history. */
+  /** Records with a log append time before {@code sealedBeforeMillis} are in history. */
   record EvictionLimit(long sealedBeforeMillis, long logTimeMillis) {
-    EvictionLimit lowerTo(long sourceTime) {
-      return new EvictionLimit(Math.min(sealedBeforeMillis, sourceTime), logTimeMillis);
+    EvictionLimit lowerTo(long logAppendTime) {
+      return new EvictionLimit(Math.min(sealedBeforeMillis, logAppendTime), logTimeMillis);
     }
   }
 
@@ -151,12 +151,12 @@ final class RecentIds {
     Arrays.fill(batchTags, NO_TAGS);
   }
 
-  /** Counts the live records that are added from now on, within a range of source times. */
+  /** Counts the live records that are added from now on, within a range of log append times. */
   void startCounting(long afterTime, long throughTime) {
     liveCounts = new LiveCounts(afterTime, throughTime, new HashMap<>());
   }
 
-  /** Returns the counts by source time in seconds. */
+  /** Returns the counts by log append time in seconds. */
   Map<Long, Long> finishCounting() {
     Map<Long, Long> countsBySecond = Objects.requireNonNull(liveCounts).countsBySecond();
     liveCounts = null;
@@ -376,54 +376,54 @@ final class RecentIds {
         && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS;
   }
 
-  void addAlias(long eventTime, long sourceTime, RecordKind kind) {
+  void addAlias(long eventTime, long logAppendTime, RecordKind kind) {
     fieldsHash = FieldHasher.applyKind(fieldsHash, kind);
-    addLiveRecord(eventTime, sourceTime, kind);
+    addLiveRecord(eventTime, logAppendTime, kind);
   }
 
-  void addLiveRecord(long eventTime, long sourceTime, RecordKind kind) {
+  void addLiveRecord(long eventTime, long logAppendTime, RecordKind kind) {
     int tag = kind.isConflict() ? CONFLICT_TAG : RecordBatch.NO_BATCH_ID;
-    addSlot(eventTime, /* isLive= */ true, sourceTime, tag, kind.matchesOnlyItsTime());
+    addSlot(eventTime, /* isLive= */ true, logAppendTime, tag, kind.matchesOnlyItsTime());
   }
 
-  void addRecord(long eventTime, boolean isLive, long sourceTime) {
-    addRecord(eventTime, isLive, sourceTime, RecordBatch.NO_BATCH_ID);
+  void addRecord(long eventTime, boolean isLive, long logAppendTime) {
+    addRecord(eventTime, isLive, logAppendTime, RecordBatch.NO_BATCH_ID);
   }
 
-  void addRecord(long eventTime, boolean isLive, long sourceTime, int batchId) {
-    addSlot(eventTime, isLive, sourceTime, batchId, /* isRetryAlias= */ false);
+  void addRecord(long eventTime, boolean isLive, long logAppendTime, int batchId) {
+    addSlot(eventTime, isLive, logAppendTime, batchId, /* isRetryAlias= */ false);
   }
 
   /**
-   * Adds a live record of an entry with a later source time. One slot lasts until that entry is
+   * Adds a live record of an entry with a later log append time. One slot lasts until that entry is
    * sealed, and a second has a recent record's resend window. A backfill slot for a recent record
    * would raise the horizon, and make current events need history lookups.
    */
-  void addLaggedRecord(long eventTime, long sourceTime, long entryTime) {
-    boolean isRecent = hasTwoSlots(eventTime, sourceTime, entryTime);
+  void addLaggedRecord(long eventTime, long logAppendTime, long entryTime) {
+    boolean isRecent = hasTwoSlots(eventTime, logAppendTime, entryTime);
     addSlot(eventTime, isRecent, entryTime, RecordBatch.NO_BATCH_ID, isRecent);
     if (isRecent) {
-      addRecord(eventTime, /* isLive= */ true, sourceTime);
+      addRecord(eventTime, /* isLive= */ true, logAppendTime);
     }
   }
 
   /** Returns whether {@link #addLaggedRecord} fills two slots. */
-  static boolean hasTwoSlots(long eventTime, long sourceTime, long entryTime) {
-    return sourceTime < entryTime
-        && Math.max(eventTime, sourceTime) + RESEND_WINDOW_MILLIS >= entryTime;
+  static boolean hasTwoSlots(long eventTime, long logAppendTime, long entryTime) {
+    return logAppendTime < entryTime
+        && Math.max(eventTime, logAppendTime) + RESEND_WINDOW_MILLIS >= entryTime;
   }
 
   private void addSlot(
-      long eventTime, boolean isLive, long sourceTime, int batchId, boolean isRetryAlias) {
-    if (sourceTime < evictionLimit.sealedBeforeMillis()) {
+      long eventTime, boolean isLive, long logAppendTime, int batchId, boolean isRetryAlias) {
+    if (logAppendTime < evictionLimit.sealedBeforeMillis()) {
       // The limit was an idle log's, and this record is not sealed.
-      evictionLimit = evictionLimit.lowerTo(sourceTime);
+      evictionLimit = evictionLimit.lowerTo(logAppendTime);
     }
     if (liveCounts != null
         && isLive
-        && sourceTime > liveCounts.afterTime()
-        && sourceTime <= liveCounts.throughTime()) {
-      liveCounts.countsBySecond().merge(sourceTime / 1000, 1L, Long::sum);
+        && logAppendTime > liveCounts.afterTime()
+        && logAppendTime <= liveCounts.throughTime()) {
+      liveCounts.countsBySecond().merge(logAppendTime / 1000, 1L, Long::sum);
     }
     if (isRetryAlias) {
       selectRetrySlotHash(eventTime);
@@ -436,7 +436,7 @@ final class RecentIds {
     if (usedSlotCounts[shardIndex] + 1 > shards[shardIndex].length * (FULL_LOAD / SLOT_LONGS)) {
       rebuildShard(shardIndex, Integer.MAX_VALUE);
     }
-    long seconds = sourceTime / 1000;
+    long seconds = logAppendTime / 1000;
     newestSeconds = Math.max(newestSeconds, seconds);
     long[] slots = shards[shardIndex];
     int slot = getHomeSlot(slotHashHigh, slots);
@@ -466,7 +466,7 @@ final class RecentIds {
       }
       raiseHorizon(eventTime);
     } else if (eventTime / 1000 > seconds) {
-      futureTimes.addRecord(eventTime, sourceTime);
+      futureTimes.addRecord(eventTime, logAppendTime);
     }
   }
 
@@ -474,12 +474,12 @@ final class RecentIds {
    * Adds a follower's record, which {@link #flushBuffer} makes visible. Entries are small, so only
    * a buffer across entries lets the cache misses of their records overlap.
    */
-  void bufferRecord(RecordCursor record, boolean isLive, long sourceTime, int batchId) {
+  void bufferRecord(RecordCursor record, boolean isLive, long logAppendTime, int batchId) {
     bufferedBatchIds[bufferedCount] = record.getKind().isConflict() ? CONFLICT_TAG : batchId;
     hashRecord(record, buffer, bufferedCount);
     bufferedLiveFlags[bufferedCount] = isLive;
     bufferedRetryFlags[bufferedCount] = record.isRetryAlias();
-    bufferedSourceTimes[bufferedCount] = sourceTime;
+    bufferedLogAppendTimes[bufferedCount] = logAppendTime;
     if (++bufferedCount == PREFETCH_COUNT) {
       flushBuffer();
     }
@@ -500,7 +500,7 @@ final class RecentIds {
       addSlot(
           buffer.getEventTime(i),
           bufferedLiveFlags[i],
-          bufferedSourceTimes[i],
+          bufferedLogAppendTimes[i],
           bufferedBatchIds[i],
           bufferedRetryFlags[i]);
     }
@@ -508,9 +508,9 @@ final class RecentIds {
   }
 
   /** Accounts for a sealed live record whose resend window has ended, without storing its id. */
-  void addExpiredRecord(long eventTime, long sourceTime) {
-    raiseHorizon(sourceTime);
-    futureTimes.addRecord(eventTime, sourceTime);
+  void addExpiredRecord(long eventTime, long logAppendTime) {
+    raiseHorizon(logAppendTime);
+    futureTimes.addRecord(eventTime, logAppendTime);
   }
 
   /** Removes the selected record, whose entry has left the log. */
@@ -662,8 +662,8 @@ final class RecentIds {
   }
 
   /**
-   * Returns the source time, rounded up to the last millisecond of its second. An age above 48 days
-   * wraps, which can only delay the eviction.
+   * Returns the log append time, rounded up to the last millisecond of its second. An age above 48
+   * days wraps, which can only delay the eviction.
    */
   private long getTimeMillis(long fields) {
     return (newestSeconds - ((newestSeconds - fields) & SECONDS_MASK)) * 1000 + 999;

@@ -47,7 +47,7 @@ final class RecentIdsMaintainer {
   private List<RecordBatch> pendingBatches = new ArrayList<>();
   private int pendingRecordCount;
   private long pendingBytes;
-  // The source times of the records that the node's RecentIdPacer has not counted.
+  // The log append times of the records that the node's RecentIdPacer has not counted.
   private long uncountedAfterTime = Long.MAX_VALUE;
   private long uncountedThroughTime = Long.MIN_VALUE;
 
@@ -138,7 +138,7 @@ final class RecentIdsMaintainer {
       ids.selectIdentity(cursor);
       ids.discardRecord(cursor.getTimeMillis());
       if (RecentIds.hasTwoSlots(
-          cursor.getTimeMillis(), batch.recordSourceTime(), batch.sourceTime())) {
+          cursor.getTimeMillis(), batch.recordLogAppendTime(), batch.logAppendTime())) {
         ids.discardRecord(cursor.getTimeMillis());
       }
     }
@@ -188,11 +188,11 @@ final class RecentIdsMaintainer {
     RecentIds ids = new RecentIds();
     ids.startCounting(uncountedAfterTime, uncountedThroughTime);
     loadingTable = ids;
-    long minSourceTime = computeRecentMinTime();
+    long minLogAppendTime = computeRecentMinTime();
     history.scanRecentRecords(
         selectJobId(),
         sealedOffset,
-        minSourceTime,
+        minLogAppendTime,
         (streamId,
             entityId,
             keyArray,
@@ -203,10 +203,10 @@ final class RecentIdsMaintainer {
             idLength,
             fieldsHash,
             eventTime,
-            sourceTime,
+            logAppendTime,
             kind) -> {
-          if (sourceTime < minSourceTime) {
-            ids.addExpiredRecord(eventTime, sourceTime);
+          if (logAppendTime < minLogAppendTime) {
+            ids.addExpiredRecord(eventTime, logAppendTime);
             return;
           }
           ids.selectIdentity(
@@ -219,7 +219,7 @@ final class RecentIdsMaintainer {
               idStart,
               idLength,
               fieldsHash);
-          ids.addLiveRecord(eventTime, sourceTime, kind);
+          ids.addLiveRecord(eventTime, logAppendTime, kind);
         },
         horizon -> {
           if (Objects.equals(loadingTable, ids)) {
@@ -261,7 +261,7 @@ final class RecentIdsMaintainer {
   }
 
   private void countLoadedIds(RecentIds ids) {
-    long nowMillis = Math.max(log.getLastSourceTime(), host.getWriteTimeMillis());
+    long nowMillis = Math.max(log.getLastLogAppendTime(), host.getWriteTimeMillis());
     ids.finishCounting()
         .forEach(
             (second, idCount) ->
@@ -291,7 +291,7 @@ final class RecentIdsMaintainer {
    * as eviction does, since the last ids of all idle partitions need not fit in the heap together.
    */
   private long computeRecentMinTime() {
-    return Math.max(log.getMark().getSourceTime(), host.getWriteTimeMillis())
+    return Math.max(log.getMark().getLogAppendTime(), host.getWriteTimeMillis())
         - RecentIds.RESEND_WINDOW_MILLIS;
   }
 

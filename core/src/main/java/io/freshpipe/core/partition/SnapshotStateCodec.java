@@ -12,8 +12,8 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 
 /**
- * The state in a partition's {@link LogSnapshot}: the offset and source time of its last record,
- * the last {@link LogStart}, the {@link ObjectManifest}, and the last {@link SplitPoint}.
+ * The state in a partition's {@link LogSnapshot}: the offset and log append time of its last
+ * record, the last {@link LogStart}, the {@link ObjectManifest}, and the last {@link SplitPoint}.
  */
 public final class SnapshotStateCodec {
   private static final int FORMAT_VERSION = 1;
@@ -51,7 +51,7 @@ public final class SnapshotStateCodec {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
     writer.writeVarLong(snapshotWatermark.getOffset());
-    writer.writeVarLong(snapshotWatermark.getSourceTime());
+    writer.writeVarLong(snapshotWatermark.getLogAppendTime());
     writer.writeField(START_TAG, () -> start.writeTo(writer));
     if (!manifest.objects().isEmpty()) {
       writer.writeField(MANIFEST_TAG, () -> manifest.writeTo(writer));

@@ -159,9 +159,9 @@ public final class SplitChild {
     if (log.getLastOffset() < Math.min(endOffset, parentLog.snapshotOffset())) {
       Watermark sealed = parentLog.sealedWatermark();
       if (sealed.offset() <= endOffset) {
-        proposePoint(true, sealed.offset(), sealed.sourceTime());
+        proposePoint(true, sealed.offset(), sealed.logAppendTime());
       } else {
-        proposePoint(true, endOffset, parentLog.lastPoint().sourceTime());
+        proposePoint(true, endOffset, parentLog.lastPoint().logAppendTime());
       }
     }
     long newRecordCount = previousEndOffset == 0 ? 0 : Math.max(0, endOffset - previousEndOffset);
@@ -177,16 +177,16 @@ public final class SplitChild {
         group.propose(batch.payload());
       } else {
         // An operator has accepted a loss of the parent's entries.
-        proposePoint(true, batch.getLastOffset(), batch.sourceTime());
+        proposePoint(true, batch.getLastOffset(), batch.logAppendTime());
       }
     }
     if (hasSwitched && log.getLastOffset() >= endOffset) {
       SplitPoint lastSkip = log.getSplits().getLastPoint();
-      proposePoint(false, lastSkip.offset(), lastSkip.sourceTime());
+      proposePoint(false, lastSkip.offset(), lastSkip.logAppendTime());
     }
   }
 
-  private void proposePoint(boolean isCopying, long offset, long sourceTime) {
+  private void proposePoint(boolean isCopying, long offset, long logAppendTime) {
     SplitPoint last = log.getSplits().getLastPoint();
     log.getSplits()
         .proposePoint(
@@ -196,7 +196,7 @@ public final class SplitChild {
                 isCopying,
                 log.getLastOffset(),
                 offset,
-                sourceTime));
+                logAppendTime));
   }
 
   private SplitLinks.@Nullable ParentLog findParentLog() {

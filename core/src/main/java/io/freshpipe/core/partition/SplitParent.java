@@ -38,7 +38,7 @@ final class SplitParent {
                   false,
                   log.getLastOffset(),
                   log.getLastOffset(),
-                  log.getLastSourceTime()));
+                  log.getLastLogAppendTime()));
     }
     IndexedWatermark mark = log.getMark();
     if (mark.watermark().hasProof() && log.getHistory().isLoaded()) {

@@ -64,7 +64,7 @@ final class WriteAppender {
     RecentIds recentIds = Objects.requireNonNull(log.getRecentIds());
     boolean isLive = !write.request.backfill();
     RecordEraser eraser = RecordEraser.forAllErasures(host.getCatalog());
-    long sourceTime = entry.sourceTime;
+    long logAppendTime = entry.logAppendTime;
     long nowMillis = host.getClusterClock().getTimeMillis();
     write.resetCursor(cursor);
     RecentIds.Identities identities = recentIds.hashRecords(cursor, write.recordCount, !isLive);
@@ -74,7 +74,7 @@ final class WriteAppender {
       if (write.deferred.get(i)) {
         continue;
       }
-      FieldValues fields = eraser.eraseLogRecord(cursor, sourceTime);
+      FieldValues fields = eraser.eraseLogRecord(cursor, logAppendTime);
       if (fields == null
           || recentIds.mayHaveMaskedAliases()
           || write.duplicates.findMaskedHistoryCopy(i) != null) {
@@ -84,7 +84,7 @@ final class WriteAppender {
         }
         recentIds.selectIdentity(identities, i);
       }
-      StoredCopy recentCopy = recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime);
+      StoredCopy recentCopy = recentIds.findCopy(cursor.getTimeMillis(), isLive, logAppendTime);
       StoredCopy closestCopy = write.duplicates.selectCopy(i, recentCopy);
       if (closestCopy != null && closestCopy.isConflict()) {
         // The copy may have a surrogate, although this record's time is after the erasure.
@@ -93,7 +93,7 @@ final class WriteAppender {
       RecordCursor record = eraser.encodeRecord(cursor, Objects.requireNonNull(fields));
       StoredCopy copy =
           write.duplicates.checkRecord(
-              i, recentCopy, sourceTime, write.request, fields instanceof ErasedFields);
+              i, recentCopy, logAppendTime, write.request, fields instanceof ErasedFields);
       if (fields instanceof ErasedFields) {
         // Like a follower's table, the leader's gets the hash of the stored fields.
         recentIds.selectIdentity(record);
@@ -104,14 +104,15 @@ final class WriteAppender {
         }
         if (isLive && !copy.hasExactLiveCopy()) {
           RecordKind kind =
-              RecordKind.selectAliasKind(copy.isConflict(), recentIds.isInResendWindow(sourceTime));
-          recentIds.addAlias(cursor.getTimeMillis(), sourceTime, kind);
+              RecordKind.selectAliasKind(
+                  copy.isConflict(), recentIds.isInResendWindow(logAppendTime));
+          recentIds.addAlias(cursor.getTimeMillis(), logAppendTime, kind);
           entry.addAlias(record, kind);
         }
         continue;
       }
       recentIds.addRecord(
-          cursor.getTimeMillis(), isLive, sourceTime, entry.computeBatchIdOrTag(write));
+          cursor.getTimeMillis(), isLive, logAppendTime, entry.computeBatchIdOrTag(write));
       if (isLive) {
         host.getIngestStatistics()
             .addRecord(write.request.partition(), record, host.getCatalog(), nowMillis);
@@ -135,12 +136,12 @@ final class WriteAppender {
     if (masked == null) {
       return isErased;
     }
-    StoredCopy unmaskedCopy = recentIds.findCopy(eventTime, isLive, entry.sourceTime);
+    StoredCopy unmaskedCopy = recentIds.findCopy(eventTime, isLive, entry.logAppendTime);
     recentIds.selectIdentity(masked);
     StoredCopy copy =
         StoredCopy.selectClosest(
             write.duplicates.findMaskedHistoryCopy(recordIndex),
-            recentIds.findCopy(eventTime, isLive, entry.sourceTime));
+            recentIds.findCopy(eventTime, isLive, entry.logAppendTime));
     if (copy == null && !isErased) {
       return false;
     }
@@ -148,8 +149,8 @@ final class WriteAppender {
     boolean isStored = copy != null && copy.hasExactLiveCopy();
     if (isLive && !isStored) {
       RecordKind kind =
-          RecordKind.selectAliasKind(false, recentIds.isInResendWindow(entry.sourceTime));
-      recentIds.addAlias(eventTime, entry.sourceTime, kind);
+          RecordKind.selectAliasKind(false, recentIds.isInResendWindow(entry.logAppendTime));
+      recentIds.addAlias(eventTime, entry.logAppendTime, kind);
       entry.addAlias(masked, kind);
     }
     return true;

@@ -265,9 +265,9 @@ public final class LiveGroups {
         return false;
       }
       Objects.requireNonNull(index.findRows(group.projection.getViewId()))
-          .applyUpdates(updates, Index.computeEvictionTime(batch.sourceTime()));
+          .applyUpdates(updates, Index.computeEvictionTime(batch.logAppendTime()));
       pool.returnBatch(updates);
-      watermark = new Watermark(offset, batch.sourceTime(), watermark.proofNanos());
+      watermark = new Watermark(offset, batch.logAppendTime(), watermark.proofNanos());
     }
     boolean isEntryApplied = batch == null || watermark.offset() >= batch.getLastOffset();
     group.mark = new IndexedWatermark(group.mark.index() + (isEntryApplied ? 1 : 0), watermark);

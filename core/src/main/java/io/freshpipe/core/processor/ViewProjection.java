@@ -102,7 +102,8 @@ public final class ViewProjection {
     Projector projector = program.getThreadProjector();
     projector.setEvictionTime(evictionTime);
     long previousCount = projector.getFailedEventCount();
-    FieldValues fields = program.getEraser().eraseLogRecord(record, record.getSourceTimeMillis());
+    FieldValues fields =
+        program.getEraser().eraseLogRecord(record, record.getLogAppendTimeMillis());
     if (fields != null) {
       projector.projectEvent(
           record.getStreamId(),

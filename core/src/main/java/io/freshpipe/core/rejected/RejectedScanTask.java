@@ -123,7 +123,8 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
 
   private void addEntry(FieldValues record, long offset) {
     long id =
-        RejectedFormat.computeId(record.getSourceTimeMillis(), record.getLong(RECORD_INDEX_FIELD));
+        RejectedFormat.computeId(
+            record.getLogAppendTimeMillis(), record.getLong(RECORD_INDEX_FIELD));
     if (!RejectedFormat.isLastChunk(record)
         || record.getTimeMillis() < minEventTime
         || id > query.maxCountedId()

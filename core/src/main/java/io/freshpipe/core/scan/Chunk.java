@@ -28,7 +28,7 @@ final class Chunk {
   record Entry(
       byte[] bytes,
       Rank rank,
-      long sourceTime,
+      long logAppendTime,
       long orderCap,
       RecordKind kind,
       boolean isBackfill,

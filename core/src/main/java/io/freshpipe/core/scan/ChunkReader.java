@@ -232,10 +232,10 @@ final class ChunkReader implements Closeable {
         || !hasSelectedKind(pass, input.schema(), record)) {
       return;
     }
-    long sourceTime = record.getSourceTimeMillis();
+    long logAppendTime = record.getLogAppendTimeMillis();
     boolean isSelected =
         time >= input.schema().retentionHorizon()
-            && pass.isSelected(input, record, eventId, pass.isImported(isBackfill, sourceTime));
+            && pass.isSelected(input, record, eventId, pass.isImported(isBackfill, logAppendTime));
     if (isSelected || !pass.getQuery().viewIds().isEmpty()) {
       // An order cap is relative to the records at lower offsets.
       long orderCap = pass.isByEventTime() ? RecordTimes.NO_ORDER_CAP : record.getOrderCapMillis();
@@ -244,7 +244,7 @@ final class ChunkReader implements Closeable {
       byte[] endKey = chunk.getEndKey();
       chunk.addEntry(
           key,
-          new Chunk.Entry(bytes, rank, sourceTime, orderCap, kind, isBackfill, isSelected),
+          new Chunk.Entry(bytes, rank, logAppendTime, orderCap, kind, isBackfill, isSelected),
           source.minRank());
       isKeySelected = Arrays.equals(endKey, chunk.getEndKey()) || chunk.overlapsKeys(key, key);
     }
@@ -279,7 +279,7 @@ final class ChunkReader implements Closeable {
 
   private static boolean isCopiedAlias(StreamSchema stream, FieldValues record) {
     // Any other alias matches its event by time, so only its resend window matters.
-    long windowEndTime = record.getSourceTimeMillis() + RecordTimes.RESEND_WINDOW_MILLIS;
+    long windowEndTime = record.getLogAppendTimeMillis() + RecordTimes.RESEND_WINDOW_MILLIS;
     return record.getKind().matchesOnlyItsTime()
         || (record.isAlias()
             && stream.keys().stream()

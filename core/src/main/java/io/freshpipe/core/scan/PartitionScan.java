@@ -288,7 +288,7 @@ public final class PartitionScan implements Closeable {
   private boolean isDeferred(Chunk.Entry entry) {
     return query.kind() == ScanQuery.Kind.ARRIVAL_CONTEXTS
         && !pass.isByEventTime()
-        && pass.isImported(entry.isBackfill(), entry.sourceTime());
+        && pass.isImported(entry.isBackfill(), entry.logAppendTime());
   }
 
   private void selectKey(byte[] newKey) {
@@ -300,9 +300,9 @@ public final class PartitionScan implements Closeable {
   }
 
   private void foldEntry(Chunk.Entry entry) {
-    record.resetToStoredEvent(entry.bytes(), entry.sourceTime(), entry.orderCap());
-    long time = pass.isByEventTime() ? record.getTimeMillis() : entry.sourceTime();
-    // Release 0.2.0 stored the source times of future-dated events that much too low.
+    record.resetToStoredEvent(entry.bytes(), entry.logAppendTime(), entry.orderCap());
+    long time = pass.isByEventTime() ? record.getTimeMillis() : entry.logAppendTime();
+    // Release 0.2.0 stored the log append times of future-dated events that much too low.
     long evictionTime =
         query.isLookup()
             ? query.evaluatedAt()
@@ -340,7 +340,7 @@ public final class PartitionScan implements Closeable {
     ByteWriter writer = new ByteWriter(entry.bytes().length + 2 * Long.BYTES);
     writer.writeRaw(entry.bytes(), 0, entry.bytes().length);
     long orderCap = record.isCapped() ? entry.orderCap() : RecordTimes.NO_ORDER_CAP;
-    new RecordOrigin(entry.kind(), entry.isBackfill(), entry.sourceTime(), orderCap)
+    new RecordOrigin(entry.kind(), entry.isBackfill(), entry.logAppendTime(), orderCap)
         .writeTo(writer);
     return writer.toByteArray();
   }

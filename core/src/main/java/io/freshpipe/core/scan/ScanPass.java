@@ -108,7 +108,7 @@ final class ScanPass {
         ByteBuffer.wrap(key),
         ByteBuffer.wrap(eventId),
         stored,
-        stored.getSourceTimeMillis());
+        stored.getLogAppendTimeMillis());
   }
 
   ScanQuery getQuery() {
@@ -144,11 +144,13 @@ final class ScanPass {
   }
 
   /**
-   * A live record from 0.1.0 has no source time to evaluate it at. Until a rekey has ended, the
+   * A live record from 0.1.0 has no log append time to evaluate it at. Until a rekey has ended, the
    * offsets of its key are in no order of arrival.
    */
-  boolean isImported(boolean isBackfill, long sourceTime) {
-    return isBackfill || sourceTime == RecordTimes.UNKNOWN_SOURCE_TIME || sourceTime <= rekeyedTime;
+  boolean isImported(boolean isBackfill, long logAppendTime) {
+    return isBackfill
+        || logAppendTime == RecordTimes.UNKNOWN_LOG_APPEND_TIME
+        || logAppendTime <= rekeyedTime;
   }
 
   /** Returns whether a record yields a row. */

@@ -86,7 +86,7 @@ public final class ErasedKeyRows {
       this.program = program;
       this.entityKey = entityKey;
       this.maxRowBytes = maxRowBytes;
-      state = watermark.sourceTime() <= erasureTime ? new byte[0] : null;
+      state = watermark.logAppendTime() <= erasureTime ? new byte[0] : null;
     }
 
     @Override
@@ -101,7 +101,7 @@ public final class ErasedKeyRows {
 
     @Override
     public long getEvictionTime() {
-      return Index.computeEvictionTime(watermark.sourceTime());
+      return Index.computeEvictionTime(watermark.logAppendTime());
     }
 
     @Override

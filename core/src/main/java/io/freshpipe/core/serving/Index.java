@@ -42,9 +42,11 @@ public final class Index {
     return mark;
   }
 
-  /** Returns the time before which no read evaluates rows that have reached {@code sourceTime}. */
-  public static long computeEvictionTime(long sourceTime) {
-    return sourceTime - FreshnessBudget.MILLIS;
+  /**
+   * Returns the time before which no read evaluates rows that have reached {@code logAppendTime}.
+   */
+  public static long computeEvictionTime(long logAppendTime) {
+    return logAppendTime - FreshnessBudget.MILLIS;
   }
 
   /** Returns the lowest offset at which a waiting read needs a row. */
@@ -88,7 +90,7 @@ public final class Index {
     for (IndexBatch.ViewUpdates view : batch.views()) {
       RowStore rows = findRows(view.viewId());
       if (rows != null) {
-        rows.applyUpdates(view.updates(), computeEvictionTime(batch.mark().getSourceTime()));
+        rows.applyUpdates(view.updates(), computeEvictionTime(batch.mark().getLogAppendTime()));
       }
       pool.returnBatch(view.updates());
     }

@@ -44,7 +44,7 @@ public interface ReadSource {
             watermark ->
                 new Response.StageWatermark(
                     watermark.offset(),
-                    watermark.sourceTime(),
+                    watermark.logAppendTime(),
                     watermark.computeAgeMillis(nowNanos)))
         .toList();
   }

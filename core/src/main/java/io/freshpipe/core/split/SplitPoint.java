@@ -11,7 +11,7 @@ import io.freshpipe.protocol.ByteWriter;
  * @param splitId see {@link PartitionSplit#id}
  * @param previousOffset the log's last offset before the entry
  * @param offset in a parent, the last one that its child copies; in a child, the last skipped one
- * @param sourceTime that of {@code offset}
+ * @param logAppendTime that of {@code offset}
  */
 public record SplitPoint(
     long splitId,
@@ -19,7 +19,7 @@ public record SplitPoint(
     boolean isCopying,
     long previousOffset,
     long offset,
-    long sourceTime) {
+    long logAppendTime) {
   /** The state of a log that has no such entry. */
   public static final SplitPoint NONE = new SplitPoint(0, 0, false, 0, 0, 0);
 
@@ -44,6 +44,6 @@ public record SplitPoint(
     writer.writeBoolean(isCopying);
     writer.writeVarLong(previousOffset);
     writer.writeVarLong(offset);
-    writer.writeVarLong(sourceTime);
+    writer.writeVarLong(logAppendTime);
   }
 }

@@ -165,7 +165,7 @@ final class BuildInput {
             history::close,
             offset < historyEndOffset ? history.getRanges(offset, historyEndOffset) : List.of(),
             log.collectBatches(historyEndOffset, mark.index()),
-            mark.getSourceTime(),
+            mark.getLogAppendTime(),
             cappedThroughOffset,
             host.getRowStores().getTuning().maxChainBytes(),
             endsWithBase));

@@ -86,7 +86,8 @@ final class ErasedRowTask implements SlicedTask<byte[]> {
       boolean isBackfill) {
     if (offset > start.offset()
         && isEqual(query.key(), keyArray, keyStart, keyLength)
-        && Math.min(record.getTimeMillis(), record.getSourceTimeMillis()) > query.erasureTime()) {
+        && Math.min(record.getTimeMillis(), record.getLogAppendTimeMillis())
+            > query.erasureTime()) {
       Projector projector = program.getThreadProjector();
       projector.setEvictionTime(query.evictionTime());
       projector.projectEvent(

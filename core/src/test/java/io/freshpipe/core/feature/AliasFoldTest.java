@@ -42,22 +42,24 @@ final class AliasFoldTest {
     for (int round = 0; round < 130; round++) {
       List<TestEvent> log = new ArrayList<>();
       for (int i = 0; i < 12; i++) {
-        long sourceTime = NOW + 200L * i;
+        long logAppendTime = NOW + 200L * i;
         List<TestEvent> rows = log.stream().filter(TestEvent::backfill).toList();
         if (!rows.isEmpty() && random.nextInt(3) == 0) {
           log.add(
               createCopy(
                   rows.get(random.nextInt(rows.size())),
                   100L * random.nextInt(1, 10),
-                  sourceTime,
+                  logAppendTime,
                   kind));
         } else if (random.nextBoolean()) {
           log.add(
               createRow(
-                  (sourceTime - random.nextInt(1000)) / 1000 * 1000, sourceTime, "row" + i % 3));
+                  (logAppendTime - random.nextInt(1000)) / 1000 * 1000,
+                  logAppendTime,
+                  "row" + i % 3));
         } else {
-          long eventTime = sourceTime + 100L * random.nextInt(-15, 15);
-          log.add(new TestEvent(1, "a", eventTime, false, List.of(1L, "v" + i), sourceTime));
+          long eventTime = logAppendTime + 100L * random.nextInt(-15, 15);
+          log.add(new TestEvent(1, "a", eventTime, false, List.of(1L, "v" + i), logAppendTime));
         }
       }
       List<TestEvent> events = log.stream().filter(event -> !event.isAlias()).toList();
@@ -142,13 +144,13 @@ final class AliasFoldTest {
     }
   }
 
-  private static TestEvent createRow(long eventTime, long sourceTime, String merchant) {
-    return new TestEvent(1, "a", eventTime, true, List.of(1L, merchant), sourceTime);
+  private static TestEvent createRow(long eventTime, long logAppendTime, String merchant) {
+    return new TestEvent(1, "a", eventTime, true, List.of(1L, merchant), logAppendTime);
   }
 
   private static TestEvent createCopy(
-      TestEvent row, long fractionMillis, long sourceTime, RecordKind kind) {
+      TestEvent row, long fractionMillis, long logAppendTime, RecordKind kind) {
     return new TestEvent(
-        1, "a", row.eventTime() + fractionMillis, false, row.fields(), sourceTime, kind);
+        1, "a", row.eventTime() + fractionMillis, false, row.fields(), logAppendTime, kind);
   }
 }

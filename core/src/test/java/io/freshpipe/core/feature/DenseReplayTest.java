@@ -241,7 +241,7 @@ class DenseReplayTest {
       events.add(event);
       batches.add(
           RecordBatch.create(
-              events.size(), 1, event.sourceTime(), event.backfill(), event.encodeRecord()));
+              events.size(), 1, event.logAppendTime(), event.backfill(), event.encodeRecord()));
     }
     segments.sealSegment(batches);
   }

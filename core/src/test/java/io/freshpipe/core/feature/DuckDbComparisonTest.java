@@ -97,7 +97,7 @@ class DuckDbComparisonTest {
             RecordBatch.create(
                 afterOffset + i + 1,
                 1,
-                Math.max(time, event.sourceTime()),
+                Math.max(time, event.logAppendTime()),
                 event.backfill(),
                 event.encodeRecord()));
       }

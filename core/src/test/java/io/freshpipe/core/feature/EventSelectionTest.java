@@ -118,7 +118,7 @@ final class EventSelectionTest {
       replay.sealSegment(
           List.of(
               RecordBatch.create(
-                  i + 1, 1, event.sourceTime(), event.backfill(), event.encodeRecord())));
+                  i + 1, 1, event.logAppendTime(), event.backfill(), event.encodeRecord())));
     }
     try (TestView view =
         new TestView(
@@ -151,13 +151,13 @@ final class EventSelectionTest {
     for (int round = 0; round < 60; round++) {
       List<TestEvent> events = new ArrayList<>();
       for (int i = 0; i < 7; i++) {
-        long sourceTime = NOW + 100L * i;
+        long logAppendTime = NOW + 100L * i;
         long eventTime =
-            sourceTime + 100L * (random.nextBoolean() ? -random.nextInt(3) : random.nextInt(9));
+            logAppendTime + 100L * (random.nextBoolean() ? -random.nextInt(3) : random.nextInt(9));
         events.add(
             random.nextInt(3) == 0
-                ? createRow(eventTime, sourceTime, "row")
-                : createEvent(eventTime, sourceTime, "v" + i));
+                ? createRow(eventTime, logAppendTime, "row")
+                : createEvent(eventTime, logAppendTime, "v" + i));
       }
       List<TestEvent> liveEvents = events.stream().filter(event -> !event.backfill()).toList();
       List<?> expected = (List<?>) evaluateBySorting(feature, liveEvents, NOW + 2000);
@@ -186,12 +186,12 @@ final class EventSelectionTest {
     for (int round = 0; round < 100; round++) {
       List<TestEvent> events = new ArrayList<>();
       for (int i = 0; i < 7; i++) {
-        long sourceTime = NOW + 100L * i;
-        long eventTime = sourceTime + 100L * random.nextInt(-2, 15);
+        long logAppendTime = NOW + 100L * i;
+        long eventTime = logAppendTime + 100L * random.nextInt(-2, 15);
         events.add(
             random.nextInt(3) == 0
-                ? createRow(eventTime, sourceTime, "row" + i)
-                : createEvent(eventTime, sourceTime, "v" + i));
+                ? createRow(eventTime, logAppendTime, "row" + i)
+                : createEvent(eventTime, logAppendTime, "v" + i));
       }
       long evaluatedAt = NOW + random.nextInt(1000, 3500);
 
@@ -217,12 +217,12 @@ final class EventSelectionTest {
     for (int round = 0; round < 200; round++) {
       List<TestEvent> events = new ArrayList<>();
       for (int i = 0; i < 7; i++) {
-        long sourceTime = NOW + 100L * i;
-        long eventTime = sourceTime + 100L * (random.nextBoolean() ? 0 : random.nextInt(15)) + i;
+        long logAppendTime = NOW + 100L * i;
+        long eventTime = logAppendTime + 100L * (random.nextBoolean() ? 0 : random.nextInt(15)) + i;
         events.add(
             random.nextInt(3) == 0
-                ? createRow(eventTime, sourceTime, "row" + i)
-                : createEvent(eventTime, sourceTime, "v" + i));
+                ? createRow(eventTime, logAppendTime, "row" + i)
+                : createEvent(eventTime, logAppendTime, "v" + i));
       }
       long evaluatedAt = NOW + random.nextInt(1000, 3500);
       Object[] expected =
@@ -365,17 +365,17 @@ final class EventSelectionTest {
             new Feature("recent", 1, LAST_N, "merchant", null, 40, 5, 3));
     SplittableRandom random = new SplittableRandom(seed);
     List<TestEvent> events = new ArrayList<>();
-    long sourceTime = NOW;
+    long logAppendTime = NOW;
     try (TestView view = new TestView(features, List.of())) {
       for (int i = 0; i < 400; i++) {
-        sourceTime += 10L * random.nextInt(2);
+        logAppendTime += 10L * random.nextInt(2);
         events.add(
             createEvent(
-                sourceTime + 10L * random.nextInt(-2, 20),
-                sourceTime,
+                logAppendTime + 10L * random.nextInt(-2, 20),
+                logAppendTime,
                 random.nextInt(4) == 0 ? null : "v" + i));
-        view.applyEvents(sourceTime, events.getLast());
-        long evaluatedAt = sourceTime + random.nextInt(260);
+        view.applyEvents(logAppendTime, events.getLast());
+        long evaluatedAt = logAppendTime + random.nextInt(260);
         Object[] expected =
             features.stream()
                 .map(feature -> evaluateBySorting(feature, events, evaluatedAt))
@@ -416,7 +416,8 @@ final class EventSelectionTest {
     List<TestEvent> sorted = new ArrayList<>(events);
     sorted.removeIf(TestEvent::backfill);
     sorted.sort(
-        Comparator.comparingLong(event -> Math.min(event.eventTime(), event.sourceTime() + 100)));
+        Comparator.comparingLong(
+            event -> Math.min(event.eventTime(), event.logAppendTime() + 100)));
     for (TestEvent row : events.stream().filter(TestEvent::backfill).toList()) {
       int index = 0;
       for (int i = 0; i < sorted.size(); i++) {
@@ -428,16 +429,16 @@ final class EventSelectionTest {
     return sorted;
   }
 
-  private static TestEvent createEvent(long eventTime, long sourceTime, String merchant) {
-    return new TestEvent(1, "a", eventTime, false, Arrays.asList(null, merchant), sourceTime);
+  private static TestEvent createEvent(long eventTime, long logAppendTime, String merchant) {
+    return new TestEvent(1, "a", eventTime, false, Arrays.asList(null, merchant), logAppendTime);
   }
 
   private static TestEvent createRow(long eventTime) {
     return createRow(eventTime, NOW, "row");
   }
 
-  private static TestEvent createRow(long eventTime, long sourceTime, String merchant) {
-    return new TestEvent(1, "a", eventTime, true, Arrays.asList(null, merchant), sourceTime);
+  private static TestEvent createRow(long eventTime, long logAppendTime, String merchant) {
+    return new TestEvent(1, "a", eventTime, true, Arrays.asList(null, merchant), logAppendTime);
   }
 
   private static List<Long> readTimes(TestView view) {

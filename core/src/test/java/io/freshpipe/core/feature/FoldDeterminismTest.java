@@ -65,9 +65,9 @@ class FoldDeterminismTest {
         List<TestEvent> events = new ArrayList<>();
         List<RecordBatch> batches = new ArrayList<>();
         int eventCount = 1 + random.nextInt(maxEventCount);
-        for (long sourceTime :
+        for (long logAppendTime :
             random.longs(eventCount, endTime - 3000, endTime).sorted().toArray()) {
-          TestEvent event = generateEvent(sourceTime);
+          TestEvent event = generateEvent(logAppendTime);
           events.add(event);
           batches.add(event.createBatch(++offset));
           folds.get(KEYS.indexOf(event.key())).addEvent(event);
@@ -90,7 +90,7 @@ class FoldDeterminismTest {
   private void applyInRandomBatches(TestView view, List<TestEvent> events) {
     for (int start = 0; start < events.size(); ) {
       int end = Math.min(events.size(), start + 1 + random.nextInt(random.nextBoolean() ? 3 : 200));
-      long evictionTime = events.get(start).sourceTime() - random.nextLong(2 * MINUTE);
+      long evictionTime = events.get(start).logAppendTime() - random.nextLong(2 * MINUTE);
       view.projector.setEvictionTime(evictionTime);
       view.applyEvents(evictionTime, events.subList(start, end));
       switch (random.nextInt(24)) {
@@ -99,7 +99,7 @@ class FoldDeterminismTest {
         case 4 -> view.rows.restartFromDisk();
         case 5, 6 ->
             view.readFeatures(
-                KEYS.getFirst(), events.get(start).sourceTime() + random.nextLong(HOUR));
+                KEYS.getFirst(), events.get(start).logAppendTime() + random.nextLong(HOUR));
         default -> {}
       }
       start = end;
@@ -149,13 +149,13 @@ class FoldDeterminismTest {
     return features;
   }
 
-  /** Events may be late or ahead of their source time, and many have equal times. */
-  private TestEvent generateEvent(long sourceTime) {
+  /** Events may be late or ahead of their log append time, and many have equal times. */
+  private TestEvent generateEvent(long logAppendTime) {
     long eventTime =
         switch (random.nextInt(isMostlyOutOfOrder ? 3 : 16)) {
-          case 0 -> sourceTime - random.nextLong(4 * HOUR);
-          case 1 -> sourceTime + random.nextLong(random.nextInt(8) == 0 ? 30 * MINUTE : 3000);
-          default -> sourceTime - random.nextLong(500);
+          case 0 -> logAppendTime - random.nextLong(4 * HOUR);
+          case 1 -> logAppendTime + random.nextLong(random.nextInt(8) == 0 ? 30 * MINUTE : 3000);
+          default -> logAppendTime - random.nextLong(500);
         };
     List<Object> fields =
         Arrays.asList(
@@ -168,9 +168,9 @@ class FoldDeterminismTest {
         1,
         KEYS.get(random.nextInt(20) == 0 ? 1 : 0),
         eventTime / 20 * 20,
-        random.nextInt(isMostlyOutOfOrder ? 2 : 8) == 0 && eventTime < sourceTime + 3000,
+        random.nextInt(isMostlyOutOfOrder ? 2 : 8) == 0 && eventTime < logAppendTime + 3000,
         fields,
-        sourceTime);
+        logAppendTime);
   }
 
   private <T> T drawElement(T[] elements) {

@@ -17,7 +17,7 @@ record TestEvent(
     long eventTime,
     boolean backfill,
     List<Object> fields,
-    long sourceTime,
+    long logAppendTime,
     RecordKind kind)
     implements FieldValues {
   TestEvent(
@@ -26,8 +26,8 @@ record TestEvent(
       long eventTime,
       boolean backfill,
       List<Object> fields,
-      long sourceTime) {
-    this(streamId, key, eventTime, backfill, fields, sourceTime, RecordKind.EVENT);
+      long logAppendTime) {
+    this(streamId, key, eventTime, backfill, fields, logAppendTime, RecordKind.EVENT);
   }
 
   TestEvent(int streamId, String key, long eventTime, boolean backfill, List<Object> fields) {
@@ -50,15 +50,15 @@ record TestEvent(
 
   @Override
   public long getOrderCapMillis() {
-    return backfill || sourceTime == RecordTimes.UNKNOWN_SOURCE_TIME
+    return backfill || logAppendTime == RecordTimes.UNKNOWN_LOG_APPEND_TIME
         ? RecordTimes.NO_ORDER_CAP
-        : sourceTime + RecordTimes.MAX_ORDER_LEAD_MILLIS;
+        : logAppendTime + RecordTimes.MAX_ORDER_LEAD_MILLIS;
   }
 
   RecordBatch createBatch(long offset) {
     RecordBatch.Options options = new RecordBatch.Options();
     options.kind = kind;
-    return RecordBatch.create(offset, 1, sourceTime, backfill, options, encodeRecord());
+    return RecordBatch.create(offset, 1, logAppendTime, backfill, options, encodeRecord());
   }
 
   /** Returns the event's record for entity 1. */
@@ -85,8 +85,8 @@ record TestEvent(
   }
 
   @Override
-  public long getSourceTimeMillis() {
-    return sourceTime;
+  public long getLogAppendTimeMillis() {
+    return logAppendTime;
   }
 
   @Override

@@ -80,7 +80,7 @@ class HistoryLookupTest {
     for (int i = 0; i < 100; i++) {
       assertThat(replica.findDuplicates(List.of(events.get(i * 2000))).get(0)).isTrue();
     }
-    // A filter page, then the keys and offsets, event times, source times and ids of one block.
+    // A filter page, then the keys and offsets, event times, log append times and ids of one block.
     assertThat(replica.files.getReadCount()).isLessThan(100 * 5);
     assertThat(replica.files.getReadBytes()).isLessThan(100 * 50_000);
   }
@@ -139,13 +139,13 @@ class HistoryLookupTest {
         /* jobId= */ 0,
         Long.MAX_VALUE,
         minTime,
-        (_, _, key, keyStart, keyLength, id, idStart, idLength, _, _, sourceTime, _) ->
+        (_, _, key, keyStart, keyLength, id, idStart, idLength, _, _, logAppendTime, _) ->
             yielded.add(
                 String.join(
                     " ",
                     new String(key, keyStart, keyLength, StandardCharsets.UTF_8),
                     new String(id, idStart, idLength, StandardCharsets.UTF_8),
-                    Long.toString(sourceTime))),
+                    Long.toString(logAppendTime))),
         result::complete,
         result::completeExceptionally);
     return source.awaitResult(result);

@@ -43,13 +43,13 @@ class HistoryScalingTest {
     TestReplica writer = new TestReplica();
     int segmentCount = 200;
     for (int i = 0; i < segmentCount; i++) {
-      long sourceTime = START_MILLIS + i * SEGMENT_MILLIS;
+      long logAppendTime = START_MILLIS + i * SEGMENT_MILLIS;
       sealEvents(
           writer,
-          sourceTime,
+          logAppendTime,
           false,
           index ->
-              sourceTime
+              logAppendTime
                   - (index % 100 == 0 ? drawLatenessMillis() : random.nextLong(SEGMENT_MILLIS)));
     }
     TestReplica replica = new TestReplica(writer.files);
@@ -206,11 +206,11 @@ class HistoryScalingTest {
   }
 
   private void sealEvents(
-      TestReplica replica, long sourceTime, boolean isBackfill, IntToLongFunction eventTime) {
+      TestReplica replica, long logAppendTime, boolean isBackfill, IntToLongFunction eventTime) {
     long afterOffset = log.getLastOffset();
     replica.sealBatches(
         log.appendBatch(
-            sourceTime,
+            logAppendTime,
             isBackfill,
             IntStream.range(0, 1000)
                 .mapToObj(

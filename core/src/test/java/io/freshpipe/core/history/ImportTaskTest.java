@@ -39,7 +39,7 @@ class ImportTaskTest {
             new ImportTask(new SegmentDirectory(new MemoryFileStore(), 0, null, storage), plan, 1));
 
     assertThat(segment.getSummary().getRecordCount()).isEqualTo(300);
-    assertThat(segment.getSummary().maxSourceTime()).isEqualTo(plan.maxSourceTime());
+    assertThat(segment.getSummary().maxLogAppendTime()).isEqualTo(plan.maxLogAppendTime());
     try (SegmentScanner scanner =
         new SegmentRange(segment, offsets)
             .openScanner(1, 1, TestReplica.ALL_FIELDS, Long.MIN_VALUE)) {

@@ -48,7 +48,10 @@ class RewritePlannerTest {
         SegmentSummary last = inputs.getLast().getSegment().getSummary();
         rewrittenCount += last.lastOffset() - first.firstOffset() + 1;
         addSegment(
-            first.firstOffset(), last.lastOffset(), first.getMinEventTime(), last.maxSourceTime());
+            first.firstOffset(),
+            last.lastOffset(),
+            first.getMinEventTime(),
+            last.maxLogAppendTime());
       }
     }
   }

@@ -21,7 +21,7 @@ class StoredCopyTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void matchesAWholeSecondWithRecordsOfThatSecondOnly(int version) throws IOException {
-    TestReplica replica = SourceTimeTest.createVersion2Replica(log);
+    TestReplica replica = LogAppendTimeTest.createVersion2Replica(log);
     if (version == 3) {
       replica = new TestReplica();
       replica.sealBatches(log.batches);
@@ -70,7 +70,7 @@ class StoredCopyTest {
 
   @Test
   void upgradesOnlySegmentWhoseFilterALookupCouldNotUse() throws IOException {
-    TestReplica replica = SourceTimeTest.createVersion2Replica(log);
+    TestReplica replica = LogAppendTimeTest.createVersion2Replica(log);
     List<Integer> versions = new ArrayList<>();
     for (long eventTime : new long[] {SECOND_START + 250, SECOND_START, SECOND_START}) {
       assertThat(replica.findCopy(TestEvent.create("a", "live", eventTime), true)).isNotNull();

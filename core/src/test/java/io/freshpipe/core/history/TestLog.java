@@ -20,21 +20,21 @@ final class TestLog {
   /** What a scanner yields for one record. */
   record Row(String key, long offset, boolean backfill, long time, List<Object> fields) {}
 
-  List<RecordBatch> appendBatch(long sourceTime, boolean backfill, List<TestEvent> appended) {
+  List<RecordBatch> appendBatch(long logAppendTime, boolean backfill, List<TestEvent> appended) {
     int firstOffset = events.size() + 1;
     events.addAll(appended);
     backfillOffsets.set(firstOffset, events.size() + 1, backfill);
     batches.add(
         RecordBatch.create(
-            firstOffset, appended.size(), sourceTime, backfill, TestEvent.encodeAll(appended)));
+            firstOffset, appended.size(), logAppendTime, backfill, TestEvent.encodeAll(appended)));
     return List.of(batches.getLast());
   }
 
-  List<RecordBatch> appendRandomBatch(RandomGenerator random, long sourceTime, int recordCount) {
+  List<RecordBatch> appendRandomBatch(RandomGenerator random, long logAppendTime, int recordCount) {
     return appendBatch(
-        sourceTime,
+        logAppendTime,
         batches.size() % 3 == 1,
-        Stream.generate(() -> TestEvent.createRandom(random, sourceTime - random.nextInt(1000)))
+        Stream.generate(() -> TestEvent.createRandom(random, logAppendTime - random.nextInt(1000)))
             .limit(recordCount)
             .toList());
   }

@@ -58,26 +58,26 @@ class RecentIdsTest {
     SplittableRandom random = new SplittableRandom(1);
     int recordCount = 50_000;
     long[] eventTimes = new long[recordCount];
-    long sourceTime = NOW;
+    long logAppendTime = NOW;
     for (int i = 0; i < recordCount; i++) {
-      sourceTime = NOW + i * 20L;
+      logAppendTime = NOW + i * 20L;
       boolean isLive = random.nextInt(10) > 0;
       eventTimes[i] =
           isLive
-              ? sourceTime + random.nextLong(-600_000, 300_000)
+              ? logAppendTime + random.nextLong(-600_000, 300_000)
               : NOW - random.nextLong(1_000_000);
-      ids.setEvictionLimit(new RecentIds.EvictionLimit(sourceTime - 30_000, sourceTime));
+      ids.setEvictionLimit(new RecentIds.EvictionLimit(logAppendTime - 30_000, logAppendTime));
       selectIdentity("c-" + i % 100, "p-" + i);
-      ids.addRecord(eventTimes[i], isLive, sourceTime);
+      ids.addRecord(eventTimes[i], isLive, logAppendTime);
     }
 
     int evictedCount = 0;
     for (int i = 0; i < recordCount; i++) {
       selectIdentity("c-" + i % 100, "p-" + i);
-      if (!containsCopy(eventTimes[i], true, sourceTime)) {
+      if (!containsCopy(eventTimes[i], true, logAppendTime)) {
         evictedCount++;
         assertThat(ids.needsHistoryLookup(eventTimes[i])).isTrue();
-        assertThat(NOW + i * 20L).isLessThan(sourceTime - 30_000);
+        assertThat(NOW + i * 20L).isLessThan(logAppendTime - 30_000);
       }
     }
     assertThat(evictedCount).isGreaterThan(recordCount / 2);
@@ -118,7 +118,7 @@ class RecentIdsTest {
   }
 
   @Test
-  void futureDatedIdsExpireWithTheirSourceTimeAndCostOtherTimesNoLookup() {
+  void futureDatedIdsExpireWithTheirLogAppendTimeAndCostOtherTimesNoLookup() {
     long futureTime = NOW + 290_500;
     for (int i = 0; i < 5000; i++) {
       selectIdentity("c-1", "p-" + i);

@@ -70,7 +70,7 @@ class PartitionScanTest {
       Long shop,
       long amount,
       long time,
-      long sourceTime,
+      long logAppendTime,
       boolean isImported) {}
 
   private Catalog catalog = PipelineCompiler.apply(Catalog.EMPTY, PIPELINE, 0).catalog();
@@ -106,7 +106,7 @@ class PartitionScanTest {
               event.isImported() || kind == ScanQuery.Kind.EVENT_TIME_CONTEXTS
                   ? computeValues(event, other -> other.time() < event.time(), event.time())
                   : computeValues(
-                      event, other -> other.offset() < event.offset(), event.sourceTime()));
+                      event, other -> other.offset() < event.offset(), event.logAppendTime()));
         }
       }
 
@@ -156,7 +156,7 @@ class PartitionScanTest {
                   EventSelection.NONE,
                   keys,
                   last.offset(),
-                  last.sourceTime()));
+                  last.logAppendTime()));
 
       assertThat(rows.stream().map(this::decodeValues).toList())
           .as("seed %d", seed)
@@ -165,7 +165,7 @@ class PartitionScanTest {
                   .map(
                       read ->
                           computeValues(
-                              read, other -> other.offset() <= last.offset(), last.sourceTime()))
+                              read, other -> other.offset() <= last.offset(), last.logAppendTime()))
                   .toList());
     }
   }
@@ -219,12 +219,12 @@ class PartitionScanTest {
     random = new SplittableRandom(seed);
     events.clear();
     for (long offset = 1; offset <= 600; offset++) {
-      long sourceTime = START_TIME + 5 * offset;
+      long logAppendTime = START_TIME + 5 * offset;
       boolean isImported = random.nextInt(4) == 0 || offset <= importedPrefixCount;
       long time =
           isImported
               ? START_TIME + 500L * random.nextInt(-4, 2)
-              : sourceTime - random.nextInt(1 << random.nextInt(12));
+              : logAppendTime - random.nextInt(1 << random.nextInt(12));
       String card = "c-" + random.nextInt(1 << random.nextInt(6));
       Long shop = random.nextInt(5) == 0 ? null : random.nextLong(4);
       events.add(
@@ -235,7 +235,7 @@ class PartitionScanTest {
               shop,
               random.nextInt(1000),
               time,
-              sourceTime,
+              logAppendTime,
               isImported));
     }
   }
@@ -333,6 +333,6 @@ class PartitionScanTest {
     writer.addValue(event.amount());
     ByteWriter record = new ByteWriter();
     writer.writeRecord(event.streamId(), 1, event.card().getBytes(UTF_8), record);
-    return RecordBatch.create(event.offset(), 1, event.sourceTime(), event.isImported(), record);
+    return RecordBatch.create(event.offset(), 1, event.logAppendTime(), event.isImported(), record);
   }
 }

@@ -191,7 +191,7 @@ final class ClientHistory {
         || !next.eventId().equals(event.get("event_id"))
         || !next.key().equals(result.key())
         || !SimulatedPipeline.isInGroup(next, result.group())
-        || next.sourceTime() != result.evaluatedAt()) {
+        || next.logAppendTime() != result.evaluatedAt()) {
       throw new InvariantViolation(
           "a decision reads just before its committed event",
           event + " got " + result + ", which precedes " + next);

@@ -54,7 +54,7 @@ class OrderTimeTest {
   }
 
   @Test
-  void rowsRestartsAndRebuildsFollowTheAcknowledgedSourceTimes() {
+  void rowsRestartsAndRebuildsFollowTheAcknowledgedLogAppendTimes() {
     SplittableRandom random = new SplittableRandom(1);
     for (int write = 0; write < 300; write++) {
       List<PlannedEvent> events = new ArrayList<>();
@@ -122,12 +122,12 @@ class OrderTimeTest {
     for (int i = 0; i < results.size(); i++) {
       String key = plannedEvents.get(i).key();
       long eventTime = sentMillis + plannedEvents.get(i).leadMillis();
-      long sourceTime = results.get(i).sourceTime();
+      long logAppendTime = results.get(i).sourceTime();
       assertThat(results.get(i).status()).isEqualTo(WriteStatus.ACCEPTED);
-      assertThat(sourceTime).isBetween(sentMillis - 1, nodes.timeline.getWallMillis());
-      boolean isFutureDated = eventTime >= sourceTime + 100;
+      assertThat(logAppendTime).isBetween(sentMillis - 1, nodes.timeline.getWallMillis());
+      boolean isFutureDated = eventTime >= logAppendTime + 100;
       long orderTime =
-          isFutureDated ? Math.max(sourceTime, capsByKey.getOrDefault(key, 0L)) : eventTime;
+          isFutureDated ? Math.max(logAppendTime, capsByKey.getOrDefault(key, 0L)) : eventTime;
       capsByKey.merge(key, isFutureDated ? orderTime : eventTime + 1, Math::max);
       acceptedEvents.add(new AcceptedEvent(key, acceptedEvents.size(), orderTime));
     }

@@ -486,7 +486,10 @@ class RekeyTest {
     Map<String, Object> event = new HashMap<>(createEvent(1, 0));
     event.put("device", "d");
     writeEvent(event);
-    assertThat(test.runCommand(1, new AdminCommand.Erase("card", "c", awaitsBatch, 1, 2)).status().name())
+    assertThat(
+            test.runCommand(1, new AdminCommand.Erase("card", "c", awaitsBatch, 1, 2))
+                .status()
+                .name())
         .isEqualTo("OK");
     if (awaitsBatch) {
       test.waitUntil(

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 record TrueRecord(
     long offset,
     long acceptedNanos,
-    long sourceTime,
+    long logAppendTime,
     long orderCap,
     boolean backfill,
     boolean isAlias,
@@ -40,7 +40,7 @@ record TrueRecord(
           new TrueRecord(
               firstOffset + records.size(),
               acceptedNanos,
-              batch.sourceTime(),
+              batch.logAppendTime(),
               batch.orderCap(),
               batch.backfill(),
               batch.kind().isAlias(),

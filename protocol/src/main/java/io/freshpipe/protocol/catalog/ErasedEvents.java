@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /**
  * The events of one erasure whose resends can have a time after the erasure's.
  *
- * @param maxTimeMillis a record with a later event time and source time is no such resend
+ * @param maxTimeMillis a record with a later event time and log append time is no such resend
  * @param idHashes of {@link Erasure#hashEventId}, in ascending order
  */
 public record ErasedEvents(long erasureId, long maxTimeMillis, List<Long> idHashes) {

@@ -7,8 +7,8 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /**
- * The erasure of one key. It covers each record whose event time or source time is at most {@code
- * timeMillis}, and the resends in the {@link ResendFilter}.
+ * The erasure of one key. It covers each record whose event time or log append time is at most
+ * {@code timeMillis}, and the resends in the {@link ResendFilter}.
  *
  * @param id a cluster time, so that ids also rise across restores
  * @param surrogate the random number that replaces the key under other entities

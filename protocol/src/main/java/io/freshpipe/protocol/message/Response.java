@@ -51,7 +51,7 @@ public sealed interface Response {
   record Written(
       long requestId,
       long lastOffset,
-      long sourceTime,
+      long logAppendTime,
       BitSet duplicates,
       List<Duplicate> duplicateDetails,
       BitSet deferred,
@@ -60,15 +60,15 @@ public sealed interface Response {
     public Written(
         long requestId,
         long lastOffset,
-        long sourceTime,
+        long logAppendTime,
         BitSet duplicates,
         List<Duplicate> duplicateDetails,
         BitSet deferred) {
-      this(requestId, lastOffset, sourceTime, duplicates, duplicateDetails, deferred, null);
+      this(requestId, lastOffset, logAppendTime, duplicates, duplicateDetails, deferred, null);
     }
 
-    public Written(long requestId, long lastOffset, long sourceTime, BitSet duplicates) {
-      this(requestId, lastOffset, sourceTime, duplicates, List.of(), new BitSet());
+    public Written(long requestId, long lastOffset, long logAppendTime, BitSet duplicates) {
+      this(requestId, lastOffset, logAppendTime, duplicates, List.of(), new BitSet());
     }
 
     public boolean isAppended(int recordIndex) {
@@ -85,8 +85,8 @@ public sealed interface Response {
    * How a duplicate record relates to its stored copy.
    *
    * @param conflict whether their fields differ
-   * @param ageMillis how long ago the copy was appended, or {@link Long#MAX_VALUE} if it has no
-   *     source time. It is a lower bound, which for a backfilled copy is at most 1 s too low
+   * @param ageMillis how long ago the copy was appended, or {@link Long#MAX_VALUE} if it has no log
+   *     append time. It is a lower bound, which for a backfilled copy is at most 1 s too low
    */
   record Duplicate(boolean conflict, long ageMillis) {}
 
@@ -178,7 +178,7 @@ public sealed interface Response {
    *
    * @param ageMillis the age of the proof instant, or -1 before the first proof
    */
-  record StageWatermark(long offset, long sourceTime, long ageMillis) {}
+  record StageWatermark(long offset, long logAppendTime, long ageMillis) {}
 
   /**
    * The answer to a {@link Request.ReportSource}.

@@ -345,7 +345,7 @@ public final class WireCodec {
     } else if (response instanceof Response.Written written) {
       writeHeader(WRITTEN, written.requestId(), writer);
       writer.writeVarLong(written.lastOffset());
-      writer.writeVarLong(written.sourceTime());
+      writer.writeVarLong(written.logAppendTime());
       writer.writeBytes(written.duplicates().toByteArray());
     } else if (response instanceof Response.Failure failure) {
       writeHeader(FAILURE, failure.requestId(), writer);
@@ -567,7 +567,7 @@ public final class WireCodec {
         status.watermarks(),
         watermark -> {
           writer.writeVarLong(watermark.offset());
-          writer.writeVarLong(watermark.sourceTime());
+          writer.writeVarLong(watermark.logAppendTime());
           writer.writeSignedVarLong(watermark.ageMillis());
         });
   }

@@ -8,9 +8,9 @@ public interface FieldValues {
   /** Returns {@code event_time} for an event, and {@code evaluated_at} for a row of features. */
   long getTimeMillis();
 
-  /** Returns the source time of a record of the log or of history, if it is known. */
-  default long getSourceTimeMillis() {
-    return RecordTimes.UNKNOWN_SOURCE_TIME;
+  /** Returns the log append time of a record of the log or of history, if it is known. */
+  default long getLogAppendTimeMillis() {
+    return RecordTimes.UNKNOWN_LOG_APPEND_TIME;
   }
 
   /**

@@ -9,30 +9,30 @@ import io.freshpipe.protocol.ByteWriter;
  * Consecutive records of a partition: the payload of one log entry. Offsets count records and start
  * at 1. The payload is immutable, so any thread may read it.
  *
- * @param sourceTime the cluster time at which the leader appended the batch; it never decreases
+ * @param logAppendTime the cluster time at which the leader appended the batch; it never decreases
  * @param batchId the positive id that a client gives all attempts of one backfill batch, or {@link
  *     #NO_BATCH_ID}
- * @param recordSourceTime that of its records. It is below {@code sourceTime} only for a rekey's
- *     copies of live events, and for future-dated records from a56d9d96
+ * @param recordLogAppendTime that of its records. It is below {@code logAppendTime} only for a
+ *     rekey's copies of live events, and for future-dated records from a56d9d96
  * @param orderCap the order time of each live record whose event time is not lower
  * @param kind that of its records
  * @param hasBatchTags whether the header ends with each live record's {@link #computeBatchTag}
- * @param keepsSourceTime false for a batch from 0.1.0 or earlier. Another replica may have sealed
- *     it without its source time, so its records have none on any replica
+ * @param keepsLogAppendTime false for a batch from 0.1.0 or earlier. Another replica may have
+ *     sealed it without its log append time, so its records have none on any replica
  * @param recordsStart the position in {@code payload} at which the records begin
  */
 @SuppressWarnings("ArrayRecordComponent") // The payload is shared with the log, not copied.
 public record RecordBatch(
     long firstOffset,
     int recordCount,
-    long sourceTime,
+    long logAppendTime,
     boolean backfill,
     int batchId,
-    long recordSourceTime,
+    long recordLogAppendTime,
     long orderCap,
     RecordKind kind,
     boolean hasBatchTags,
-    boolean keepsSourceTime,
+    boolean keepsLogAppendTime,
     byte[] payload,
     int recordsStart) {
   public static final int NO_BATCH_ID = 0;
@@ -42,7 +42,7 @@ public record RecordBatch(
   public static final int RESERVED_BATCH_TAG = (1 << BATCH_TAG_BITS) - 1;
 
   private static final int BACKFILL_FLAG = 1;
-  private static final int SOURCE_TIME_FLAG = 2;
+  private static final int LOG_APPEND_TIME_FLAG = 2;
   private static final int ORDER_CAP_FLAG = 4;
   private static final int BATCH_ID_FLAG = 8;
   private static final int BATCH_TAGS_FLAG = 16;
@@ -53,10 +53,12 @@ public record RecordBatch(
     public RecordKind kind = RecordKind.EVENT;
     public int batchId = NO_BATCH_ID;
 
-    /** The order cap minus the source time. */
+    /** The order cap minus the log append time. */
     public long orderLeadMillis = MAX_ORDER_LEAD_MILLIS;
 
-    /** The source time minus that of the records. If it is positive, the lead is the maximum. */
+    /**
+     * The log append time minus that of the records. If it is positive, the lead is the maximum.
+     */
     public long lagMillis;
 
     private final ByteWriter batchTags = new ByteWriter(0);
@@ -81,21 +83,21 @@ public record RecordBatch(
 
   /** Encodes a batch from concatenated records. */
   public static RecordBatch create(
-      long firstOffset, int recordCount, long sourceTime, boolean backfill, ByteWriter records) {
-    return create(firstOffset, recordCount, sourceTime, backfill, new Options(), records);
+      long firstOffset, int recordCount, long logAppendTime, boolean backfill, ByteWriter records) {
+    return create(firstOffset, recordCount, logAppendTime, backfill, new Options(), records);
   }
 
   public static RecordBatch create(
-      long firstOffset, int recordCount, long sourceTime, RecordKind kind, ByteWriter records) {
+      long firstOffset, int recordCount, long logAppendTime, RecordKind kind, ByteWriter records) {
     Options options = new Options();
     options.kind = kind;
-    return create(firstOffset, recordCount, sourceTime, false, options, records);
+    return create(firstOffset, recordCount, logAppendTime, false, options, records);
   }
 
   public static RecordBatch create(
       long firstOffset,
       int recordCount,
-      long sourceTime,
+      long logAppendTime,
       boolean backfill,
       Options options,
       ByteWriter records) {
@@ -104,9 +106,9 @@ public record RecordBatch(
     ByteWriter writer = new ByteWriter(records.getSize() + tags.getSize() + 32);
     writer.writeVarLong(firstOffset);
     writer.writeVarLong(recordCount);
-    writer.writeVarLong(sourceTime);
+    writer.writeVarLong(logAppendTime);
     writer.writeByte(
-        SOURCE_TIME_FLAG
+        LOG_APPEND_TIME_FLAG
             | (backfill ? BACKFILL_FLAG : 0)
             | (hasOrderCap ? ORDER_CAP_FLAG : 0)
             | (options.batchId == NO_BATCH_ID ? 0 : BATCH_ID_FLAG)
@@ -130,7 +132,7 @@ public record RecordBatch(
     ByteReader reader = new ByteReader(payload);
     long firstOffset = reader.readVarLong();
     int recordCount = reader.readVarInt();
-    long sourceTime = reader.readVarLong();
+    long logAppendTime = reader.readVarLong();
     int flags = reader.readByte();
     int batchId = (flags & BATCH_ID_FLAG) == 0 ? NO_BATCH_ID : reader.readVarInt();
     boolean hasOrderCap = (flags & ORDER_CAP_FLAG) != 0;
@@ -143,14 +145,14 @@ public record RecordBatch(
     return new RecordBatch(
         firstOffset,
         recordCount,
-        sourceTime,
+        logAppendTime,
         (flags & BACKFILL_FLAG) != 0,
         batchId,
-        sourceTime - lagMillis,
-        sourceTime - lagMillis + leadMillis,
+        logAppendTime - lagMillis,
+        logAppendTime - lagMillis + leadMillis,
         RecordKind.decode(flags >>> KIND_SHIFT),
         hasBatchTags,
-        (flags & SOURCE_TIME_FLAG) != 0,
+        (flags & LOG_APPEND_TIME_FLAG) != 0,
         payload,
         reader.getPosition());
   }
@@ -164,9 +166,9 @@ public record RecordBatch(
     return (payload[position] & 0xFF) | ((payload[position + 1] & 0xFF) << Byte.SIZE);
   }
 
-  /** Returns whether the records have an earlier source time than the batch. */
+  /** Returns whether the records have an earlier log append time than the batch. */
   public boolean hasLag() {
-    return recordSourceTime < sourceTime;
+    return recordLogAppendTime < logAppendTime;
   }
 
   public long getLastOffset() {

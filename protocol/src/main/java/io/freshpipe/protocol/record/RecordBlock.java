@@ -33,12 +33,12 @@ public interface RecordBlock {
   long[] getPositions();
 
   /** Returns false if no record is capped, and all are events. */
-  boolean hasSourceTimes();
+  boolean hasLogAppendTimes();
 
   /** Returns a record's order cap. It may be absent unless the record is capped. */
   long getOrderCap(int recordIndex);
 
-  /** Returns a record's kind. A block with a correction or an alias has source times. */
+  /** Returns a record's kind. A block with a correction or an alias has log append times. */
   RecordKind getKind(int recordIndex);
 
   /** Returns a field's values, or null if only {@link #selectRecord} gives access to them. */

@@ -34,7 +34,7 @@ public final class RecordCursor implements FieldValues {
   private int eventIdStart;
   private int eventIdLength;
   private long eventTime;
-  private long sourceTime;
+  private long logAppendTime;
   private long orderCap;
   private RecordKind kind = RecordKind.EVENT;
   private int decodedFieldCount;
@@ -53,7 +53,7 @@ public final class RecordCursor implements FieldValues {
   /** Positions the cursor before the first of some records that are not yet in a log. */
   public void reset(byte[] array, int start, int length) {
     records.reset(array, start, length);
-    sourceTime = RecordTimes.UNKNOWN_SOURCE_TIME;
+    logAppendTime = RecordTimes.UNKNOWN_LOG_APPEND_TIME;
     orderCap = RecordTimes.NO_ORDER_CAP;
     kind = RecordKind.EVENT;
   }
@@ -61,17 +61,21 @@ public final class RecordCursor implements FieldValues {
   /** Positions the cursor before the record at {@code start} of a batch's payload. */
   public void reset(RecordBatch batch, int start, int length) {
     records.reset(batch.payload(), start, length);
-    sourceTime =
-        batch.keepsSourceTime() ? batch.recordSourceTime() : RecordTimes.UNKNOWN_SOURCE_TIME;
+    logAppendTime =
+        batch.keepsLogAppendTime()
+            ? batch.recordLogAppendTime()
+            : RecordTimes.UNKNOWN_LOG_APPEND_TIME;
     orderCap =
-        batch.keepsSourceTime() && !batch.backfill() ? batch.orderCap() : RecordTimes.NO_ORDER_CAP;
+        batch.keepsLogAppendTime() && !batch.backfill()
+            ? batch.orderCap()
+            : RecordTimes.NO_ORDER_CAP;
     kind = batch.kind();
   }
 
   /** Positions the cursor at a copy of one stored event. */
-  public void resetToStoredEvent(byte[] record, long newSourceTime, long newOrderCap) {
+  public void resetToStoredEvent(byte[] record, long newLogAppendTime, long newOrderCap) {
     reset(record, 0, record.length);
-    sourceTime = newSourceTime;
+    logAppendTime = newLogAppendTime;
     orderCap = newOrderCap;
     next();
   }
@@ -170,8 +174,8 @@ public final class RecordCursor implements FieldValues {
   }
 
   @Override
-  public long getSourceTimeMillis() {
-    return sourceTime;
+  public long getLogAppendTimeMillis() {
+    return logAppendTime;
   }
 
   @Override

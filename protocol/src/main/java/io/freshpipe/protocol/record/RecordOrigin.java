@@ -9,7 +9,7 @@ import io.freshpipe.protocol.ByteWriter;
  *
  * @param orderCap {@link RecordTimes#NO_ORDER_CAP} unless the original's order time is capped
  */
-public record RecordOrigin(RecordKind kind, boolean isBackfill, long sourceTime, long orderCap) {
+public record RecordOrigin(RecordKind kind, boolean isBackfill, long logAppendTime, long orderCap) {
   public boolean isCapped() {
     return orderCap != RecordTimes.NO_ORDER_CAP;
   }
@@ -17,16 +17,16 @@ public record RecordOrigin(RecordKind kind, boolean isBackfill, long sourceTime,
   public void writeTo(ByteWriter output) {
     output.writeByte(kind.getCode());
     output.writeBoolean(isBackfill);
-    output.writeVarLong(sourceTime);
+    output.writeVarLong(logAppendTime);
     output.writeVarLong(isCapped() ? orderCap : 0);
   }
 
   public static RecordOrigin readFrom(ByteReader input) {
     RecordKind kind = RecordKind.decode(input.readByte());
     boolean isBackfill = input.readBoolean();
-    long sourceTime = input.readVarLong();
+    long logAppendTime = input.readVarLong();
     long orderCap = input.readVarLong();
     return new RecordOrigin(
-        kind, isBackfill, sourceTime, orderCap == 0 ? RecordTimes.NO_ORDER_CAP : orderCap);
+        kind, isBackfill, logAppendTime, orderCap == 0 ? RecordTimes.NO_ORDER_CAP : orderCap);
   }
 }

@@ -1,9 +1,9 @@
 package io.freshpipe.protocol.record;
 
-/** The rules that relate a record's event time to its source time and to its copies. */
+/** The rules that relate a record's event time to its log append time and to its copies. */
 public final class RecordTimes {
-  /** The source time of a record from 0.1.0 or earlier, whose history did not store one. */
-  public static final long UNKNOWN_SOURCE_TIME = 0;
+  /** The log append time of a record from 0.1.0 or earlier, whose history did not store one. */
+  public static final long UNKNOWN_LOG_APPEND_TIME = 0;
 
   /** How far a producer's clock may be ahead before a live event's time counts as wrong. */
   public static final long MAX_ORDER_LEAD_MILLIS = 100;
@@ -11,7 +11,7 @@ public final class RecordTimes {
   /** A leader refuses an event time more than 1 hour ahead of its clock. This adds a margin. */
   public static final long MAX_STORED_LEAD_MILLIS = 65 * 60_000;
 
-  /** The order cap of a backfill row, and of a record without a source time. */
+  /** The order cap of a backfill row, and of a record without a log append time. */
   public static final long NO_ORDER_CAP = Long.MAX_VALUE;
 
   /** For this long after its first live copy, a live resend may have any event time. */

@@ -18,7 +18,7 @@ public final class RejectedFormat {
   public static final int ENTITY_ID = 0;
   public static final int CHUNK_BYTES = 128 << 10;
 
-  /** An id is the source time multiplied by this, plus an index. It then fits a JSON number. */
+  /** An id is the log append time multiplied by this, plus an index. It then fits a JSON number. */
   public static final int IDS_PER_MILLISECOND = 1024;
 
   // The long fields. The first two are 0 except in a marker.
@@ -64,8 +64,8 @@ public final class RejectedFormat {
         && record.getLong(CHUNK_START_FIELD) + CHUNK_BYTES >= record.getLong(VALUE_LENGTH_FIELD);
   }
 
-  public static long computeId(long sourceTime, long recordIndex) {
-    return sourceTime * IDS_PER_MILLISECOND + Math.min(recordIndex, IDS_PER_MILLISECOND - 1);
+  public static long computeId(long logAppendTime, long recordIndex) {
+    return logAppendTime * IDS_PER_MILLISECOND + Math.min(recordIndex, IDS_PER_MILLISECOND - 1);
   }
 
   public static boolean isWellFormed(RecordCursor record) {

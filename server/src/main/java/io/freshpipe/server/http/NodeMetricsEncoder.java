@@ -260,7 +260,7 @@ final class NodeMetricsEncoder {
         if (totals.recordCount() > 0) {
           idleTimes.put(
               labels,
-              (double) Math.max(0, clusterMillis - totals.lastSourceTime()) / MILLIS_PER_SECOND);
+              (double) Math.max(0, clusterMillis - totals.lastLogAppendTime()) / MILLIS_PER_SECOND);
         }
       }
     }

@@ -145,7 +145,7 @@ final class PartitionRoutes {
               (stage, watermark) -> {
                 json.writeObjectPropertyStart(StatusEncoder.formatStage(stage));
                 json.writeNumberProperty("offset", watermark.offset());
-                json.writeNumberProperty("source_time", watermark.sourceTime());
+                json.writeNumberProperty("source_time", watermark.logAppendTime());
                 StatusEncoder.writeQuantity(json, "age_ms", watermark.ageMillis());
                 json.writeEndObject();
               });

@@ -17,12 +17,12 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-class SourceTimeTest {
+class LogAppendTimeTest {
   private static final long AHEAD_MILLIS = START_MILLIS + 240_000;
 
   private final TestLog log = new TestLog();
 
-  private record Times(long sourceTime, long orderTime) {}
+  private record Times(long logAppendTime, long orderTime) {}
 
   /** Returns a replica with the segment that 0.1.0 sealed from batches, which {@code log} gains. */
   static TestReplica createVersion2Replica(TestLog log) throws IOException {
@@ -42,7 +42,7 @@ class SourceTimeTest {
           return RecordBatch.decode(batch.payload());
         });
     MemoryFileStore files = new MemoryFileStore();
-    try (InputStream input = SourceTimeTest.class.getResourceAsStream("version-2.segment");
+    try (InputStream input = LogAppendTimeTest.class.getResourceAsStream("version-2.segment");
         FileStore.Writer file =
             new SegmentDirectory(files, 7).createFile(new SegmentName(1, 3, 1))) {
       byte[] contents = input.readAllBytes();
@@ -77,27 +77,28 @@ class SourceTimeTest {
   void keepsTimesThroughMergeOfBothVersions() throws IOException {
     TestReplica replica = createVersion2Replica(log);
     RandomGenerator random = new SplittableRandom(5);
-    long sourceTime = START_MILLIS;
+    long logAppendTime = START_MILLIS;
     for (int segment = 0; segment < 10; segment++) {
       int firstBatch = log.batches.size();
-      sourceTime += 600_000;
+      logAppendTime += 600_000;
       for (int i = 0; i < 1500; i++) {
-        sourceTime += random.nextInt(50);
+        logAppendTime += random.nextInt(50);
         boolean isBackfill = segment % 3 == 1;
         long leadMillis =
             isBackfill || i % 100 == 0
                 ? random.nextInt(-9_000_000, 240_000)
                 : random.nextInt(98, 103);
         log.appendBatch(
-            sourceTime,
+            logAppendTime,
             isBackfill,
-            List.of(TestEvent.create("k" + random.nextInt(300), "e" + i, sourceTime + leadMillis)));
+            List.of(
+                TestEvent.create("k" + random.nextInt(300), "e" + i, logAppendTime + leadMillis)));
       }
       replica.sealBatches(log.batches.subList(firstBatch, log.batches.size()));
     }
     assertHasLogTimes(replica);
 
-    replica.runTicks(3, log.getLastOffset(), sourceTime);
+    replica.runTicks(3, log.getLastOffset(), logAppendTime);
 
     assertThat(replica.getRanges(0, log.getLastOffset()).getFirst().getLastOffset())
         .isGreaterThan(3);
@@ -112,7 +113,7 @@ class SourceTimeTest {
       while (cursor.next()) {
         times.put(
             times.size() + 1L,
-            new Times(cursor.getSourceTimeMillis(), cursor.getOrderTimeMillis()));
+            new Times(cursor.getLogAppendTimeMillis(), cursor.getOrderTimeMillis()));
       }
     }
     return times;
@@ -126,7 +127,7 @@ class SourceTimeTest {
         while (scanner.next()) {
           times.put(
               scanner.getOffset(),
-              new Times(scanner.getSourceTimeMillis(), scanner.getOrderTimeMillis()));
+              new Times(scanner.getLogAppendTimeMillis(), scanner.getOrderTimeMillis()));
           orderTimes.add(scanner.getOrderTimeMillis());
         }
       }
