@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InitCommandTest {
   @TempDir Path root;
@@ -94,9 +95,12 @@ class InitCommandTest {
     assertThat(output.toString()).contains("no quorum");
   }
 
-  @Test
-  void neverReusesTheIdOfAMovedDirectory(@TempDir Path host) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"endpoints.yaml", "last-node-id"})
+  void neverReusesTheIdOfAMovedDirectory(String missingFile, @TempDir Path host)
+      throws IOException {
     assertThat(runInit("--hosts a,b,c") + runInit("add-node d")).isZero();
+    Files.delete(root.resolve(missingFile));
     Files.move(root.resolve("node-4"), host.resolve("node-4"));
 
     assertThat(runInit("add-node e")).isZero();

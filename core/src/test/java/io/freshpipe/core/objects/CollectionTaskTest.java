@@ -40,6 +40,17 @@ class CollectionTaskTest {
   }
 
   @Test
+  void keepsOwnReplacedSegmentThatTheManifestOfOtherClusterNames() throws IOException {
+    StoredObject shared = uploadSegment(OWN_ID, TERM - 1);
+    ObjectKey manifestKey = new ObjectKey(ObjectKey.Kind.MANIFESTS, 0, OTHER_ID, 1, 1, 1);
+    new ObjectManifest(List.of(shared)).writeObject(store, manifestKey, 0);
+    assertThat(collectAndList("segments")).containsExactly(shared.formatKey(0));
+
+    store.deleteObject(manifestKey.format());
+    assertThat(collectAndList("segments")).isEmpty();
+  }
+
+  @Test
   void keepsTailUntilManifestsOfAllItsPartitionsHaveItsRecords() throws IOException {
     ObjectKey key = new ObjectKey(ObjectKey.Kind.TAILS, 0, OWN_ID, 1, 1, 0);
     store.writeObject(

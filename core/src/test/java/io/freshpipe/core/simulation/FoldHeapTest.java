@@ -101,13 +101,15 @@ class FoldHeapTest {
 
   @Test
   void cappedReplaysReleaseTheHeapThatAFasterOneNeeds() {
-    writeSegments(1, 120);
+    // A build's first slice needs no permit, so one segment would end at once.
+    writeSegments(12, 10);
     List<String> cappedViews = IntStream.range(0, 20).mapToObj(index -> "view" + index).toList();
     applyViews(cappedViews, 1, 1);
     fixture.timeline.runFor(3 * SECOND);
 
     applyViews(List.of("fast"), 1, 0);
     fixture.waitUntil(() -> isReady("fast"));
+    assertThat(cappedViews).noneMatch(this::isReady);
 
     assertThat(
             fixture.timeline.runUntil(
