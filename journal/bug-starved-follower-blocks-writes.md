@@ -9,6 +9,9 @@ Elections then took seconds, and no leader lasted the 10 s after which a silent 
 **Fix.** A pair already [keeps its leader](restart-beside-dead-node.md) until the follower is down. That now also holds once the third voter has fallen silent while the leader
 still had its quorum. A leader that loses both followers at once resigns after 500 ms, as before. No safety rule depends on a timeout.
 
+**A mistake.** The first rule also kept a leader whose last follower had joined a new term. `SharedHeartbeatTest` caught that. A follower whose heartbeats continue without
+a gap now does not count. The runs below had the first rule.
+
 **Cost.** After that order of failures, a leader that can send but not receive stays for 10 s.
 
 **Measured.** Three processes ran on day 35. One had a single CPU, of which a real-time process took 60% in bursts of 200 ms on average. Another was paused for 20 s. Each row is one run.

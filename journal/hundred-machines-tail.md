@@ -28,6 +28,33 @@ A partition's `Coverage` now keeps those sums. On three loopback nodes, that ste
 | Row loads for minutes afterwards | The benchmark's absent keys all fell into the block of its largest row. Its template was changed. |
 | Bases that are not resident | The two card versions exceed `memory_limit`, so 1.3 GB are read from disk for up to 10 s. **Unchanged.** |
 
+A base's `RowLocator` was built as `REPAIR` work, which has no limit on CPU time, and took 0.3 to 0.4 core after a promotion. It is now `MAINTENANCE`. That gain was not measured.
+
+## Restarts
+
+A restart on 100 machines took 103 and 115 s. We guessed that start-up scales with the history's files, and then that the workers' yields gave their time away. Profiles showed other causes.
+
+| cause | change | by itself |
+| --- | --- | --- |
+| After any gap in its history, a replica copied each base that was newer at a peer. | It folds a gap within 1 million offsets of its base, unless the copy of that gap fails. | Base copies were 55% of recovery's CPU time in one profile. |
+| A copy read each leaf of the index between its blocks, and so discarded 1 MiB of read-ahead. Replays' copies did too. | It reads 64 KiB of leaves at once. | Discarded bytes were 53% of those copies' CPU time. |
+| The JDK's AES-GCM is slow until C2 compiles it, and 16 KiB records call it rarely. | Lower compile thresholds for its methods. | The first 64 MB took 123 ms instead of 779, in one run without freshpipe. |
+
+One of three nodes was killed six times, and restarted after 25 s with each build in turn. It had two CPUs, of which real-time processes took 30%. Rows were of day 35, at 4% density
+and with no replay. Merges were three times as frequent as by default, and the machine had other load.
+
+| build | seconds to ready |
+| --- | --- |
+| d1a8f7f0 | 30.6; 34.7; 43.3 |
+| with the three changes | 19.5; 18.6; 19.1 |
+
+No decision was late during either build's returns. `CatchUpBudget` is unchanged, and no run showed it to be a cause.
+
+## Leaderships that move back and forth
+
+On 100 machines, leaders yielded 964 times in 450 s for a faster link, nearly all on the seven nodes around the busiest keys. Such a node recovers once it has yielded, and got its leaderships back 2 s later.
+`LeadershipBackoff` now delays their return after each repeated slow period, from 30 s to 4 minutes. Only `SlowLeaderTest` shows it; its gain on machines was not measured.
+
 ## Not built
 
 | idea | estimate |
