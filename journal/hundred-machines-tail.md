@@ -28,7 +28,8 @@ A partition's `Coverage` now keeps those sums. On three loopback nodes, that ste
 | Row loads for minutes afterwards | The benchmark's absent keys all fell into the block of its largest row. Its template was changed. |
 | Bases that are not resident | The two card versions exceed `memory_limit`, so 1.3 GB are read from disk for up to 10 s. **Unchanged.** |
 
-A base's `RowLocator` was built as `REPAIR` work, which has no limit on CPU time, and took 0.3 to 0.4 core after a promotion. It is now `MAINTENANCE`. That gain was not measured.
+A base's `RowLocator` is built as `REPAIR` work, which has no limit on CPU time, and took 0.3 to 0.4 core after a promotion. 5aa76225 made it `MAINTENANCE`.
+That failed `RowLocatorTest` and had no measured gain, so it was reverted. The last run on 100 machines (84c815ab) and the restarts below still had it.
 
 ## Restarts
 

@@ -347,7 +347,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
           manager
               .getExecutor()
               .submitTask(
-                  WorkClass.MAINTENANCE,
+                  WorkClass.REPAIR,
                   programId,
                   new LocateRowsTask(base.duplicate()),
                   locator -> {

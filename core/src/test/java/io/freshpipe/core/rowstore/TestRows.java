@@ -165,7 +165,6 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
     manager.runHousekeeping();
     runTasks(WorkClass.SEALING);
     runTasks(WorkClass.REPAIR);
-    runTasks(WorkClass.MAINTENANCE);
   }
 
   public void runTasks(WorkClass workClass) {
