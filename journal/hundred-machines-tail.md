@@ -37,7 +37,7 @@ A restart on 100 machines took 103 and 115 s. We guessed that start-up scales wi
 
 | cause | change | by itself |
 | --- | --- | --- |
-| After any gap in its history, a replica copied each base that was newer at a peer. | It folds a gap within 1 million offsets of its base, unless the copy of that gap fails. | Base copies were 55% of recovery's CPU time in one profile. |
+| After any gap in its history, a replica copied each base that was newer at a peer. | It folds a gap within 1 million offsets of its base, unless a segment is damaged or the copy of that gap fails. | Base copies were 55% of recovery's CPU time in one profile. |
 | A copy read each leaf of the index between its blocks, and so discarded 1 MiB of read-ahead. Replays' copies did too. | It reads 64 KiB of leaves at once. | Discarded bytes were 53% of those copies' CPU time. |
 | The JDK's AES-GCM is slow until C2 compiles it, and 16 KiB records call it rarely. | Lower compile thresholds for its methods. | The first 64 MB took 123 ms instead of 779, in one run without freshpipe. |
 

@@ -200,6 +200,11 @@ public final class PartitionHistory {
         || urgentFetcher.hasFailedGap(new OffsetRange(offset, Long.MAX_VALUE));
   }
 
+  /** Returns whether a segment is known to be damaged, and is not yet replaced. */
+  public boolean hasDamagedSegments() {
+    return !segments.getDamagedSegments().isEmpty();
+  }
+
   /** Returns whether a segment has held an event of the stream from before {@code timeMillis}. */
   public boolean hasEventBefore(int streamId, long timeMillis) {
     return segments.getOldestEventTimes().hasEventBefore(streamId, timeMillis);

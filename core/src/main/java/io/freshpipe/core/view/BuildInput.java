@@ -55,6 +55,8 @@ final class BuildInput {
         && (offset == 0
             || shouldQueryPeers(offset)
             || !isErasedAfter(offset)
+            // Each further damaged segment would cost another failed fold.
+            || log.getHistory().hasDamagedSegments()
             || log.getHistory().isUrgentCopyBlocked(offset));
   }
 
