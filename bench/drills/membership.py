@@ -3,6 +3,7 @@
 import math
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, open_cluster, run_cluster
 from harness import Drill, get_time_ms, wait_until
@@ -77,9 +78,11 @@ def run_metadata_outage(drill: Drill) -> None:
         voter_ids: list[int] = status["partitions"][0]["replicas"]
         drill.check_condition(status["metadata_leader"] in voter_ids, "the metadata group is placed like partition 0")
         survivor_id = min(set(cluster.get_node_ids()) - set(voter_ids))
-        locations = {
-            f"outage-{index}": cluster.fetch_json(1, f"/v1/locate?entity=card&key=outage-{index}")
-            for index in range(500)}
+        # On busy CPUs, 500 sequential requests take as long as the load.
+        with ThreadPoolExecutor(20) as executor:
+            locations = dict(executor.map(
+                lambda key: (key, cluster.fetch_json(1, f"/v1/locate?entity=card&key={key}")),
+                [f"outage-{index}" for index in range(500)]))
         keys = [key for key, location in locations.items() if len(set(location["replicas"]) - set(voter_ids)) >= 2]
 
         load.begin_phase("metadata group down")
