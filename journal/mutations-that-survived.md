@@ -14,3 +14,19 @@ A run of all mutations showed that later fixes had made some detectors miss thei
 `learner-before-voter` also survived `HIDDEN_PROMOTION`, and the guess about fixed delays was wrong. In six of six traces, the scenario's first wait timed out.
 Both scenarios cut a voter from its leader only, and such a voter is no longer removed after 1 s. They now cut all of its links, and fail unless the removal follows.
 They detect `committed-removal` and `learner-report` with seed 1, and `learner-before-voter` with seed 26. `HiddenMembershipTest` stays.
+
+## The run before release 0.3.0
+
+All rules had not run together since shards, append rounds and shared folds. Again no rule was missing from the product, but tests had stopped reaching theirs. `mutate --check` cannot show that, since it only matches text.
+
+| mutation | why it survived | now |
+| --- | --- | --- |
+| `down-node-stays-clock-voter`, `estimate-lost-time`, `id-of-moved-directory` | A later rule covers the test's case too. | Each has a test of the case that only it covers. |
+| `surrogate-is-no-first-key` | The test ended before the erasure's batch, so no record had a surrogate. | The test also waits for the batch. |
+| `capped-replay-is-preempted` | A build's first slice needs no permit, so the capped replays of one segment ended at once. | The test has 12 segments, and asserts that they still run. |
+| `needed-entries-exceed-memory-limit`, `full-tail-keeps-reads-fresh` | `FullTailTest` no longer needs an overflow, also with three times the burst. The cause was not traced. | `FollowerStateTest` |
+| `collection-reads-foreign-manifests` | Not traced. | `CollectionTaskTest` |
+| `position-is-not-before-the-base` | The update journal keeps the same bound. | The redundant bound is deleted. |
+| `backfill-has-its-own-job` | A pause now throttles tasks, not a job, so the job id affects only fairness. | The mutation is deleted. |
+
+Two other mutants no longer compiled.
