@@ -35,6 +35,7 @@ so a timeout is only suspected. The test now prints it.
 
 ## Splits, erasures and exports
 
-- A cluster that was recovered from old disks deletes its predecessor's newer objects, which may damage that `latest`.
 - A training set of 4.2 million rows exhausted DuckDB's memory with eight threads. Four pass, and larger outputs are untested.
 - Refuted: in simulator seed 336 with append rounds forced on, a `before_write` answer seemed to precede no event. It named a child that was still copying, and the parent had the event at that offset.
+- Seen once each, on saturated CPUs under repeated faults: a rekey of 120,000 events did not end in 200 s, and an erasure with index nodes was still `PURGING` after 220 s.
+- From reading, outside the fault model: three old disks that start with neither `recover` nor `restore` may record no loss, and then serve keys that were erased since.
