@@ -89,6 +89,23 @@ The baseline is slower in the newer experiment, so compare only within one.
 
 ## The headline runs
 
-The three-node table of [Benchmarks](../docs/benchmarks.md) is d888b16 alone, on one 8-core machine: 5x, uncapped and TLS in turn, three times, and then twice the load
+The three-node table of [0.1.0](first-release-figures.md) is d888b16 alone, on one 8-core machine: 5x, uncapped and TLS in turn, three times, and then twice the load
 once. No run was discarded. The generator was at most 5.9 ms late at p99.9. One run of 03e30e5 with ten times the keys and history followed on that machine:
 it took 245 s to load 30 million events, 4.8 server cores and 4,095 MiB a node, and its read p99 of 12.6 ms was not profiled.
+
+## Release 0.3.0
+
+a308f9f8 alternated with the baseline, with three scenarios side by side as above. Factors 1 and 4 had 600,000 events of history and ran for 20 s; the uncapped replays had 2 million and 15 s.
+Steal time was 241, 19 and 24 s for the baseline, and 67, 29 and 17 s for 0.3.0. No run had a violation or a refused write.
+
+| scenario | build | not fresh | context age p50 | p99.9 | read p99 | ack p50 | cores | replay |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| factor 1 | baseline | 51; 0; 0 | 29; 7; 7 | infinite; 47; 50 | 33; 5.6; 5.8 | 41; 7.7; 8.1 | 3.65; 3.33; 3.30 | 4.7; 5.0; 5.2 |
+| | 0.3.0 | 0 | 19; 21; 19 | 61; 61; 56 | 3.8; 4.5; 3.6 | 16; 17; 15 | 2.52; 2.63; 2.53 | 5.5; 5.9; 5.7 |
+| factor 4 | baseline | 23%; 4.5%; 1.6% | 68; 21; 22 | infinite | infinite; 87; 61 | 97; 28; 29 | 4.11; 5.06; 5.12 | 0.8; 4.3; 4.2 |
+| | 0.3.0 | 0 | 22; 25; 23 | 92; 74; 85 | 9.1; 8.7; 9.2 | 25; 30; 25 | 4.36; 4.50; 4.46 | 5.2; 5.1; 5.3 |
+| uncapped | baseline | 0 | 22; 19; 21 | 86; 78; 75 | 21; 16; 17 | 26; 23; 24 | 5.01; 5.27; 5.38 | 37; 50; 55 |
+| | 0.3.0 | 0 | 20; 22; 20 | 62; 69; 63 | 4.7; 5.7; 5.0 | 16; 19; 16 | 4.39; 4.39; 4.64 | 74; 64; 71 |
+
+0.3.0 holds factor 4, which the baseline does not, and takes 24% less CPU time at factor 1. **At factor 1, its context age and its median acknowledgment are worse,** because of
+the [sum of clocks](sum-of-clocks.md) and [append rounds](append-rounds.md).
