@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SeededWeightsTest {
-  private static final int NODE_COUNT = 100;
+  private static final int CLUSTER_SIZE = 100;
   private static final int PARTITION_COUNT = 2000;
 
   @Test
@@ -29,18 +29,18 @@ class SeededWeightsTest {
             0);
     Catalog catalog = template.compileCatalog();
     List<NodeInfo> nodes =
-        IntStream.rangeClosed(1, NODE_COUNT)
+        IntStream.rangeClosed(1, CLUSTER_SIZE)
             .mapToObj(id -> new NodeInfo(new NodeAddress(id, "", "", "", ""), "machine-" + id, "a"))
             .toList();
 
     int[] weights =
         SeededWeights.estimateWeights(
-            template.createWorkload(NODE_COUNT), catalog, PARTITION_COUNT);
+            template.createWorkload(CLUSTER_SIZE), catalog, PARTITION_COUNT);
     ClusterMetadata metadata =
         ClusterMetadata.createInitial(
             "cluster", nodes, PARTITION_COUNT, catalog, partition -> weights[partition]);
 
-    int[] replicaCounts = new int[NODE_COUNT + 1];
+    int[] replicaCounts = new int[CLUSTER_SIZE + 1];
     int busiestPartition = 0;
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       metadata.getPlacement(partition).target().forEach(nodeId -> replicaCounts[nodeId]++);
