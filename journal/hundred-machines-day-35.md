@@ -2,6 +2,7 @@
 
 One run of c0f87fd carried Kestrel Pay's whole load for 15 minutes with no wrong answer, and missed every latency target.
 [The figures of 0.2.0](second-release-figures.md#a-hundred-machines-on-day-35) have its method and figures.
+[The repeat](hundred-machines-repeat.md) has a later build's figures.
 
 The nodes were the 100 of 106 machines that wrote the template fastest. The [twelve machines](twelve-machines-day-35.md#after-the-changes)
 had met their targets only against noisy controls when these were started.

@@ -45,3 +45,40 @@ Only the first change was kept. The other differences are within those between s
   template's keys, and every live key sorted just before them, into the block of the busiest card: 90 KB for each read. Live keys now sort last. An absent key beside a large row still has that cost.
 - **A restart took 116 s and 103 s.** Copies of peers' bases took 60% of the recovery's CPU time, mostly to decrypt with code that was not yet compiled.
 - **A loop has little headroom.** It runs for 0.5 core, and waits 0.3 in the run queue. With no replay work, the clients' late share was no lower.
+
+## Third run: valid, and 2.5% late
+
+84c815ab ran for 15 minutes with no violation and no refused write. Its generators also logged each late decision. It has the fixes above, those of the
+promotion's stall and of base copies, and 5aa76225, which was reverted afterwards. [Benchmarks](../docs/benchmarks.md#a-hundred-machines-on-day-35) has its figures.
+**The answer to the first question is no, and the run is worse than that of c0f87fd.** The two had different machines, so it does not show how much of that is the code's.
+
+These machines were noisier, although they were the best 180 of 236, and the busiest partitions had the best nodes. The host stole 0.22 core from a node, 0.33 from a 2-core client
+and 0.55 from a 4-core one. Of 593,000 bare echoes at 20 clients, 1.2% took over 50 ms; p50 was 7, p99 56 and p99.9 232. Those clients had 1.0% of their decisions late.
+
+| clients' steal time, cores | clients | late decisions |
+| --- | --- | --- |
+| under 0.1 | 8 | 0.24% |
+| 0.1 to 0.2 | 6 | 0.8% |
+| 0.2 to 0.5 | 45 | 1.7% |
+| over 0.5 | 21 | 5.4% |
+
+| second | event | not fresh, against about 13,000 in any 10 s |
+| --- | --- | --- |
+| 9; 87 | the merchant and device promotions | 19,000 in 10 s each |
+| 125 | power loss of one node | 15,000 in 10 s |
+| 141 | the card promotion, with that node down | 91,000 in 10 s |
+| 185 | its restart, ready after 81 s | 92,000 in 75 s |
+| 365; 545 | a pause and a network partition, of 20 s each | 38,000 and 39,000 in 30 s |
+
+- **The clients' machines probably explain most of it.** Ten clients had 56% of the late decisions, and 16% of all left their generator at least 10 ms late.
+- **The busy nodes no longer stand out.** The busiest merchant has 8% of the decisions, and had 7.5% of the late ones.
+- **The card promotion alone exceeds 0.1%,** so p99.9 would be infinite on quiet machines too. It was not traced again. Recompilation and bases that are not in memory remain the suspects.
+- **The restart is bound by CPU time.** Recovery got 0.3 core, beside 0.3 for the compilers, 0.3 to 0.4 for the loop and about 0.5 for the tunnel.
+- **Acknowledgments** had p50 74 and p99.9 1,026. The slowest, 4.1 s, came after the card promotion. The tail was not traced; nodes gave up 208 leaderships as `SLOW_WAL`.
+- **The first minute of load overloads cold JVMs,** in all three runs. The checker left 1.2 million answers undecided, probably because of writes with no outcome then.
+
+## Next
+
+1. Alternate c0f87fd and the release on the same machines, to separate the code from the hosts.
+2. Stagger a promotion's cost: load and read the new version before the switch.
+3. Choose generators by their steal time under a trial load. A probe of 75 s did not exclude the worst ones.
