@@ -29,4 +29,7 @@ All rules had not run together since shards, append rounds and shared folds. Aga
 | `position-is-not-before-the-base` | The update journal keeps the same bound. | The redundant bound is deleted. |
 | `backfill-has-its-own-job` | A pause now throttles tasks, not a job, so the job id affects only fairness. | The mutation is deleted. |
 
-Two other mutants no longer compiled.
+Three other mutants no longer compiled, and `pair-keeps-leader` had to follow a changed rule.
+
+**Open.** 875 of the 880 mutations are detected. These four survive, and their causes were not traced: `own-stall-is-no-slow-leader`, `shutdown-covers-second-leader`, `campaign-waits-for-round-trip`
+and `heartbeats-before-leader-append`. Each rule only shortens an outage or a bound. `topic-compacted-batch` cannot run, since its test needs the property `registry.archive`, which only Maven sets.
