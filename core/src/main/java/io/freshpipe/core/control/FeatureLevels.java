@@ -20,8 +20,11 @@ public final class FeatureLevels {
   /** The level of release 0.3.0. Stored metadata with a lower level is read as having this one. */
   static final int BASELINE = 3;
 
+  /** The level of the formats and messages that release 0.3.0 cannot read or safely ignore. */
+  public static final int FOURTH = 4;
+
   /** The levels that this release can run at. */
-  public static final VersionRange SUPPORTED = new VersionRange(BASELINE, 3);
+  public static final VersionRange SUPPORTED = new VersionRange(BASELINE, FOURTH);
 
   private FeatureLevels() {}
 
