@@ -58,6 +58,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -77,6 +79,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int MIN_WORKER_COUNT = 2;
 
   private static final int TRANSFER_THREAD_COUNT = 4;
@@ -349,9 +352,12 @@ public final class NodeServer {
     return tokens.isNodeRevoked(nodeId) || (entry != null && entry.state() == NodeState.REMOVED);
   }
 
-  private static NodeSettings createSettings(NodeConfig config) {
+  private static NodeSettings createSettings(NodeConfig config) throws IOException {
     return new NodeSettings(
-        config.endpoint().toNodeInfo(config.isTls()),
+        config
+            .endpoint()
+            .toNodeInfo(config.isTls())
+            .withBootId(Files.readString(BOOT_ID_PATH).strip()),
         config.clusterId(),
         config.seeds().stream().map(NodeEndpoint::id).toList(),
         config.memoryLimitBytes(),

@@ -115,7 +115,8 @@ final class AddressPublisher {
         node.machine(),
         node.zone(),
         node.role(),
-        node.featureLevels());
+        node.featureLevels(),
+        node.bootId());
   }
 
   private boolean hasMoved(ClusterMetadata metadata) {

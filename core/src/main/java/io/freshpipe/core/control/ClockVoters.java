@@ -53,12 +53,15 @@ public final class ClockVoters {
             // Equal distances in this order sample each zone in proportion to its size.
             .sorted(Comparator.comparing(node -> node.info().zone()))
             .toList();
+    MachineNames names = new MachineNames(metadata.nodes());
     List<List<NodeEntry>> machines =
         List.copyOf(
             members.stream()
                 .collect(
                     Collectors.groupingBy(
-                        node -> node.info().machine(), LinkedHashMap::new, Collectors.toList()))
+                        node -> names.getName(node.info()),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
                 .values());
     List<List<NodeEntry>> groups =
         machines.size() >= MIN_MACHINE_COUNT ? machines : members.stream().map(List::of).toList();
@@ -87,12 +90,13 @@ public final class ClockVoters {
 
   /** Returns whether removing the votes of the other machines would leave cluster time as it is. */
   static boolean areMostRunningClocksRight(ClusterMetadata metadata, IntPredicate hasRightClock) {
+    MachineNames names = new MachineNames(metadata.nodes());
     Collection<Boolean> machineResults =
         metadata.nodes().stream()
             .filter(node -> node.state() == NodeState.UP)
             .collect(
                 Collectors.toMap(
-                    node -> node.info().machine(),
+                    node -> names.getName(node.info()),
                     node -> hasRightClock.test(node.id()),
                     Boolean::logicalOr))
             .values();

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param warning null if the metadata leader answered; otherwise it says why the status holds only
  *     what the answering node knows
  * @param split null unless partitions are being split
+ * @param controlProblem why the metadata leader cannot make some changes, or null
  */
 public record ClusterStatus(
     String clusterId,
@@ -28,7 +29,8 @@ public record ClusterStatus(
     List<Node> nodes,
     List<Partition> partitions,
     List<View> views,
-    @Nullable Split split) {
+    @Nullable Split split,
+    @Nullable String controlProblem) {
   /** The value of a quantity that no current report gives. */
   public static final long UNKNOWN = -1;
 
@@ -50,6 +52,7 @@ public record ClusterStatus(
         nodes,
         partitions,
         views,
+        null,
         null);
   }
 
@@ -110,7 +113,8 @@ public record ClusterStatus(
         topology.nodes(),
         topology.partitions(),
         views,
-        split);
+        split,
+        controlProblem);
   }
 
   /**

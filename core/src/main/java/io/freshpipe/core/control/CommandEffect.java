@@ -90,6 +90,18 @@ record CommandEffect(
     }
   }
 
+  /** Returns the delta of this effect or, if a node could not apply that, of an error. */
+  MetadataDelta toVerifiedDelta(long commandId, ClusterMetadata metadata, long timeMillis) {
+    try {
+      return PlannerGuard.verifyDelta(toDelta(commandId, metadata, timeMillis), metadata);
+    } catch (RuntimeException | StackOverflowError e) {
+      LOGGER.error("the metadata delta of command {} is invalid", commandId, e);
+      return changeNothing(
+              Status.BAD_REQUEST, "the change cannot be stored: " + e + "; nothing is changed")
+          .toDelta(commandId, metadata, timeMillis);
+    }
+  }
+
   private static CommandEffect computeEffect(
       AdminCommand command,
       ClusterMetadata metadata,

@@ -88,9 +88,10 @@ final class CommandQueue {
 
   /**
    * Returns the delta of the oldest command that is not committed, or null if none is ready. A
-   * {@code timeMillis} of 0 is unknown.
+   * {@code timeMillis} of 0 is unknown. With a {@code waitReason}, only drains run.
    */
-  @Nullable MetadataDelta createDelta(ClusterMetadata metadata, long timeMillis, long nowNanos) {
+  @Nullable MetadataDelta createDelta(
+      ClusterMetadata metadata, @Nullable String waitReason, long timeMillis, long nowNanos) {
     for (PendingCommand command : commands.values()) {
       long commandId = command.request.requestId();
       if (metadata.findOutcome(commandId) != null) {
@@ -105,9 +106,12 @@ final class CommandQueue {
           && command.request.command() instanceof AdminCommand.FinalizeUpgrade) {
         lag = "the metadata leader does not know the cluster time yet; check the wall clocks";
       }
+      if (waitReason != null && !(command.request.command() instanceof AdminCommand.Drain)) {
+        lag = waitReason;
+      }
       if (lag == null) {
         CommandEffect effect = evaluateCommand(command, metadata, timeMillis);
-        return effect == null ? null : effect.toDelta(commandId, metadata, timeMillis);
+        return effect == null ? null : effect.toVerifiedDelta(commandId, metadata, timeMillis);
       }
       if (nowNanos - command.receivedNanos > CATCH_UP_TIMEOUT_NANOS) {
         return CommandEffect.changeNothing(Status.CONFLICT, lag)

@@ -63,12 +63,14 @@ sealed interface ControlMessage {
    *
    * @param replayedEventCounts by view id, so that a later leader never shows a lower count
    * @param totalEventCounts by view id, once every partition has reported; they divide a rate cap
+   * @param stalledPartitions the recipient's {@link StalledPartitions}; null in a broadcast
    */
   record Heartbeat(
       long term,
       long round,
       Map<Integer, Long> replayedEventCounts,
-      Map<Integer, Long> totalEventCounts)
+      Map<Integer, Long> totalEventCounts,
+      @Nullable List<Integer> stalledPartitions)
       implements ControlMessage {}
 
   /**

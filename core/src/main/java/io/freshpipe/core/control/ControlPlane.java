@@ -87,6 +87,7 @@ public final class ControlPlane {
   private @Nullable String clusterIdConflict;
   private List<NodeEntry> knownNodes = List.of();
   private Map<Integer, Long> replayTotals = Map.of();
+  private Set<Integer> stalledPartitions = Set.of();
   private long publishedVersion;
   private boolean isSynchronized;
   private boolean isDiskTrusted;
@@ -242,6 +243,9 @@ public final class ControlPlane {
     if (historyReason != null) {
       return historyReason;
     }
+    if (metadata != null && metadata.catalog().getErasureProgress().isImportPending()) {
+      return "the cluster has yet to import its erasures from the object store";
+    }
     String addressProblem = findAddressProblem();
     if (addressProblem != null) {
       return "the node " + addressProblem;
@@ -282,6 +286,17 @@ public final class ControlPlane {
   /** Returns, by view id, the event count of each replay whose size the leader has announced. */
   public Map<Integer, Long> getReplayTotals() {
     return replayTotals;
+  }
+
+  /** Returns the node's partitions that, by the metadata leader, no peer serves either. */
+  public Set<Integer> getStalledPartitions() {
+    return hasLeaderContact() ? stalledPartitions : Set.of();
+  }
+
+  /** Returns why this node, as the metadata leader, cannot make some changes, or null. */
+  public @Nullable String findControlProblem() {
+    ClusterMetadata metadata = store.getMetadata();
+    return controller == null || metadata == null ? null : controller.findProblem(metadata);
   }
 
   public RejectedStoreService getRejectedRecords() {
@@ -456,6 +471,13 @@ public final class ControlPlane {
         if (store.getVersion() >= envelope.senderVersion()) {
           isSynchronized = true;
         }
+        ClusterMetadata metadata = store.getMetadata();
+        if (metadata != null && metadata.version() == envelope.senderVersion()) {
+          localHistory.removeDiscardedLosses(metadata.getSplit().getLogCount());
+        }
+        if (heartbeat.stalledPartitions() != null) {
+          stalledPartitions = Set.copyOf(heartbeat.stalledPartitions());
+        }
         heartbeat.replayedEventCounts().forEach(progress::raiseCount);
         replayTotals = heartbeat.totalEventCounts();
         reporter.onHeartbeat(senderId, heartbeat, store.getMetadata(), nowNanos);
@@ -627,7 +649,7 @@ public final class ControlPlane {
     Map<Integer, IndexedReport> reports =
         Map.of(self.id(), new IndexedReport(host.collectReport()));
     ClusterStatus summary =
-        StatusBuilder.buildSummary(metadata, reports, progress, NodeAddress.NO_NODE, warning);
+        StatusBuilder.buildSummary(metadata, reports, progress, NodeAddress.NO_NODE, warning, null);
     return detail != ClusterStatus.Detail.VIEWS
         ? summary.withTopology(StatusBuilder.buildTopology(metadata, reports).selectDetail(detail))
         : summary;

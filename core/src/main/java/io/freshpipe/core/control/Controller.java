@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ final class Controller {
   private final RekeyCoordinator rekeys;
   private final TopologyManager topology;
   private final RetentionHorizons horizons = new RetentionHorizons();
+  private final PlannerGuard guard = new PlannerGuard();
   private long round = FIRST_ROUND;
   private long announcedRound;
   private long announcementNanos;
@@ -97,10 +99,11 @@ final class Controller {
     regrouper = new Regrouper(tracker, readiness, () -> ++round);
     rekeys = new RekeyCoordinator(tracker);
     erasureImporter = new ErasureImporter(executor, objectStore);
-    statuses = new StatusService(channel, executor, tracker, progress);
+    statuses = new StatusService(channel, executor, tracker, progress, this::findProblem);
 
     topology =
-        new TopologyManager(tracker, zoneOutages, addresses, executor, replacementDelayNanos);
+        new TopologyManager(
+            tracker, zoneOutages, addresses, executor, guard, replacementDelayNanos);
     progress.clearSamples();
   }
 
@@ -135,7 +138,10 @@ final class Controller {
     }
     if (request instanceof PeriodicRequest) {
       passDeadlineNanos = nowNanos;
-      relay.sendDownstream(List.of(senderId), createHeartbeat());
+      relay.sendDownstream(
+          List.of(senderId),
+          createHeartbeat(
+              StalledPartitions.listPartitions(senderId, metadata, tracker.getReports())));
     }
   }
 
@@ -195,64 +201,148 @@ final class Controller {
     }
   }
 
+  /** Returns why the metadata does not change as it should, or null. */
+  @Nullable String findProblem(ClusterMetadata metadata) {
+    String failure = guard.findFailure();
+    return failure == null ? erasureImporter.findWaitReason(metadata) : failure;
+  }
+
   private @Nullable MetadataDelta createDelta(
       ClusterMetadata metadata, RaftGroup group, long timeMillis, long nowNanos) {
+    MetadataDelta opening = history.createOpeningDelta(metadata);
+    if (opening != null) {
+      return guard.runPlanner(
+          "the history id",
+          metadata,
+          () -> erasureImporter.requireImportAfterLoss(metadata, opening));
+    }
     if (metadata.catalog().getErasureProgress().isImportPending()) {
-      return erasureImporter.createDelta(metadata, timeMillis, nowNanos);
+      return createImportDelta(metadata, group, timeMillis, nowNanos);
     }
-    MetadataDelta delta = history.createOpeningDelta(metadata);
-    if (delta == null && nowNanos >= historyDeadlineNanos) {
-      historyDeadlineNanos = nowNanos + metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS;
-      delta = history.createReportDelta(metadata);
-    }
-    if (delta != null) {
-      return erasureImporter.requireImportAfterLoss(metadata, delta);
-    }
-    delta = readiness.createReadyDelta(metadata, nowNanos);
-    if (delta == null && nowNanos >= scanDeadlineNanos) {
-      // Every delta costs several messages for each node, so large clusters batch more changes.
-      scanDeadlineNanos =
-          nowNanos
-              + Math.max(
-                  SCAN_INTERVAL_NANOS, metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS);
-      delta = readiness.createFailureDelta(metadata);
 
+    MetadataDelta delta = null;
+    if (nowNanos >= historyDeadlineNanos) {
+      historyDeadlineNanos = nowNanos + metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS;
+      delta = guard.runPlanner("log starts", metadata, () -> createReportDelta(metadata));
+    }
+    if (delta == null) {
+      delta =
+          guard.runPlanner(
+              "ready versions", metadata, () -> readiness.createReadyDelta(metadata, nowNanos));
+    }
+    if (delta == null && tryStartScan(metadata, nowNanos)) {
+      delta =
+          guard.runPlanner(
+              "failed versions", metadata, () -> readiness.createFailureDelta(metadata));
       if (delta == null) {
-        delta = topology.createDelta(metadata, group, nowNanos);
+        delta = createTopologyDelta(metadata, group, nowNanos);
       }
       if (delta == null) {
-        delta = new SplitPlanner(metadata, tracker.getReports()).createDelta();
+        delta =
+            guard.runPlanner(
+                "the split",
+                metadata,
+                () -> new SplitPlanner(metadata, tracker.getReports()).createDelta());
       }
     }
     if (delta == null && CatalogMigration.isPending(metadata.catalog())) {
-      Catalog catalog =
-          CatalogMigration.migrateCatalog(metadata.catalog(), metadata.secondLevelTimeMillis());
-      delta = MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
+      delta =
+          planCatalog(
+              "the catalog's migration",
+              metadata,
+              () ->
+                  CatalogMigration.migrateCatalog(
+                      metadata.catalog(), metadata.secondLevelTimeMillis()));
     }
     // A stream's writes wait for these steps.
     if (delta == null
         && metadata.catalog().streams().stream().anyMatch(StreamSchema::holdsWrites)) {
-      Catalog catalog = rekeys.advanceRekeys(metadata, timeMillis, nowNanos);
-      delta =
-          catalog == null ? null : MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
+      delta = createRekeyDelta(metadata, timeMillis, nowNanos);
     }
     // Horizons precede commands, so that an apply after an upgrade finds one.
     if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {
-      Catalog catalog = horizons.raiseHorizons(metadata.catalog(), timeMillis, nowNanos);
-      if (catalog == null) {
-        catalog = rekeys.advanceRekeys(metadata, timeMillis, nowNanos);
+      delta =
+          planCatalog(
+              "retention",
+              metadata,
+              () -> horizons.raiseHorizons(metadata.catalog(), timeMillis, nowNanos));
+      if (delta == null) {
+        delta = createRekeyDelta(metadata, timeMillis, nowNanos);
       }
-      if (catalog == null) {
-        catalog = new ErasurePlanner(metadata, tracker).advanceErasures(timeMillis);
+      if (delta == null) {
+        delta =
+            planCatalog(
+                "erasures",
+                metadata,
+                () -> new ErasurePlanner(metadata, tracker).advanceErasures(timeMillis));
       }
-      if (catalog == null) {
-        catalog = regrouper.advanceRegrouping(metadata, timeMillis, nowNanos);
-      }
-      if (catalog != null) {
-        delta = MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
+      if (delta == null) {
+        delta =
+            planCatalog(
+                "the regrouping",
+                metadata,
+                () -> regrouper.advanceRegrouping(metadata, timeMillis, nowNanos));
       }
     }
-    return delta == null ? commands.createDelta(metadata, timeMillis, nowNanos) : delta;
+    return delta == null ? commands.createDelta(metadata, null, timeMillis, nowNanos) : delta;
+  }
+
+  /** The import needs cluster time, whose voters change only by topology deltas and drains. */
+  private @Nullable MetadataDelta createImportDelta(
+      ClusterMetadata metadata, RaftGroup group, long timeMillis, long nowNanos) {
+    MetadataDelta delta =
+        guard.runPlanner(
+            "the import of erasures",
+            metadata,
+            () -> erasureImporter.createDelta(metadata, timeMillis, nowNanos));
+    if (delta == null && tryStartScan(metadata, nowNanos)) {
+      delta = createTopologyDelta(metadata, group, nowNanos);
+    }
+    return delta == null
+        ? commands.createDelta(
+            metadata, erasureImporter.findWaitReason(metadata), timeMillis, nowNanos)
+        : delta;
+  }
+
+  /** Every delta costs several messages for each node, so large clusters batch more changes. */
+  private boolean tryStartScan(ClusterMetadata metadata, long nowNanos) {
+    if (nowNanos < scanDeadlineNanos) {
+      return false;
+    }
+    scanDeadlineNanos =
+        nowNanos
+            + Math.max(SCAN_INTERVAL_NANOS, metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS);
+    return true;
+  }
+
+  private @Nullable MetadataDelta createReportDelta(ClusterMetadata metadata) {
+    MetadataDelta delta = history.createReportDelta(metadata);
+    return delta == null ? null : erasureImporter.requireImportAfterLoss(metadata, delta);
+  }
+
+  private @Nullable MetadataDelta createTopologyDelta(
+      ClusterMetadata metadata, RaftGroup group, long nowNanos) {
+    return guard.runPlanner(
+        "node states and moves", metadata, () -> topology.createDelta(metadata, group, nowNanos));
+  }
+
+  private @Nullable MetadataDelta createRekeyDelta(
+      ClusterMetadata metadata, long timeMillis, long nowNanos) {
+    return planCatalog(
+        "new keys", metadata, () -> rekeys.advanceRekeys(metadata, timeMillis, nowNanos));
+  }
+
+  private @Nullable MetadataDelta planCatalog(
+      String name, ClusterMetadata metadata, Supplier<@Nullable Catalog> planner) {
+    return guard.runPlanner(
+        name,
+        metadata,
+        () -> {
+          Catalog catalog = planner.get();
+          return catalog == null
+              ? null
+              : MetadataDelta.createCatalogDelta(metadata, catalog, Map.of());
+        });
   }
 
   /** Asks the nodes that have not answered the current round for a report. */
@@ -261,15 +351,16 @@ final class Controller {
       announcedRound = round;
       announcementNanos = nowNanos;
       relay.sendDownstream(
-          tracker.findNodesBelowRound(metadata, round, nowNanos), createHeartbeat());
+          tracker.findNodesBelowRound(metadata, round, nowNanos), createHeartbeat(null));
     }
   }
 
-  private Heartbeat createHeartbeat() {
+  private Heartbeat createHeartbeat(@Nullable List<Integer> stalledPartitions) {
     return new Heartbeat(
         term,
         round,
         progress.collectUnstoredCounts(Objects.requireNonNull(store.getMetadata())),
-        progress.collectCompleteTotals());
+        progress.collectCompleteTotals(),
+        stalledPartitions);
   }
 }

@@ -32,6 +32,7 @@ final class ErasureImporter {
   private final Map<String, ErasedEvents> eventsByKey = new TreeMap<>();
   private Map<String, List<String>> eventsKeysByErasureKey = Map.of();
   private @Nullable List<Erasure> imported;
+  private @Nullable String readFailure;
   private long retryNanos = Long.MIN_VALUE;
 
   ErasureImporter(TaskExecutor executor, @Nullable ObjectStore store) {
@@ -46,12 +47,25 @@ final class ErasureImporter {
       return historyDelta;
     }
     imported = null;
+    readFailure = null;
     erasuresByKey.clear();
     retryNanos = Long.MIN_VALUE;
     Catalog catalog = metadata.catalog();
     return historyDelta.withCatalog(
         metadata,
         catalog.withErasureProgress(catalog.getErasureProgress().withImportPending(true)));
+  }
+
+  /** Returns what a pending import waits for, or null if none is pending. */
+  @Nullable String findWaitReason(ClusterMetadata metadata) {
+    if (!metadata.catalog().getErasureProgress().isImportPending()) {
+      return null;
+    }
+    String cause =
+        imported != null
+            ? "the metadata leader does not know the cluster time; check the wall clocks, and drain the lost nodes"
+            : Objects.requireNonNullElse(readFailure, "the store has not answered yet");
+    return "reads wait until the erasures in the object store are imported: " + cause;
   }
 
   /** Returns null until the store has been read. */
@@ -79,6 +93,7 @@ final class ErasureImporter {
             LOGGER.warn(
                 "The restored cluster cannot read the erasures in the object store: {}",
                 cause.toString());
+            readFailure = cause.toString();
             retryNanos = nowNanos + RETRY_DELAY_NANOS;
           });
     }

@@ -40,7 +40,10 @@ final class HistoryRecorder {
 
   /** Returns the delta that records the reports, or null. Any loss invalidates all sessions. */
   @Nullable MetadataDelta createReportDelta(ClusterMetadata metadata) {
-    reportedStarts.keySet().removeIf(partition -> partition >= metadata.getSplit().getLogCount());
+    // The metadata keeps no start of a split's discarded child.
+    int logCount = metadata.getSplit().getLogCount();
+    reportedStarts.keySet().removeIf(partition -> partition >= logCount);
+    reportedLossCounts.keySet().removeIf(partition -> partition >= logCount);
     Map<Integer, RecordedStart> changes = new TreeMap<>();
     reportedStarts.forEach(
         (partition, start) -> {

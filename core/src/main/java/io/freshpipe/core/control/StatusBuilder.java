@@ -35,7 +35,8 @@ final class StatusBuilder {
       Map<Integer, IndexedReport> reports,
       ReplayProgress progress,
       int metadataLeaderId,
-      @Nullable String warning) {
+      @Nullable String warning,
+      @Nullable String controlProblem) {
     StatusBuilder builder = new StatusBuilder(metadata, reports);
     Set<Integer> admittedIds =
         ReplayQueue.listAdmittedVersions(metadata.catalog()).stream()
@@ -52,7 +53,8 @@ final class StatusBuilder {
         metadata.catalog().views().stream()
             .map(view -> builder.buildView(view, admittedIds, progress, metadataLeaderId))
             .toList(),
-        new SplitPlanner(metadata, reports).describeSplit());
+        new SplitPlanner(metadata, reports).describeSplit(),
+        controlProblem);
   }
 
   /** Lists the nodes and partitions. Any thread may call it. */
@@ -101,7 +103,8 @@ final class StatusBuilder {
         status.nodes(),
         status.partitions(),
         List.copyOf(views),
-        status.split());
+        status.split(),
+        status.controlProblem());
   }
 
   private ClusterStatus.Node buildNode(NodeEntry node) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class StatusService {
   private final TaskExecutor executor;
   private final NodeTracker tracker;
   private final ReplayProgress progress;
+  private final Function<ClusterMetadata, @Nullable String> problemFinder;
   private final Map<ClusterStatus.Detail, CachedTopology> topologies =
       new EnumMap<>(ClusterStatus.Detail.class);
 
@@ -38,7 +40,12 @@ final class StatusService {
   }
 
   StatusService(
-      ControlChannel channel, TaskExecutor executor, NodeTracker tracker, ReplayProgress progress) {
+      ControlChannel channel,
+      TaskExecutor executor,
+      NodeTracker tracker,
+      ReplayProgress progress,
+      Function<ClusterMetadata, @Nullable String> problemFinder) {
+    this.problemFinder = problemFinder;
     this.channel = channel;
     this.executor = executor;
     this.tracker = tracker;
@@ -100,7 +107,12 @@ final class StatusService {
       int senderId, long requestId, ClusterMetadata metadata, @Nullable ByteBuffer encoded) {
     ClusterStatus summary =
         StatusBuilder.buildSummary(
-            metadata, tracker.getReports(), progress, channel.getNodeId(), null);
+            metadata,
+            tracker.getReports(),
+            progress,
+            channel.getNodeId(),
+            null,
+            problemFinder.apply(metadata));
     channel.sendMessage(senderId, new StatusReply(requestId, summary, encoded));
   }
 }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class TopologyManager {
   private static final Logger LOG = LoggerFactory.getLogger(TopologyManager.class);
   private static final int MAX_MOVES_PER_NODE = 8;
+  private static final String PLANNER_NAME = "the placement";
 
   /** Free disk space changes without a change of the metadata. */
   private static final long PLAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -31,6 +33,7 @@ final class TopologyManager {
   private final ZoneOutageTracker zoneOutages;
   private final AddressPublisher addresses;
   private final TaskExecutor executor;
+  private final PlannerGuard guard;
   private final long replacementDelayNanos;
   private final PartitionWeigher weigher = new PartitionWeigher();
   private final Map<Integer, NodeInfo> registrations = new TreeMap<>();
@@ -47,11 +50,13 @@ final class TopologyManager {
       ZoneOutageTracker zoneOutages,
       AddressPublisher addresses,
       TaskExecutor executor,
+      PlannerGuard guard,
       long replacementDelayNanos) {
     this.tracker = tracker;
     this.zoneOutages = zoneOutages;
     this.addresses = addresses;
     this.executor = executor;
+    this.guard = guard;
     this.replacementDelayNanos = replacementDelayNanos;
   }
 
@@ -61,7 +66,14 @@ final class TopologyManager {
     NodeRole role = entry == null ? node.role() : entry.info().role();
     registrations.put(
         node.id(),
-        new NodeInfo(node.address(), node.machine(), node.zone(), role, node.featureLevels()));
+        new NodeInfo(
+                node.address(),
+                node.machine(),
+                node.zone(),
+                role,
+                node.featureLevels(),
+                node.bootId())
+            .toFeatureLevel(metadata.featureLevel()));
   }
 
   void recordReport(NodeReport report, ClusterMetadata metadata) {
@@ -286,18 +298,24 @@ final class TopologyManager {
     isPlanning = true;
     Map<Integer, IndexedReport> reports = Map.copyOf(tracker.getReports());
     plannedReporterIds = Set.copyOf(reports.keySet());
+    PlacementPlanner planner =
+        new PlacementPlanner(
+            input, () -> new DiskSpace(input.partitions(), reports), MAX_MOVES_PER_NODE);
     executor.submitTask(
         WorkClass.MAINTENANCE,
         ClusterMetadata.METADATA_GROUP,
-        new PlacementPlanner(
-            input, () -> new DiskSpace(input.partitions(), reports), MAX_MOVES_PER_NODE),
+        new CompilationTask<>(planner::runSlice),
         targets -> {
           isPlanning = false;
           plannedInput = input;
           plannedTargets = targets;
+          guard.removeFailure(PLANNER_NAME);
         },
         failure -> {
-          throw new IllegalStateException("placement planning failed", failure);
+          isPlanning = false;
+          plannedInput = input;
+          plannedTargets = Map.of();
+          guard.recordFailure(PLANNER_NAME, failure);
         });
   }
 }

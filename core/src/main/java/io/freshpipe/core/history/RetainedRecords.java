@@ -1,8 +1,9 @@
 package io.freshpipe.core.history;
 
-import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.GroupEvaluator;
+import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -10,8 +11,11 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the records that hold a section's {@link RetainedValues}, in one pass for each {@code
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * one key's groups exceed the heap limit is replaced by two that each take half of the groups.
  */
 final class RetainedRecords {
+  private static final Logger LOG = LoggerFactory.getLogger(RetainedRecords.class);
   private static final int RECORDS_PER_STEP = 2048;
   private static final int GROUP_OVERHEAD_BYTES = 128;
 
@@ -29,13 +34,14 @@ final class RetainedRecords {
   private final BitSet retainedNumbers = new BitSet();
   private @Nullable Pass pass;
   private int classifiedCount;
+  private boolean keepsAllRecords;
 
   /** A search among the rows whose key's hash has {@code remainder} modulo {@code divisor}. */
   private final class Pass {
     private final RetainedValues values;
     private final long divisor;
     private final long remainder;
-    private final MergingCursor records = cursorFactory.get();
+    private final MergingCursor records;
     private final NewestRecords newest;
     private final GroupEvaluator groups;
     private Map<ByteBuffer, Integer> rowIndexesByKey = new HashMap<>();
@@ -48,11 +54,8 @@ final class RetainedRecords {
       this.divisor = divisor;
       this.remainder = remainder;
       newest = new NewestRecords(values);
-      groups =
-          new GroupEvaluator(
-              values.groupBy().stream()
-                  .map(sql -> ExpressionCompiler.compile(sql, values.scope()))
-                  .toList());
+      groups = Objects.requireNonNull(new CompilationTask<>(values::compileGroups).runSlice());
+      records = cursorFactory.get();
     }
 
     /** Returns true once the pass has ended. */
@@ -124,15 +127,28 @@ final class RetainedRecords {
   /** Does one step of the search, and returns true when that is complete. */
   boolean runSearchStep() throws IOException {
     if (pass == null) {
-      pass = pendingPasses.remove().get();
+      startPass();
     } else if (pass.runStep()) {
       pass = null;
     }
     return pass == null && pendingPasses.isEmpty();
   }
 
+  /** Without its groups, any record may be the newest of one, so all are kept. */
+  private void startPass() {
+    try {
+      pass = pendingPasses.remove().get();
+    } catch (MalformedDataException e) {
+      LOG.warn("Retention keeps expired events, since a group_by does not compile", e);
+      keepsAllRecords = true;
+      pendingPasses.clear();
+    }
+  }
+
   /** Classifies the next record of the last pass. */
   boolean isKept(SortedRecords record) {
-    return retainedNumbers.get(++classifiedCount) || record.getTimeMillis() >= cutoffTime;
+    return retainedNumbers.get(++classifiedCount)
+        || keepsAllRecords
+        || record.getTimeMillis() >= cutoffTime;
   }
 }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.core.expression.ExpressionCompiler;
+import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.core.expression.Scope;
 import io.freshpipe.protocol.catalog.LegacyOrder;
 import java.nio.charset.StandardCharsets;
@@ -40,6 +41,11 @@ record RetainedValues(
         groupBy.stream()
             .flatMap(sql -> ExpressionCompiler.analyze(sql, scope).inputIndexes().stream())
             .mapToInt(Integer::intValue));
+  }
+
+  GroupEvaluator compileGroups() {
+    return new GroupEvaluator(
+        groupBy.stream().map(sql -> ExpressionCompiler.compile(sql, scope)).toList());
   }
 
   /** Segments store the sum of these hashes. */

@@ -1,6 +1,8 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.core.runtime.CompilationTask;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -15,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link RetentionRule} of each stream, as a function of one committed catalog and of no clock.
@@ -22,6 +26,7 @@ import java.util.stream.Collectors;
  * its {@code apply}. Immutable.
  */
 final class RetentionRules {
+  private static final Logger LOG = LoggerFactory.getLogger(RetentionRules.class);
   private static final int NO_ENTITY = -1;
 
   private final Catalog catalog;
@@ -72,7 +77,21 @@ final class RetentionRules {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** A definition that does not compile may need any record, so its stream's are all kept. */
   private static RetentionRule createRule(Catalog catalog, StreamSchema stream, int entityId) {
+    try {
+      return Objects.requireNonNull(
+          new CompilationTask<>(() -> compileRule(catalog, stream, entityId)).runSlice());
+    } catch (MalformedDataException e) {
+      LOG.warn(
+          "Retention keeps the expired events of stream {}, since a view version does not compile: {}",
+          stream.name(),
+          e.getMessage());
+      return RetentionRule.KEEP_ALL;
+    }
+  }
+
+  private static RetentionRule compileRule(Catalog catalog, StreamSchema stream, int entityId) {
     if (stream.retentionHorizon() == 0 || stream.legacyOrder() == null) {
       return RetentionRule.KEEP_ALL;
     }

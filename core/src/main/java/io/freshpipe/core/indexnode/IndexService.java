@@ -91,10 +91,11 @@ public final class IndexService {
    *
    * @param mayBeLoading selects the partitions whose copies count only once they are loaded
    */
-  public @Nullable String findUnreadyReason(IntPredicate mayBeLoading) {
+  public @Nullable String findUnreadyReason(IntPredicate isIgnored, IntPredicate mayBeLoading) {
     for (IndexCopy copy : copies.values()) {
       String reason = copy.getBlockedReason();
-      if (reason != null && mayBeLoading.test(copy.partition())) {
+      if (isIgnored.test(copy.partition())
+          || (reason != null && mayBeLoading.test(copy.partition()))) {
         continue;
       }
       if (reason == null

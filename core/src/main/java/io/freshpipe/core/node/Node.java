@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -182,10 +183,14 @@ public class Node {
     control.getClusterStatus(detail, reply);
   }
 
-  /** Replies with no reason if every replica serves fresh reads and knows a leader. */
+  /**
+   * Replies with no reason if every replica serves fresh reads and knows a leader. Once the node
+   * has started, a partition that is stalled on all of its nodes does not count.
+   */
   public void findUnreadyReason(Consumer<Optional<String>> reply) {
+    Set<Integer> stalledPartitions = control.getStalledPartitions();
     shards.queryShards(
-        shard -> Optional.ofNullable(shard.getMonitor().findUnreadyReason()),
+        shard -> Optional.ofNullable(shard.getMonitor().findUnreadyReason(stalledPartitions)),
         reasons -> {
           String reason = reasons.stream().flatMap(Optional::stream).findFirst().orElse(null);
           // Without partitions, no watermark shows that the node is cut off.

@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -91,7 +92,8 @@ final class NodeMonitor {
     topicReaders = statuses;
   }
 
-  @Nullable String findUnreadyReason() {
+  @Nullable String findUnreadyReason(Set<Integer> stalledPartitions) {
+    IntPredicate isIgnored = partition -> hasBeenReady && stalledPartitions.contains(partition);
     ClusterMetadata metadata = context.getMetadata();
     if (context.getServices().isShuttingDown()) {
       return "the node is shutting down";
@@ -129,6 +131,7 @@ final class NodeMonitor {
           replica.isServing() && replica.getGroup().getMembership().isVoter(context.getNodeId());
       if (reason != null
           && replica.isListed()
+          && !isIgnored.test(replica.getGroup().getGroupId())
           && (isServingVoter || !isMoving(replica.getGroup(), metadata))) {
         return "partition " + replica.getGroup().getGroupId() + ": " + reason;
       }
@@ -143,6 +146,7 @@ final class NodeMonitor {
       return "the node is compiling derived features";
     }
     return indexes.findUnreadyReason(
+        isIgnored,
         partition ->
             hasBeenReady && !metadata.getPlacement(partition).indexCopies().leaving().isEmpty());
   }
@@ -271,7 +275,7 @@ final class NodeMonitor {
   }
 
   private NodeHealth describeHealth() {
-    String startingReason = hasBeenReady ? null : findUnreadyReason();
+    String startingReason = hasBeenReady ? null : findUnreadyReason(Set.of());
     hasBeenReady = startingReason == null;
     return new NodeHealth(
         startingReason,

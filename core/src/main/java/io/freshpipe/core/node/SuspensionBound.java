@@ -1,6 +1,7 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.MachineNames;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.SourceInstant;
@@ -40,17 +41,18 @@ final class SuspensionBound {
 
   /** Groups {@code peerIds} by their machines, and omits the machine of {@code ownId}. */
   void selectPeers(ClusterMetadata metadata, int ownId, List<Integer> peerIds) {
+    MachineNames names = new MachineNames(metadata.nodes());
     Set<String> replicaMachines =
         metadata.nodes().stream()
             .filter(node -> node.info().role() == NodeRole.REPLICA)
-            .map(node -> node.info().machine())
+            .map(node -> names.getName(node.info()))
             .collect(Collectors.toSet());
     countedPeerIds.clear();
     countedHostIdsByPartition.clear();
-    machineId = findMachineId(metadata.findNode(ownId), replicaMachines);
+    machineId = findMachineId(metadata.findNode(ownId), names, replicaMachines);
     Map<Long, List<ClockHistory>> histories = new LinkedHashMap<>();
     for (int peerId : peerIds) {
-      long peerMachineId = findMachineId(metadata.findNode(peerId), replicaMachines);
+      long peerMachineId = findMachineId(metadata.findNode(peerId), names, replicaMachines);
       if (peerMachineId != ClockReading.UNKNOWN_MACHINE && peerMachineId != machineId) {
         countedPeerIds.add(peerId);
         histories
@@ -67,12 +69,13 @@ final class SuspensionBound {
    * An index node with a name of its own may share a replica's machine. If all replica nodes have
    * one name, they may be clones of a virtual machine, so each counts as a machine.
    */
-  private static long findMachineId(@Nullable NodeEntry node, Set<String> replicaMachines) {
-    if (node == null || !replicaMachines.contains(node.info().machine())) {
+  private static long findMachineId(
+      @Nullable NodeEntry node, MachineNames names, Set<String> replicaMachines) {
+    if (node == null || !replicaMachines.contains(names.getName(node.info()))) {
       return ClockReading.UNKNOWN_MACHINE;
     } else if (replicaMachines.size() > 1) {
       // A collision only leaves a clock unused.
-      return Integer.toUnsignedLong(node.info().machine().hashCode()) + 1;
+      return Integer.toUnsignedLong(names.getName(node.info()).hashCode()) + 1;
     }
     return node.info().role() == NodeRole.REPLICA ? node.id() : ClockReading.UNKNOWN_MACHINE;
   }

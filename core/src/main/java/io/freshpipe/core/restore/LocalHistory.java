@@ -129,6 +129,14 @@ public final class LocalHistory {
     unrecordedLosses.put(partition, getRecordedStart(partition).lossCount());
   }
 
+  /**
+   * Drops the losses of a split's discarded children. {@code logCount} must be a leader's, since
+   * the node's logs can be newer than its metadata.
+   */
+  public void removeDiscardedLosses(int logCount) {
+    unrecordedLosses.keySet().removeIf(partition -> partition >= logCount);
+  }
+
   /** Takes over the report of a shard's copy. */
   public void addReport(Report report) {
     unrecordedStarts.putAll(report.starts());

@@ -51,7 +51,8 @@ class ControlMessageCodecTest {
     assertThat(ControlMessageCodec.decodeTopology(ControlMessageCodec.encodeTopology(topology)))
         .isEqualTo(topology);
     ClusterStatus status =
-        StatusBuilder.buildSummary(metadata, reports, new ReplayProgress(), 1, "warning");
+        StatusBuilder.buildSummary(
+            metadata, reports, new ReplayProgress(), 1, "warning", "problem");
     Stream<ControlMessage> adminRequests =
         Stream.of(
                 new AdminCommand.Apply("yaml", 5),
@@ -71,7 +72,7 @@ class ControlMessageCodecTest {
             new ControlMessage.StatusRequest(-3, ClusterStatus.Detail.FULL),
             new ControlMessage.RelayRequest(List.of(1, 2), new ControlMessage.VersionAck(5)),
             new ControlMessage.Relayed(3, 4, new ControlMessage.LeaderHint(2, List.of())),
-            new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L), Map.of(3, 5L)),
+            new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L), Map.of(3, 5L), List.of(6)),
             new ControlMessage.HistoryReport(
                 new LocalHistory.Report(
                     Map.of(1, new LogStart(new HistoryId(2, -3), 4, List.of(5L))), Map.of(6, 7))),

@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupRetentionTest {
   private static final long DAY_MILLIS = 86_400_000;
@@ -55,6 +61,38 @@ class GroupRetentionTest {
     assertThat(purgeRecords(ungroupedCatalog))
         .map(TestLog.Row::offset)
         .containsExactly(groupCount + 5000L, groupCount + 5001L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"removed_function(merchant)", "merchant +"})
+  void groupThatDoesNotCompileKeepsEveryRecord(String expression) throws IOException {
+    log.appendBatch(
+        START_MILLIS,
+        false,
+        List.of(
+            TestEvent.create("a", "older", START_MILLIS - 2, "open", 7L),
+            TestEvent.create("a", "newer", START_MILLIS - 1, "open", 8L)));
+    replica.sealBatches(log.batches);
+    Catalog catalog = PipelineCompiler.apply(ungroupedCatalog, GROUPED_VIEW, 0).catalog();
+    ViewEntry entry = catalog.findView("pairs", 1);
+    ViewDefinition view = entry.definition();
+    ViewDefinition invalid =
+        new ViewDefinition(
+            view.id(),
+            view.name(),
+            view.version(),
+            view.entityId(),
+            view.entity(),
+            view.features(),
+            view.derived(),
+            List.of(new ViewDefinition.GroupPart(expression, FieldType.LONG)),
+            view.request());
+    ViewEntry failed =
+        new ViewEntry(invalid, ViewState.FAILED, false, 0, "failure", entry.locations());
+
+    assertThat(purgeRecords(catalog.withViews(List.of(catalog.findView("cards", 1), failed))))
+        .map(TestLog.Row::offset)
+        .containsExactly(1L, 2L);
   }
 
   @Test

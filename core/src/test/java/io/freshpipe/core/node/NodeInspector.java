@@ -73,6 +73,10 @@ public final class NodeInspector {
     return text + "\n  " + metrics.report().views();
   }
 
+  public static String findControlProblem(Node node) {
+    return node.getControlService().getPlane().findControlProblem();
+  }
+
   public static void reportLoss(Node node, int partition) {
     node.getControlService().getLocalHistory().reportLoss(partition);
   }

@@ -314,6 +314,18 @@ class PartitionSplitTest {
     assertThat(getSplit().id()).isGreaterThan(firstId);
   }
 
+  @Test
+  void lossOfADiscardedChildIsNeverRecorded() {
+    createStream("");
+    HistoryId historyId = nodes.getHistoryId();
+
+    NodeInspector.reportLoss(nodes.cluster.findProcess(1).getNode(), 1);
+    nodes.timeline.runFor(2 * SECOND);
+    splitPartitions();
+
+    assertThat(nodes.getHistoryId()).isEqualTo(historyId);
+  }
+
   private void createStream(String source) {
     nodes.applyPipeline(1, PIPELINE.replace("SOURCE", source));
     nodes.waitUntilReady("cards", 1);

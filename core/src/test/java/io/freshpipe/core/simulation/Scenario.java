@@ -57,6 +57,7 @@ enum Scenario {
   SPLIT(0, 0, SplitScenarios::splitUnderFaults),
   SPLIT_WITH_OBJECT_STORE(0, 0, SplitScenarios::splitWithObjectStore),
   INTERRUPTED_SWITCH(0, 0, SplitScenarios::interruptSwitch),
+  RECOVERY_DURING_SPLIT(3, 0, SplitScenarios::recoverDuringSplit),
   // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),

@@ -21,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -33,6 +34,7 @@ final class SimulatedCluster implements AutoCloseable {
   private final Shape shape;
   private final ObjectStorage objectStorage;
   private final IntUnaryOperator machineNumbers;
+  private IntFunction<String> bootIds = _ -> null;
   private final IntUnaryOperator shardCounts;
   private final Timeline timeline = new Timeline();
   private final SimulatedNetwork network;
@@ -121,7 +123,13 @@ final class SimulatedCluster implements AutoCloseable {
         isIndexNode ? NodeRole.INDEX : NodeRole.REPLICA,
         new VersionRange(
             FeatureLevels.SUPPORTED.min(),
-            FeatureLevels.SUPPORTED.max() + (runsNextRelease ? 1 : 0)));
+            FeatureLevels.SUPPORTED.max() + (runsNextRelease ? 1 : 0)),
+        bootIds.apply(nodeId));
+  }
+
+  /** Maps a node id to the boot id with which its later processes start. */
+  void setBootIds(IntFunction<String> newBootIds) {
+    bootIds = newBootIds;
   }
 
   static int parseNodeId(String address) {

@@ -140,6 +140,7 @@ final class Simulation {
     workload.decideOnNewPayment();
     requireProgress("a decision is answered", () -> !workload.hasPendingWrites());
     workload.probeAllReplicas();
+    requireProgress("the metadata stops changing", new MetadataStability(cluster)::isStable);
   }
 
   private boolean isHealthy(SimulatedMachine machine) {

@@ -5,9 +5,13 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.PartitionSplit.Phase;
 import io.freshpipe.protocol.message.Stage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** Splits, and cancelled ones, beside the workload and faults. */
 final class SplitScenarios {
@@ -56,6 +60,39 @@ final class SplitScenarios {
     rebuildRows(context);
   }
 
+  /**
+   * A node dies with children whose split is then cancelled, or returns to {@code PENDING}. It
+   * replaces a second lost node by {@code recover}.
+   */
+  static void recoverDuringSplit(ScenarioContext context) {
+    SplitScenarios scenario = new SplitScenarios(context);
+    List<SimulatedMachine> machines = new ArrayList<>(context.cluster.getMachines().subList(0, 3));
+    Collections.shuffle(machines, context.random);
+    SimulatedProcess first = machines.getFirst().getProcess();
+    int childId = scenario.getSplit().parentCount();
+    context.cluster.sendAdminCommand(machines.get(1), new AdminCommand.SplitPartitions(0), _ -> {});
+    context.requireProgress(
+        "a child has a replica", () -> NodeInspector.findGroup(first.getNode(), childId) != null);
+    // The children must not become ready before the crash.
+    scenario.slowLogs(childId, 3000);
+    context.runBetween(100, 600);
+    machines.getFirst().killProcess();
+    if (context.random.nextInt(4) > 0) {
+      context.cluster.sendAdminCommand(machines.get(1), new AdminCommand.CancelSplit(), _ -> {});
+    }
+
+    context.runBetween(1000, 5000);
+    machines.getLast().killProcess();
+    machines.getFirst().startProcess();
+    context.runBetween(3000, 3500);
+    machines
+        .subList(0, 2)
+        .forEach(machine -> context.cluster.getObserver().trustDisk(machine.getProcess()));
+    context.runBetween(2000, 4000);
+    context.endAllFaults();
+    context.requireProgress("the split ends", () -> scenario.getSplit().phase() == Phase.IDLE);
+  }
+
   /** Makes every answer depend on the history that the children have taken. */
   private static void rebuildRows(ScenarioContext context) {
     RetentionScenarios.requireQuiescence(context);
@@ -78,7 +115,8 @@ final class SplitScenarios {
                     context.restartNode(each.getId());
                   });
       case 3 -> context.cutFromNodes(cluster.pickOne(context.clientIds));
-      case 4 -> slowLogs(context.random.nextInt(getSplit().getLogCount()));
+      case 4 ->
+          slowLogs(context.random.nextInt(getSplit().getLogCount()), context.random.nextLong(3000));
       default ->
           cluster
               .pickOne(machine.getProcess().getLoops())
@@ -87,8 +125,8 @@ final class SplitScenarios {
     context.runBetween(100, 4000);
   }
 
-  private void slowLogs(int partition) {
-    Fault fault = new Fault.SlowStage(Stage.LOG, partition, context.random.nextLong(3000), 3000);
+  private void slowLogs(int partition, long delayMillis) {
+    Fault fault = new Fault.SlowStage(Stage.LOG, partition, delayMillis, 3000);
     for (SimulatedMachine machine : cluster.getMachines()) {
       SimulatedProcess process = machine.getProcess();
       process.runOnLoop(() -> process.getNode().injectFault(fault));

@@ -47,6 +47,9 @@ final class StatusProblems {
     if (status.warning() != null) {
       collector.addProblem(Severity.CRITICAL, "The status is incomplete: " + status.warning());
     }
+    if (status.controlProblem() != null) {
+      collector.addProblem(Severity.CRITICAL, "Control plane: " + status.controlProblem());
+    }
     collector.addNodes(status.nodes());
     collector.addPartitions(status.partitions());
     status.views().forEach(collector::addView);

@@ -82,6 +82,12 @@ final class PeerConnection extends FrameHandler {
     return idleTicks < HANDSHAKE_TIMEOUT_TICKS;
   }
 
+  /** Returns whether the peer has sent bytes within the last {@code tickCount} ticks. */
+  boolean hasSentWithin(int tickCount) {
+    // The last bytes may have been under way for a round trip, and ticks are rounded.
+    return idleTicks + roundTripTicks + 1 < tickCount;
+  }
+
   /** Sends a frame, or drops it if the send queue is full. */
   void sendPeerFrame(byte[] frame) {
     silentTicks = Math.max(silentTicks, 0);

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class PeerDirectory {
   private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
   private final Map<Integer, String> seedAddresses;
   private final Map<Integer, PeerIdentity> lastIdentities = new ConcurrentHashMap<>();
+  private final Set<Long> duplicateIncarnations = ConcurrentHashMap.newKeySet();
   private volatile @Nullable PeerAdmission admission;
   private volatile Consumer<String> onRetired = _ -> {};
 
@@ -84,6 +86,15 @@ public final class PeerDirectory {
   /** Returns the process of a peer with which any shard has last connected. */
   @Nullable PeerIdentity findLastIdentity(int peerId) {
     return lastIdentities.get(peerId);
+  }
+
+  /** Notes a process that has run at the same time as the connected one with its node id. */
+  void recordDuplicate(long incarnation) {
+    duplicateIncarnations.add(incarnation);
+  }
+
+  boolean isDuplicate(long incarnation) {
+    return duplicateIncarnations.contains(incarnation);
   }
 
   void recordIdentity(int peerId, @Nullable PeerIdentity identity) {

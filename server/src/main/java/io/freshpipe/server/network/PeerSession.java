@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -30,6 +31,10 @@ final class PeerSession {
   // trip.
   private static final int DIAL_INTERVAL_TICKS = 2;
 
+  // The replicas of a node that is silent for this long are replaced anyway.
+  private static final int DUPLICATE_PROBE_TICKS =
+      (int) (ControlPlane.DEFAULT_REPLACEMENT_DELAY.toMillis() / NettyPeerTransport.TICK_MILLIS);
+
   private final int peerId;
   private final int shardIndex;
   private final NettyPeerTransport transport;
@@ -39,6 +44,8 @@ final class PeerSession {
   // For each new incarnation, the ticks left for the last connected process to answer a dial.
   private final Map<Long, Integer> probeTicksByIncarnation = new HashMap<>();
 
+  // For each incarnation that was refused beside a sending process, the ticks since then.
+  private final Map<Long, Integer> refusedTicksByIncarnation = new HashMap<>();
   private @Nullable PeerConnection dialed;
   private @Nullable PeerConnection accepted;
   private int queuedBytes;
@@ -97,6 +104,10 @@ final class PeerSession {
     if (accepted != null) {
       accepted.onTick();
     }
+    refusedTicksByIncarnation.replaceAll((_, ticks) -> ticks + 1);
+    refusedTicksByIncarnation
+        .entrySet()
+        .removeIf(refusal -> tryResolveRefusal(refusal.getKey(), refusal.getValue()));
     probeTicksByIncarnation.replaceAll((_, ticks) -> Math.max(0, ticks - 1));
     if (probeTicksByIncarnation.values().stream().anyMatch(ticks -> ticks > 0)) {
       maybeDial();
@@ -107,6 +118,22 @@ final class PeerSession {
         clearQueue();
       }
     }
+  }
+
+  /**
+   * Returns false until the connected process has either outlived the refusal, or fallen silent.
+   */
+  private boolean tryResolveRefusal(long incarnation, int elapsedTicks) {
+    PeerIdentity connected = transport.getDirectory().findLastIdentity(peerId);
+    boolean isDuplicate =
+        connected != null
+            && connected.incarnation() != incarnation
+            && Stream.concat(Stream.ofNullable(dialed), Stream.ofNullable(accepted))
+                .anyMatch(connection -> connection.hasSentWithin(elapsedTicks));
+    if (isDuplicate) {
+      transport.getDirectory().recordDuplicate(incarnation);
+    }
+    return isDuplicate || elapsedTicks >= PeerConnection.HANDSHAKE_TIMEOUT_TICKS;
   }
 
   /** Adopts a connection that the peer dialed. The peer has abandoned its previous one. */
@@ -137,10 +164,13 @@ final class PeerSession {
 
   /** Refuses a process that would replace one which is still sending; or returns null. */
   @Nullable String findDuplicateRefusal(@Nullable PeerIdentity identity) {
-    return streamOtherConnections(identity).anyMatch(PeerConnection::hasRecentTraffic)
-        ? "node %d is connected with another running process with node_id %d; stop one of the two"
-            .formatted(transport.getDirectory().getNodeId(), peerId)
-        : null;
+    if (identity == null
+        || streamOtherConnections(identity).noneMatch(PeerConnection::hasRecentTraffic)) {
+      return null;
+    }
+    refusedTicksByIncarnation.putIfAbsent(identity.incarnation(), 0);
+    return "node %d is connected with another running process with node_id %d; stop one of the two"
+        .formatted(transport.getDirectory().getNodeId(), peerId);
   }
 
   /**
@@ -164,15 +194,18 @@ final class PeerSession {
   /**
    * Dials the peer's known address before a new process may replace the last one, whose silence on
    * an idle link proves nothing. The process that answers is connected. Returns why to refuse
-   * {@code identity} meanwhile, or null if the dial was refused or has timed out.
+   * {@code identity} meanwhile, or null if the dial was refused or has timed out. A process that
+   * has run beside the last one was not started to replace it, so its timeout is long.
    */
   @Nullable String probeLastProcess(@Nullable PeerIdentity identity) {
     if (identity == null) {
       return null;
     }
+    boolean isDuplicate = transport.getDirectory().isDuplicate(identity.incarnation());
     Integer remainingTicks =
         probeTicksByIncarnation.putIfAbsent(
-            identity.incarnation(), PeerConnection.HANDSHAKE_TIMEOUT_TICKS);
+            identity.incarnation(),
+            isDuplicate ? DUPLICATE_PROBE_TICKS : PeerConnection.HANDSHAKE_TIMEOUT_TICKS);
     if (remainingTicks == null) {
       streamOtherConnections(identity).forEach(PeerConnection::closeConnection);
       ticksUntilDial = 0;
@@ -182,11 +215,20 @@ final class PeerSession {
     } else if (remainingTicks == 0) {
       return null;
     }
-    return "node %d is checking whether the previous process with node_id %d still runs"
-        .formatted(transport.getDirectory().getNodeId(), peerId);
+    return "node %d is checking whether the previous process with node_id %d still runs%s"
+        .formatted(
+            transport.getDirectory().getNodeId(),
+            peerId,
+            isDuplicate ? "; to replace it now, stop it, or restart this process" : "");
   }
 
   void onEstablished(@Nullable PeerIdentity identity) {
+    if (identity != null
+        && transport.getDirectory().findLastIdentity(peerId) != null
+        && !isNewProcess(identity)) {
+      // The last process has answered the probes.
+      probeTicksByIncarnation.keySet().forEach(transport.getDirectory()::recordDuplicate);
+    }
     transport.getDirectory().recordIdentity(peerId, identity);
     probeTicksByIncarnation.clear();
     streamOtherConnections(identity).forEach(PeerConnection::closeConnection);

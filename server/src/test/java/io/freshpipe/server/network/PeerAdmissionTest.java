@@ -10,6 +10,7 @@ import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -101,6 +102,34 @@ class PeerAdmissionTest {
         await().during(Duration.ofSeconds(5)).until(() -> !sendFromCopy.call());
       }
       await().until(sendFromCopy);
+    }
+  }
+
+  @Test
+  void processThatRanBesideTheFirstDoesNotReplaceItDuringAPause() throws Exception {
+    try (TestNode copy = startNode(2, SECOND_INCARNATION + 1);
+        ServerSocket pausedListener = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+      copy.addPeer(1, first.peerPort);
+      second.sendFrame(1, new byte[] {1});
+      first.receivedFrames.take();
+      Callable<Boolean> isCopyRefused =
+          () -> {
+            copy.sendFrame(1, new byte[] {2});
+            return first.receivedFrames.stream().noneMatch(frame -> frame[0] == 2);
+          };
+      await()
+          .during(Duration.ofSeconds(1))
+          .until(
+              () -> {
+                second.sendFrame(1, new byte[] {1});
+                return isCopyRefused.call();
+              });
+
+      // Like a paused process, this listener accepts connections and answers nothing.
+      first.addPeer(2, pausedListener.getLocalPort());
+
+      // Traffic counts as recent for 2 s, and a replacement's probe times out after 2 s more.
+      await().during(Duration.ofSeconds(6)).atMost(Duration.ofSeconds(20)).until(isCopyRefused);
     }
   }
 
