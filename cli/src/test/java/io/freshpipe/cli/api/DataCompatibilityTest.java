@@ -3,6 +3,8 @@ package io.freshpipe.cli.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.freshpipe.cli.Main;
+import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -42,7 +45,7 @@ class DataCompatibilityTest {
   @MethodSource("listArchives")
   void servesReplaysAndDeduplicatesTheDataOfARelease(Path archivePath) throws Exception {
     try (FileSystem archive = FileSystems.newFileSystem(archivePath);
-        ClusterFixture fixture = new ClusterFixture(directory)) {
+        ClusterFixture fixture = new ClusterFixture(directory, extractObjectStore(archive))) {
       JsonNode expected = JSON.readTree(Files.readString(archive.getPath("expected.json")));
       restoreNodes(archive, expected.path("cluster_id").stringValue(), fixture.getCluster());
       // The pre-release has an older row format, which is folded again.
@@ -73,6 +76,7 @@ class DataCompatibilityTest {
       assertResults(fixture, 1, expected.path("results"));
       assertEventOrder(fixture, 1, archive, expected);
 
+      fixture.runSuccessfully("finalize-upgrade");
       String nextVersions = Files.readString(archive.getPath("next-versions.yaml"));
       fixture.runSuccessfully(
           "apply", fixture.writeFile("next.yaml", nextVersions), "--rebuild", "--wait");
@@ -81,6 +85,40 @@ class DataCompatibilityTest {
 
       ObjectNode newEvent = ((ObjectNode) JSON.readTree(events.getFirst())).put("event_id", "new");
       assertThat(fixture.writePayments(newEvent)).containsExactly("ACCEPTED");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.3.0.zip")
+  void restoresTheBackupOfARelease(String archiveName) throws Exception {
+    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(archiveName))) {
+      JsonNode expected = JSON.readTree(Files.readString(archive.getPath("expected.json")));
+      String backupId = expected.path("backup_id").stringValue();
+      String nodeConfig = extractObjectStore(archive);
+      ClusterOptions options =
+          ClusterOptions.createDefault(
+                  3, ClusterFixture.PARTITION_COUNT, LocalCluster.findFreeBasePort(3))
+              .withNodeConfig(nodeConfig);
+      LocalCluster cluster =
+          LocalCluster.createCluster(directory.resolve("cluster"), options, (_, _) -> {});
+      for (LocalNode node : cluster.getNodes()) {
+        assertThat(
+                Main.createCommandLine()
+                    .execute("restore", "--config", node.configFile(), "--backup", backupId))
+            .isZero();
+      }
+      assertThat(
+              Main.createCommandLine()
+                  .execute(
+                      "backup", "verify", backupId, "--config", cluster.getNode(1).configFile()))
+          .isZero();
+      try (ClusterFixture fixture = new ClusterFixture(directory, cluster)) {
+        fixture.startNodes();
+
+        assertResults(fixture, 1, expected.path("results"));
+        assertEventOrder(fixture, 1, archive, expected);
+        assertInvalidRecordIsListedAndCleared(fixture);
+      }
     }
   }
 
@@ -190,11 +228,24 @@ class DataCompatibilityTest {
     for (LocalNode node : cluster.getNodes()) {
       Path dataDirectory = Path.of(node.dataDir());
       Files.move(dataDirectory, directory.resolve("unused-" + node.id()));
-      Path source = archive.getPath("node-" + node.id(), "data");
-      try (Stream<Path> paths = Files.walk(source)) {
-        for (Path path : paths.toList()) {
-          Files.copy(path, dataDirectory.resolve(source.relativize(path).toString()));
-        }
+      copyTree(archive.getPath("node-" + node.id(), "data"), dataDirectory);
+    }
+  }
+
+  /** Returns the configuration of a copy of the archive's object store, or "" if it has none. */
+  private String extractObjectStore(FileSystem archive) throws IOException {
+    if (!Files.exists(archive.getPath("store"))) {
+      return "";
+    }
+    Path store = directory.resolve("store");
+    copyTree(archive.getPath("store"), store);
+    return "object_store: {url: 'file://" + store + "'}\n";
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path).toString()));
       }
     }
   }
