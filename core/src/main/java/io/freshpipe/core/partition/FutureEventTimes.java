@@ -7,7 +7,7 @@ import java.util.TreeMap;
 /**
  * The event times of records that were dated after their log append time. Such a record leaves
  * {@link RecentIds} like any other, while its event time is still above the horizon. Only an event
- * with the same millisecond then needs a history lookup. The size depends on the clock error, not
+ * whose time can match it then needs a history lookup. The size depends on the clock error, not
  * on the event rate.
  */
 final class FutureEventTimes {
@@ -32,7 +32,7 @@ final class FutureEventTimes {
     Second second = seconds.isEmpty() ? null : seconds.get(eventTime / 1000);
     return second != null
         && second.minLogAppendTime <= horizon
-        && (eventTime % 1000 == 0 || second.millis.get((int) (eventTime % 1000)));
+        && (eventTime % 1000 == 0 || second.millis.get(0) || second.millis.get((int) (eventTime % 1000)));
   }
 
   void removeBefore(long horizon) {
