@@ -84,6 +84,15 @@ def classify_resend(result: WriteResult) -> WriteResult:
     return WriteResult(WriteStatus.UNKNOWN, error=error)
 
 
+def merge_write_results(
+    earlier: WriteResult | None, later: WriteResult | None
+) -> WriteResult | None:
+    """Returns the result of an event that two consecutive requests have sent."""
+    if earlier is None or later is None or earlier.status is WriteStatus.REJECTED:
+        return later
+    return earlier if earlier.is_acknowledged else classify_resend(later)
+
+
 def create_refusal(request: Mapping[str, Any], error: str) -> Reply:
     """Returns the reply that stands for a node without one."""
     results = [{**read, "status": "REFUSED", "error": error} for read in request["reads"]]

@@ -10,9 +10,17 @@ from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
-from .answers import classify_resend, parse_explanation, parse_write_result
+from .admission import CallAdmission
+from .answers import (
+    Answer,
+    classify_resend,
+    create_refusal,
+    merge_write_results,
+    parse_explanation,
+    parse_write_result,
+)
 from .encoding import encode_event, encode_json, list_events
-from .hedging import HedgedRequests
+from .hedging import HedgedRequests, is_silent
 from .results import (
     Context,
     EventWrite,
@@ -24,11 +32,11 @@ from .results import (
     WriteResult,
     WriteStatus,
 )
+from .session import Session, Snapshot, refuse_result
 from .transport import (
     ConnectError,
     NodeConnections,
     NodeError,
-    Reply,
     RequestError,
     check_certificates,
 )
@@ -72,8 +80,8 @@ class AsyncClient:
                 )
             ssl_context = ssl.create_default_context(cafile=os.fspath(ca_file))
         self._nodes = [NodeConnections(url, auth_token, ssl_context) for url in url_list]
-        self._session_token = session_token
-        self._token_count = 0
+        self._session = Session(session_token)
+        self._admission = CallAdmission()
         self._requests = HedgedRequests()
 
     async def __aenter__(self) -> "AsyncClient":  # noqa: PYI034 (typing.Self needs Python 3.11)
@@ -85,7 +93,7 @@ class AsyncClient:
     @property
     def session_token(self) -> str | None:
         """Covers every write and read of this client so far."""
-        return self._session_token
+        return self._session.token
 
     async def close(self) -> None:
         await self._requests.close()
@@ -141,25 +149,23 @@ class AsyncClient:
         _check_timeout(timeout_ms)
         if not reads:
             raise ValueError("reads is empty, expected at least one KeyRead")
-        body = {
+        body: dict[str, Any] = {
             "write": None if write is None else {**vars(write), "event": dict(write.event)},
             "reads": [_describe_read(read) for read in reads],
             "request": request,
             "max_staleness_ms": max_staleness_ms,
             "on_stale": on_stale,
             "consistency": consistency,
-            "session_token": self._session_token,
         }
-        nodes = self._nodes[:_MAX_READ_ATTEMPTS]
-        sent_token_count = self._token_count
-        answer, context = await self._requests.send_request(
-            nodes, _omit_none(body), timeout_ms / 1000
-        )
-        self._update_token(sent_token_count, answer.reply)
-        self._nodes.sort(key=lambda node: node is not answer.node)
-        if context.status is not ReadStatus.FRESH:
-            self._nodes.sort(key=lambda node: node in nodes)
-        return context
+        body = _omit_none(body)
+        deadline = time.monotonic() + timeout_ms / 1000
+        async with self._admission.admit_call(timeout_ms / 1000) as is_admitted:
+            if not is_admitted or time.monotonic() >= deadline:
+                error = f"not sent, since the client's other calls took all {timeout_ms} ms"
+                refusal = create_refusal(body, error)
+                return Answer(body, self._nodes[0], time.monotonic(), refusal).create_context()
+            with self._session.open_read(body.get("write")) as first_send:
+                return await self._read_in_order(body, first_send, deadline)
 
     async def explain(
         self,
@@ -192,16 +198,59 @@ class AsyncClient:
         check_certificates(errors, len(errors))
         raise NodeError("; ".join(map(str, errors)))
 
-    def _update_token(self, sent_token_count: int, reply: Reply) -> None:
-        """`sent_token_count` is the number of tokens that had arrived when the call was sent."""
-        token = reply.get("session_token")
-        if token:
-            # Tokens cannot be merged. After overlapping calls, the suffix makes each partition's
-            # next read a latest one, which covers both. Equal tokens do not exclude an overlap,
-            # since a write to an omitted partition leaves its token unchanged.
-            has_overlap = self._token_count != sent_token_count
-            self._session_token = token.rstrip("~") + "~" if has_overlap else token
-            self._token_count += 1
+    async def _read_in_order(
+        self, body: dict[str, Any], first_send: Snapshot, deadline: float
+    ) -> Context:
+        """Repeats `body` while a result would move the session backward."""
+        if first_send.token is not None:
+            body["session_token"] = first_send.token
+        write: WriteResult | None = None
+        while True:
+            if not self._session.is_current(first_send):
+                body["consistency"] = "latest"
+            sent_at = time.monotonic()
+            try:
+                answer, received = await self._send_read(body, deadline - sent_at)
+            except RequestError as error:
+                # The exception means that nothing was applied.
+                if write is None or write.status is WriteStatus.REJECTED:
+                    raise
+                answer = Answer(body, self._nodes[0], sent_at, create_refusal(body, str(error)))
+                received = answer.create_context()
+            self._session.update_token(first_send, answer.reply)
+            write = merge_write_results(write, received.write)
+            context = self._session.replace_overtaken_results(body, sent_at, answer.reply, received)
+            is_observed = self._session.has_observed_position(first_send, answer.reply, context)
+            if is_observed:
+                reason = "the position before the event is behind the session"
+                results = (refuse_result(r, reason) if r.before_write else r for r in context.results)
+                context = Context(tuple(results))
+            is_in_order = [r.status for r in context.results] == [r.status for r in received.results]
+            if is_in_order or time.monotonic() >= deadline:
+                context = Context(context.results, write)
+                self._session.record_delivery(body, answer.reply, context)
+                return context
+            if write is not None:
+                has_position = any(result.before_write for result in context.results)
+                is_retry = has_position or (write.status is WriteStatus.UNKNOWN and not is_observed)
+                body["write"] = {**body["write"], "retry": is_retry}
+            body["consistency"] = "latest"
+
+    async def _send_read(self, body: Mapping[str, Any], timeout_s: float) -> tuple[Answer, Context]:
+        self._demote_silent_nodes()
+        nodes = self._nodes[:_MAX_READ_ATTEMPTS]
+        untried_nodes = list(nodes)
+        answer, context = await self._requests.send_request(untried_nodes, dict(body), timeout_s)
+        self._nodes.sort(key=lambda node: node is not answer.node)
+        if context.status is not ReadStatus.FRESH:
+            self._nodes.sort(key=lambda node: node in nodes and node not in untried_nodes)
+        return answer, context
+
+    def _demote_silent_nodes(self) -> None:
+        """A call that its caller cancels before the first hedge never leaves its node by itself."""
+        if is_silent(self._nodes[0]):
+            self._nodes.append(self._nodes.pop(0))
+            self._nodes.sort(key=is_silent)
 
     async def _write_batch(
         self, stream: str, events: dict[int, str], timeout_s: float
@@ -212,6 +261,7 @@ class AsyncClient:
         has_ambiguous_attempt = False
         deadline = time.monotonic() + timeout_s
         remaining_s = timeout_s
+        self._demote_silent_nodes()
         while events and remaining_s > 0:
             node = self._nodes[0]
             is_sent = True
@@ -243,9 +293,9 @@ class AsyncClient:
         self, node: NodeConnections, stream: str, events: list[str], remaining_s: float
     ) -> list[WriteResult]:
         path = f"/v1/streams/{quote(stream, safe='')}/events"
-        sent_token, sent_token_count = self._session_token, self._token_count
-        if sent_token:
-            path += "?" + urlencode({"session_token": sent_token})
+        snapshot = self._session.take_snapshot()
+        if snapshot.token:
+            path += "?" + urlencode({"session_token": snapshot.token})
         timeout_s = min(remaining_s, _WRITE_ATTEMPT_TIMEOUT_S)
         deadline = time.monotonic() + timeout_s
         # In JSON Lines, an event that a node cannot parse is rejected alone.
@@ -265,8 +315,10 @@ class AsyncClient:
             reply = task.result()
         finally:
             task.cancel()
-        self._update_token(sent_token_count, reply)
-        return [parse_write_result(result) for result in reply["results"]]
+        self._session.update_token(snapshot, reply)
+        results = [parse_write_result(result) for result in reply["results"]]
+        self._session.record_writes(results)
+        return results
 
 
 def _split_batches(events: Mapping[int, str]) -> Iterator[dict[int, str]]:

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import replace
 from typing import Any
 
@@ -23,6 +23,8 @@ _MAX_HEDGE_DELAY_S = 0.05
 _HEDGES_PER_CALL = 0.1
 _MAX_HEDGE_COUNT = 20.0
 _MAX_SILENCE_S = 0.25
+# The lowest timeout_ms that a node accepts.
+_MIN_TIMEOUT_S = 0.001
 # The rest of an attempt's time is for the round trip, so that a refusal arrives with its cause.
 _NODE_TIMEOUT_FRACTION = 0.9
 
@@ -35,25 +37,42 @@ class HedgedRequests:
         self._timers_by_attempt: dict[asyncio.Task[Reply], asyncio.TimerHandle] = {}
 
     async def send_request(
-        self, nodes: Sequence[NodeConnections], request: Mapping[str, Any], timeout_s: float
+        self, untried_nodes: list[NodeConnections], request: Mapping[str, Any], timeout_s: float
     ) -> tuple[Answer, Context]:
-        """Asks `nodes` in turn until an answer is final. Every attempt may last until the deadline."""
+        """Asks `untried_nodes` in turn, and removes them, until an answer is final.
+
+        Every attempt may last until the deadline.
+        """
         self._hedge_count = min(_MAX_HEDGE_COUNT, self._hedge_count + _HEDGES_PER_CALL)
         deadline = time.monotonic() + timeout_s
-        untried_nodes = list(nodes)
-        hedge_delay_s = min(_MAX_HEDGE_DELAY_S, timeout_s / len(nodes))
+        hedge_delay_s = min(_MAX_HEDGE_DELAY_S, timeout_s / len(untried_nodes))
         attempts: dict[asyncio.Task[Reply], tuple[NodeConnections, float]] = {}
         answers: list[Answer] = []
         errors: list[NodeError] = []
+        # The attempts that may have stored the event, and those among them without `retry`.
         sent_count = 0
-        remaining_s = timeout_s
+        first_attempts: set[asyncio.Task[Reply]] = set()
+        needs_retry = False
+        remaining_s = max(timeout_s, _MIN_TIMEOUT_S)
         try:
             while (untried_nodes or attempts) and remaining_s > 0:
-                if untried_nodes and self._try_start_attempt(node for node, _ in attempts.values()):
+                # An attempt is a hedge unless every earlier one has failed, or its node is silent.
+                is_hedge = any("session_token" in answer.reply for answer in answers) or not all(
+                    is_silent(node) for node, _ in attempts.values()
+                )
+                if untried_nodes and (needs_retry or not is_hedge or self._try_acquire_hedge()):
                     node = untried_nodes.pop(0)
                     post = _post_request(node, request, remaining_s, is_retry=sent_count > 0)
-                    attempts[asyncio.create_task(post)] = node, time.monotonic()
+                    task = asyncio.create_task(post)
+                    attempts[task] = node, time.monotonic()
+                    if sent_count == 0 and not request.get("write", {}).get("retry"):
+                        first_attempts.add(task)
                     sent_count += 1
+                    needs_retry = False
+                elif attempts:
+                    hedge_delay_s *= 2
+                else:
+                    break
                 wait_s = min(hedge_delay_s, remaining_s) if untried_nodes else remaining_s
                 done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when="FIRST_COMPLETED")
                 for task in done:
@@ -71,7 +90,18 @@ class HedgedRequests:
                         reply = create_refusal(request, str(error))
                     answers.append(Answer(request, *attempts.pop(task), reply))
                     context = answers[-1].create_context()
-                    if _is_final(context, sent_count, len(attempts)):
+                    status = None if context.write is None else context.write.status
+                    sent_count -= status is WriteStatus.REJECTED
+                    if (
+                        status is WriteStatus.DUPLICATE
+                        and task in first_attempts
+                        and sent_count > 1
+                    ):
+                        # A later attempt may have stored a key first. Only a retry gets that
+                        # key's position, and this node is known to respond.
+                        untried_nodes.insert(0, answers[-1].node)
+                        needs_retry = True
+                    elif _is_final(context, sent_count):
                         return answers[-1], context
                 remaining_s = deadline - time.monotonic()
         except asyncio.CancelledError:
@@ -85,7 +115,7 @@ class HedgedRequests:
         answers += [Answer(request, *attempt, refusal) for attempt in attempts.values()]
         best = min(answers, key=Answer.compute_rank)
         context = best.create_context()
-        if context.write is not None and sent_count > 1:
+        if context.write is not None and sent_count > 0:
             context = replace(context, write=classify_resend(context.write))
         return best, context
 
@@ -96,10 +126,7 @@ class HedgedRequests:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    def _try_start_attempt(self, pending_nodes: Iterable[NodeConnections]) -> bool:
-        """An attempt is a hedge unless all of `pending_nodes` are silent."""
-        if all(node.measure_silence() > _MAX_SILENCE_S for node in pending_nodes):
-            return True
+    def _try_acquire_hedge(self) -> bool:
         if self._hedge_count < 1:
             return False
         self._hedge_count -= 1
@@ -118,6 +145,10 @@ class HedgedRequests:
             task.exception()
 
 
+def is_silent(node: NodeConnections) -> bool:
+    return node.measure_silence() > _MAX_SILENCE_S
+
+
 async def _post_request(
     node: NodeConnections, request: Mapping[str, Any], timeout_s: float, *, is_retry: bool
 ) -> Reply:
@@ -129,13 +160,10 @@ async def _post_request(
     return await node.post_json("/v1/context", content, len(request["reads"]), is_write=is_write)
 
 
-def _is_final(context: Context, sent_count: int, pending_count: int) -> bool:
+def _is_final(context: Context, sent_count: int) -> bool:
     """Returns whether no other attempt can give a better answer."""
     if context.status is not ReadStatus.FRESH:
         return False
-    if context.write is None or context.write.status is WriteStatus.ACCEPTED:
+    if context.write is None or context.write.is_acknowledged:
         return True
-    if context.write.status is WriteStatus.DUPLICATE:
-        # A hedge that overtook the first attempt has the event's position.
-        return pending_count == 0 or any(result.before_write for result in context.results)
-    return context.write.status is WriteStatus.REJECTED and sent_count == 1
+    return context.write.status is WriteStatus.REJECTED and sent_count == 0

@@ -6,9 +6,11 @@ The standard library has no asynchronous HTTP client, and this package has no de
 import asyncio
 import ipaddress
 import json
+import os
 import re
 import ssl
 import time
+import weakref
 from collections.abc import Iterable
 from collections.abc import Callable
 from typing import Any
@@ -61,6 +63,7 @@ class NodeConnections:
         self._idle_connections: list[_Connection] = []
         self._loop: asyncio.AbstractEventLoop | None = None
         self._unanswered_since: float | None = None
+        _pools.add(self)
 
     def measure_silence(self) -> float:
         """Returns the seconds since the first request that followed the node's last response."""
@@ -140,6 +143,24 @@ class NodeConnections:
                     self._idle_connections.append((reader, writer))
                 else:
                     writer.transport.abort()
+
+
+_pools: weakref.WeakSet[NodeConnections] = weakref.WeakSet()
+_inherited_connections: list[_Connection] = []
+
+
+def _retain_inherited_connections() -> None:
+    """Keeps a forked process from using, closing or collecting its parent's connections.
+
+    Closing one would remove it from the parent's selector, whose kernel object both share.
+    """
+    for pool in _pools:
+        _inherited_connections.extend(pool._idle_connections)
+        pool._idle_connections = []
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_retain_inherited_connections)
 
 
 def check_certificates(errors: Iterable[NodeError], node_count: int) -> None:

@@ -17,6 +17,16 @@ class Reply:
     delay_s: float = 0
     closes_connection: bool = False
     is_chunked: bool = False
+    is_released: threading.Event | None = None
+
+    def hold(self) -> "Reply":
+        """Delays the response until `release`."""
+        self.is_released = threading.Event()
+        return self
+
+    def release(self) -> None:
+        if self.is_released is not None:
+            self.is_released.set()
 
 
 class StubNode:
@@ -32,11 +42,13 @@ class StubNode:
             def do_POST(self) -> None:
                 body = self.rfile.read(int(self.headers["Content-Length"]))
                 lines = [json.loads(line) for line in body.splitlines()]
-                requests.append((self.path, lines if "/events" in self.path else lines[0]))
                 client_ports.add(self.client_address[1])
                 # The last reply repeats.
                 reply = pending.pop(0) if len(pending) > 1 else pending[0]
+                requests.append((self.path, lines if "/events" in self.path else lines[0]))
                 time.sleep(reply.delay_s)
+                if reply.is_released is not None:
+                    reply.is_released.wait(30)
                 self.close_connection = reply.body is None or reply.closes_connection
                 if reply.body is not None:
                     content = json.dumps(reply.body).encode()

@@ -1,0 +1,215 @@
+"""Keeps a client's results in order. docs/decisions.md has the rules, under "Sessions"."""
+
+import time
+from collections import OrderedDict, deque
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
+from itertools import takewhile
+from typing import Any
+
+from .encoding import encode_json
+from .results import Context, ReadResult, ReadStatus, WriteResult, WriteStatus
+from .transport import Reply
+
+# A node serves a position for 2 s, so a retry continues a call that ended within that time.
+_RETRY_WINDOW_S = 2.0
+# Only a result from within the retry window can be above a position. The rest is a margin.
+_OFFSET_RETENTION_S = 2 * _RETRY_WINDOW_S
+
+# A key, with its view's name or its partition. Views of one entity share the partition, and a view
+# identifies the key across a split.
+_KeyId = tuple[str | int, str]
+
+
+@dataclass(frozen=True, eq=False)
+class Snapshot:
+    """What a session had observed at `taken_at`.
+
+    `token_count` tokens had arrived, and `write_time` was the highest `source_time` of its writes.
+    """
+
+    token: str | None
+    token_count: int
+    write_time: int
+    taken_at: float
+
+
+class Session:
+    """A token, and the recent results that it omits because calls have overlapped."""
+
+    def __init__(self, token: str | None) -> None:
+        self.token = token
+        self._token_count = 0
+        self._write_time = 0
+        # The snapshots of the reads in progress, oldest first.
+        self._open_reads: OrderedDict[Snapshot, None] = OrderedDict()
+        # By event, the time of its last call and the snapshot of its first.
+        self._first_sends: OrderedDict[str, tuple[float, Snapshot]] = OrderedDict()
+        # Each delivered result's time and offset, and all keys in the order of those times.
+        self._offsets_by_key: dict[_KeyId, deque[tuple[float, int]]] = {}
+        self._delivered_keys: deque[_KeyId] = deque()
+        # By read, its last delivered result and the time, while an earlier call is in progress.
+        self._results_by_read: OrderedDict[str, tuple[float, ReadResult]] = OrderedDict()
+
+    def take_snapshot(self) -> Snapshot:
+        return Snapshot(self.token, self._token_count, self._write_time, time.monotonic())
+
+    def is_current(self, snapshot: Snapshot) -> bool:
+        return snapshot.token_count == self._token_count
+
+    def update_token(self, sent: Snapshot, reply: Reply) -> None:
+        """`reply` answers a request with the token of `sent`."""
+        token = reply.get("session_token")
+        if token:
+            # Tokens cannot be merged. After overlapping calls, the suffix makes each partition's
+            # next read a latest one, which covers both. Equal tokens do not exclude an overlap,
+            # since a write to an omitted partition leaves its token unchanged.
+            self.token = token if self.is_current(sent) else token.rstrip("~") + "~"
+            self._token_count += 1
+
+    def record_writes(self, results: Sequence[WriteResult]) -> None:
+        self._write_time = max([self._write_time, *(each.source_time or 0 for each in results)])
+
+    @contextmanager
+    def open_read(self, write: Mapping[str, Any] | None) -> Iterator[Snapshot]:
+        """Yields the snapshot of the call, or for a retry that of the event's first call."""
+        first_send = current = self.take_snapshot()
+        self._open_reads[current] = None
+        try:
+            self._discard_expired_entries(current.taken_at)
+            if write is None:
+                yield current
+                return
+            event_json = encode_json([write["stream"], write["event"]])
+            if write["retry"] and event_json in self._first_sends:
+                _, first_send = self._first_sends[event_json]
+            self._first_sends[event_json] = current.taken_at, first_send
+            self._first_sends.move_to_end(event_json)
+            first_sends = self._first_sends
+            try:
+                yield first_send
+            finally:
+                # After a restore, this mapping is no longer the session's.
+                first_sends[event_json] = time.monotonic(), first_send
+                first_sends.move_to_end(event_json)
+        finally:
+            del self._open_reads[current]
+
+    def has_observed_position(self, first_send: Snapshot, reply: Reply, context: Context) -> bool:
+        """Returns whether a `before_write` result omits something observed by `first_send`.
+
+        A node makes this check only for the offsets in the token.
+        """
+        if context.write is None or context.write.status is WriteStatus.ACCEPTED:
+            return False
+        return any(
+            result.before_write
+            and (
+                0 < (result.evaluated_at or 0) <= first_send.write_time
+                or any(
+                    delivered_at <= first_send.taken_at and offset > (result.offset or 0)
+                    for key_id in _list_key_ids(properties)
+                    for delivered_at, offset in self._offsets_by_key.get(key_id, ())
+                )
+            )
+            for result, properties in zip(context.results, reply["results"], strict=True)
+        )
+
+    def replace_overtaken_results(
+        self, request: Mapping[str, Any], sent_at: float, reply: Reply, context: Context
+    ) -> Context:
+        """Replaces each result that is below one delivered since `sent_at`.
+
+        It gets the features of an equal read at that offset, or else is REFUSED.
+        """
+        results = list(context.results)
+        for index, (result, properties) in enumerate(zip(results, reply["results"], strict=True)):
+            if result.offset is None or result.before_write:
+                continue
+            min_offset = self._find_highest_offset(properties, sent_at)
+            if result.offset >= min_offset:
+                continue
+            _, other = self._results_by_read.get(_identify_read(request, index), (0, None))
+            if other is not None and (other.offset, other.version) == (min_offset, result.version):
+                # A higher offset covers all that the read's own answer did, so its bound holds.
+                results[index] = replace(
+                    other,
+                    status=result.status,
+                    staleness_bound_ms=result.staleness_bound_ms,
+                    error=result.error,
+                    features=dict(other.features),
+                )
+            else:
+                error = f"offset {result.offset} is behind the session's {min_offset}"
+                results[index] = refuse_result(result, error)
+        return replace(context, results=tuple(results))
+
+    def record_delivery(self, request: Mapping[str, Any], reply: Reply, context: Context) -> None:
+        now = time.monotonic()
+        if context.write is not None:
+            self.record_writes([context.write])
+        for index, properties in enumerate(reply["results"]):
+            result = context.results[index]
+            if properties.get("cause") == "CLUSTER_RESTORED":
+                # A retry with a token from before the restore would be refused again.
+                self._first_sends = OrderedDict()
+            if result.offset is None:
+                continue
+            for key_id in _list_key_ids(properties):
+                self._offsets_by_key.setdefault(key_id, deque()).append((now, result.offset))
+                self._delivered_keys.append(key_id)
+            if len(self._open_reads) > 1 and "write" not in request:
+                read_id = _identify_read(request, index)
+                self._results_by_read[read_id] = now, replace(result, features=dict(result.features))
+                self._results_by_read.move_to_end(read_id)
+
+    def _find_highest_offset(self, properties: Mapping[str, Any], start_time: float) -> int:
+        """Returns the highest offset that was delivered for a result's key since `start_time`."""
+        return max(
+            (
+                offset
+                for key_id in _list_key_ids(properties)
+                for _, offset in takewhile(
+                    lambda entry: entry[0] >= start_time,
+                    reversed(self._offsets_by_key.get(key_id, ())),
+                )
+            ),
+            default=0,
+        )
+
+    def _discard_expired_entries(self, now: float) -> None:
+        oldest_start = next(iter(self._open_reads)).taken_at
+        _discard_entries_before(self._first_sends, now - _RETRY_WINDOW_S)
+        _discard_entries_before(self._results_by_read, oldest_start)
+        while self._delivered_keys:
+            offsets = self._offsets_by_key[self._delivered_keys[0]]
+            if offsets[0][0] >= oldest_start - _OFFSET_RETENTION_S:
+                break
+            offsets.popleft()
+            key_id = self._delivered_keys.popleft()
+            if not offsets:
+                del self._offsets_by_key[key_id]
+
+
+def refuse_result(result: ReadResult, error: str) -> ReadResult:
+    return ReadResult(
+        result.view, result.key, ReadStatus.REFUSED, version=result.version, error=error
+    )
+
+
+def _discard_entries_before(entries: OrderedDict[str, Any], min_time: float) -> None:
+    """Each value of `entries` starts with its time, and those ascend."""
+    while entries and next(iter(entries.values()))[0] < min_time:
+        entries.popitem(last=False)
+
+
+def _list_key_ids(properties: Mapping[str, Any]) -> list[_KeyId]:
+    key = properties.get("key")
+    entity_key = str(key[0] if isinstance(key, list) else key)
+    return [(properties[name], entity_key) for name in ("view", "partition") if name in properties]
+
+
+def _identify_read(request: Mapping[str, Any], index: int) -> str:
+    """The read of a decision takes fields from its event, so it equals no read without one."""
+    return encode_json([request["reads"][index], request.get("request"), "write" in request])
