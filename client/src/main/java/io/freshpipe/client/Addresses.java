@@ -19,7 +19,10 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
 
 /** Parses client addresses, and fetches them from a node's HTTP API. */
 final class Addresses {
@@ -30,6 +33,15 @@ final class Addresses {
   private static final long NEXT_URL_DELAY_MILLIS = 100;
   private static final int MAX_BOOTSTRAP_BYTES = 1 << 20;
   private static final int MAX_PORT = 65_535;
+
+  /** A node's answer that a repeated request would get too. */
+  private static final class RefusalException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RefusalException(String message) {
+      super(message);
+    }
+  }
 
   private Addresses() {}
 
@@ -50,9 +62,12 @@ final class Addresses {
 
   /**
    * Returns the client addresses among {@code entries}, and those from the first URL that answers.
+   *
+   * @param awaitsNodes whether to retry unavailable URLs for {@code timeout}, if there is no
+   *     address
    */
   static List<String> resolveBootstrap(
-      List<String> entries, Credentials credentials, Duration timeout) {
+      List<String> entries, Credentials credentials, Duration timeout, boolean awaitsNodes) {
     List<String> addresses = new ArrayList<>();
     List<String> urls = new ArrayList<>();
     entries.forEach(
@@ -61,7 +76,14 @@ final class Addresses {
                 .add(entry));
     addresses.forEach(Addresses::parseAddress);
     List<String> errors = new ArrayList<>();
-    addresses.addAll(fetchFromAnyUrl(urls, credentials, timeout, errors));
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    AtomicBoolean isWaiting = new AtomicBoolean(awaitsNodes && addresses.isEmpty());
+    BooleanSupplier mayRetry = () -> isWaiting.get() && System.nanoTime() - deadlineNanos < 0;
+    try {
+      addresses.addAll(fetchFromAnyUrl(urls, credentials, timeout, mayRetry, errors));
+    } finally {
+      isWaiting.set(false);
+    }
     if (addresses.isEmpty() && !errors.isEmpty()) {
       throw new FreshpipeException("cannot bootstrap from " + String.join("; ", errors));
     }
@@ -70,13 +92,18 @@ final class Addresses {
 
   /** Adds a URL after each failure or delay, so that a dead machine costs only that delay. */
   private static List<String> fetchFromAnyUrl(
-      List<String> urls, Credentials credentials, Duration timeout, List<String> errors) {
+      List<String> urls,
+      Credentials credentials,
+      Duration timeout,
+      BooleanSupplier mayRetry,
+      List<String> errors) {
     CompletionService<List<String>> fetches = new ExecutorCompletionService<>(RESOLVER_EXECUTOR);
     IdentityHashMap<Future<List<String>>, String> urlsByFetch = new IdentityHashMap<>();
     while (errors.size() < urls.size()) {
       if (urlsByFetch.size() < urls.size()) {
         String url = urls.get(urlsByFetch.size());
-        urlsByFetch.put(fetches.submit(() -> fetchAddresses(url, credentials, timeout)), url);
+        urlsByFetch.put(
+            fetches.submit(() -> fetchWithRetries(url, credentials, timeout, mayRetry)), url);
       }
       Future<List<String>> fetch = null;
       try {
@@ -98,6 +125,23 @@ final class Addresses {
     return List.of();
   }
 
+  private static List<String> fetchWithRetries(
+      String url, Credentials credentials, Duration timeout, BooleanSupplier mayRetry)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return fetchAddresses(url, credentials, timeout);
+      } catch (RefusalException | SSLException e) {
+        throw e;
+      } catch (IOException e) {
+        if (!mayRetry.getAsBoolean()) {
+          throw e;
+        }
+        Thread.sleep(NEXT_URL_DELAY_MILLIS);
+      }
+    }
+  }
+
   private static List<String> fetchAddresses(String url, Credentials credentials, Duration timeout)
       throws IOException {
     URI uri = URI.create(url.replaceFirst("/+$", "") + "/v1/bootstrap");
@@ -114,10 +158,13 @@ final class Addresses {
         connection.setRequestProperty("Authorization", authorization);
       }
       if (connection.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
-        throw new IOException("the token is missing or not valid for this cluster (HTTP 401)");
+        throw new RefusalException("the token is missing or not valid for this cluster (HTTP 401)");
       }
       if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
-        throw new IOException("GET /v1/bootstrap returned HTTP " + connection.getResponseCode());
+        String message = "GET /v1/bootstrap returned HTTP " + connection.getResponseCode();
+        throw connection.getResponseCode() >= HttpURLConnection.HTTP_INTERNAL_ERROR
+            ? new IOException(message)
+            : new RefusalException(message);
       }
       try (InputStream body = connection.getInputStream()) {
         List<String> addresses =

@@ -38,6 +38,7 @@ public final class DeclaredSource implements AutoCloseable {
   public CompletableFuture<List<WriteResult>> write(
       List<EncodedEvent> events, WriteOptions options) {
     List<EncodedEvent> copy = new ArrayList<>(events);
+    encodeUnsentEvents();
     BitSet lateIndexes = tracker.addEvents(copy);
     return client
         .write(copy, options.withKeyListener(createListener(copy, lateIndexes)))
@@ -56,6 +57,11 @@ public final class DeclaredSource implements AutoCloseable {
   public CompletableFuture<WriteResult> write(Map<String, ? extends @Nullable Object> properties) {
     return write(List.of(client.encode(stream, properties)), WriteOptions.DEFAULT)
         .thenApply(results -> results.get(0));
+  }
+
+  private void encodeUnsentEvents() {
+    tracker.encodeUnsentEvents(
+        client.getRoutingTable().metadataVersion(), client.getEncoder()::encodeAgain);
   }
 
   /** Returns a listener that keeps the arguments and the tracker in step with the write. */
@@ -95,7 +101,9 @@ public final class DeclaredSource implements AutoCloseable {
 
   /** Lets the watermark pass an {@code UNKNOWN} event, which fresh answers may then lack. */
   public void abandonEvent(EncodedEvent event) {
-    tracker.releaseEvent(client.getEncoder().addNewKeys(event));
+    encodeUnsentEvents();
+    tracker.releaseEvent(event);
+    tracker.releaseEvent(client.getEncoder().encodeAgain(event));
   }
 
   /** Returns why the last report of the watermark failed, or null if it succeeded. */
@@ -103,7 +111,10 @@ public final class DeclaredSource implements AutoCloseable {
     return reporter.getLastError();
   }
 
-  /** Ends the reports. The stream's views become stale until the source resumes or is retired. */
+  /**
+   * Ends the reports. The stream's views become stale until the source resumes or is retired. Its
+   * unacknowledged events also hold the client's next instance of the source.
+   */
   @Override
   public void close() {
     reporter.stop();

@@ -264,6 +264,14 @@ public final class EncodedEvent {
     return input != null;
   }
 
+  /**
+   * Returns the properties of an invalid event that a newer catalog or cluster time could make
+   * valid, or null for any other event.
+   */
+  public @Nullable Map<String, ? extends @Nullable Object> findUnencodedProperties() {
+    return error == null || input == null ? null : input.properties();
+  }
+
   /** Returns whether the event is provisional, and {@code catalog} lacks its stream. */
   public boolean hasUnknownStream(Catalog catalog) {
     return input != null && catalog.findStream(input.stream()) == null;

@@ -271,7 +271,10 @@ public final class EventEncoder {
     return mapping;
   }
 
-  /** Copies nested maps too, since the caller may reuse them before the event is encoded again. */
+  /**
+   * Copies nested maps and lists too, since the caller may reuse them before the event is encoded
+   * again.
+   */
   static Map<String, @Nullable Object> copyProperties(Map<?, ?> properties, int maxDepth) {
     Map<String, @Nullable Object> copy = new HashMap<>();
     properties.forEach(
@@ -280,7 +283,7 @@ public final class EventEncoder {
                 String.valueOf(name),
                 value instanceof Map<?, ?> members && maxDepth > 0
                     ? copyProperties(members, maxDepth - 1)
-                    : value));
+                    : value instanceof List<?> elements ? new ArrayList<>(elements) : value));
     return copy;
   }
 }

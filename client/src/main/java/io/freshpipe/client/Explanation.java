@@ -78,7 +78,7 @@ public record Explanation(
       long evaluatedAt,
       Map<String, @Nullable Object> request)
       throws InterruptedException {
-    RoutingTable table = client.refreshRouting().join();
+    RoutingTable table = client.awaitResult(client.refreshRouting());
     ViewDefinition view = table.catalog().requireReadyView(read.view(), read.version());
     String key =
         read.key() == null ? null : StoredKeys.findStoredKey(table.catalog(), view, read.key());

@@ -41,6 +41,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -68,6 +69,11 @@ public final class FreshpipeClient implements AutoCloseable {
   private final WriteBuffer backfillBuffer = new WriteBuffer(BACKFILL_BUFFER_BYTES);
   private final long maxBlockNanos;
   private final Duration connectTimeout;
+  private final Map<SourceName, SourceTracker> trackersBySource = new ConcurrentHashMap<>();
+  private final Map<Object, CompletableFuture<Boolean>> pendingDecisions =
+      new ConcurrentHashMap<>();
+
+  private record SourceName(String stream, String source) {}
 
   /** The settings of a client. Only {@link #bootstrap} is required. */
   public static final class Builder {
@@ -219,7 +225,7 @@ public final class FreshpipeClient implements AutoCloseable {
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The task only triggers the first poll.
     public FreshpipeClient build() {
-      FreshpipeClient client = new FreshpipeClient(this);
+      FreshpipeClient client = new FreshpipeClient(this, /* awaitsNodes= */ false);
       client.driver.submit(future -> {});
       return client;
     }
@@ -230,7 +236,7 @@ public final class FreshpipeClient implements AutoCloseable {
      * @throws FreshpipeException on a refused handshake, or if no node answers in time
      */
     public FreshpipeClient connect() {
-      FreshpipeClient client = new FreshpipeClient(this);
+      FreshpipeClient client = new FreshpipeClient(this, /* awaitsNodes= */ true);
       try {
         Object outcome =
             client.awaitResult(
@@ -247,12 +253,12 @@ public final class FreshpipeClient implements AutoCloseable {
     }
   }
 
-  private FreshpipeClient(Builder builder) {
+  private FreshpipeClient(Builder builder, boolean awaitsNodes) {
     connectTimeout = builder.connectTimeout;
     RoutingConfig config =
         new RoutingConfig(
             Addresses.resolveBootstrap(
-                builder.bootstrapEntries, builder.credentials, connectTimeout),
+                builder.bootstrapEntries, builder.credentials, connectTimeout, awaitsNodes),
             builder.maxLinger,
             builder.preferredNodeId,
             builder.zone,
@@ -349,7 +355,11 @@ public final class FreshpipeClient implements AutoCloseable {
    * @throws IllegalArgumentException if the stream does not declare the source
    */
   public DeclaredSource openSource(String stream, String source, Duration maxDisorder) {
-    SourceTracker tracker = new SourceTracker(maxDisorder, System::currentTimeMillis);
+    SourceTracker tracker =
+        trackersBySource.computeIfAbsent(
+            new SourceName(stream, source),
+            name -> new SourceTracker(maxDisorder, System::currentTimeMillis));
+    tracker.reopenSource(maxDisorder);
     awaitResult(
         refreshRouting(
             table -> {
@@ -496,7 +506,27 @@ public final class FreshpipeClient implements AutoCloseable {
   private CompletableFuture<DecisionContext> submitDecision(
       EncodedEvent event, boolean isRetry, List<KeyRead> reads, ReadOptions options) {
     List<KeyRead> copy = List.copyOf(reads);
-    return driver.submit(future -> core.decide(event, isRetry, copy, options, future::complete));
+    // The caller may cancel its own future while the event is still being sent.
+    CompletableFuture<Boolean> hasEnded = new CompletableFuture<>();
+    Object decisionId = new Object();
+    pendingDecisions.put(decisionId, hasEnded);
+    Runnable endDecision =
+        () -> {
+          pendingDecisions.remove(decisionId);
+          hasEnded.complete(true);
+        };
+    return driver.submit(
+        future ->
+            core.decide(
+                event,
+                isRetry,
+                copy,
+                options,
+                context -> {
+                  future.complete(context);
+                  endDecision.run();
+                }),
+        endDecision);
   }
 
   /** Asks every replica of a partition for its status, and waits at most 500 ms. */
@@ -589,14 +619,18 @@ public final class FreshpipeClient implements AutoCloseable {
   }
 
   /**
-   * Waits for live writes for up to 5 s, except on the client's event loop. Then ends the remaining
-   * writes as {@code UNKNOWN} and the remaining reads as their timeout would.
+   * Waits for live writes and decisions for up to 5 s, except on the client's event loop. Then ends
+   * the remaining writes as {@code UNKNOWN} and the remaining reads as their timeout would.
    */
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The termination future is awaited.
   public void close() {
     if (!driver.isOnEventLoop()) {
+      CompletableFuture<Void> decisions =
+          CompletableFuture.allOf(pendingDecisions.values().toArray(CompletableFuture<?>[]::new))
+              .completeOnTimeout(null, MAX_CLOSE_DELAY.toNanos(), TimeUnit.NANOSECONDS);
       liveBuffer.awaitEmpty(MAX_CLOSE_DELAY.toNanos());
+      decisions.join();
     }
     driver.requestStop();
     if (ownedGroup != null) {
@@ -658,10 +692,8 @@ public final class FreshpipeClient implements AutoCloseable {
     return buffer.reserveBytes(byteCount, blockNanos);
   }
 
-  private <T> T awaitResult(CompletableFuture<T> future) {
-    if (driver.isOnEventLoop()) {
-      throw new IllegalStateException("a blocking call on the client's event loop would deadlock");
-    }
+  <T> T awaitResult(CompletableFuture<T> future) {
+    driver.checkBlockingAllowed();
     try {
       return future.join();
     } catch (CompletionException e) {

@@ -50,6 +50,7 @@ public final class HistoryScan {
 
   /** Blocks while the nodes have no slack. Throws {@link ScanException} on a failure. */
   public Page fetchPage() throws InterruptedException {
+    driver.checkBlockingAllowed();
     CompletableFuture<Response> response =
         driver.submit(
             future -> {
@@ -62,7 +63,9 @@ public final class HistoryScan {
       }
       throw new ScanException((Response.Failure) response.get());
     } catch (ExecutionException e) {
-      throw new IllegalStateException(e.getCause());
+      throw e.getCause() instanceof FreshpipeException cause
+          ? cause
+          : new IllegalStateException(e.getCause());
     } finally {
       response.cancel(false);
     }

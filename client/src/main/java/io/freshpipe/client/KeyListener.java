@@ -11,7 +11,8 @@ public interface KeyListener {
 
   /**
    * Reports that a newer catalog has encoded the event at {@code eventIndex} as {@code event},
-   * which may have other keys and partitions. None of its records has been sent.
+   * which may have other keys and partitions. It precedes the sending of any new record, and the
+   * acknowledgments that were reported for the event remain valid.
    */
   default void onEventEncodedAgain(int eventIndex, EncodedEvent event) {}
 }

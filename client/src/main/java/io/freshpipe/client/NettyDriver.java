@@ -148,6 +148,12 @@ final class NettyDriver implements ClientTransport {
     return eventLoop.inEventLoop();
   }
 
+  void checkBlockingAllowed() {
+    if (isOnEventLoop()) {
+      throw new IllegalStateException("a blocking call on the client's event loop would deadlock");
+    }
+  }
+
   /**
    * Runs {@code operation} on the event loop, where it arranges to complete the future.
    * Thread-safe.

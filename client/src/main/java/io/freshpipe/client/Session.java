@@ -11,6 +11,8 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -33,9 +35,11 @@ public final class Session {
 
   private final Map<Integer, PartitionOffset> offsets = new HashMap<>();
   private long updateCount;
-  // The writes to omitted partitions, which a read that was already in flight may lack.
+  // Lower limits for omitted partitions, such as writes that a read in flight may lack.
   private final Map<Integer, Long> omittedWriteOffsets = new HashMap<>();
   private final Map<EntityKey, KeyFloor> floors = new HashMap<>();
+  // Ordered by their last use.
+  private final Map<DecisionRecord, FirstSend> firstSends = new LinkedHashMap<>();
   private boolean hasOmittedPartitions;
   // The count under which the partitions are numbered, or 0.
   private int partitionCount;
@@ -54,6 +58,13 @@ public final class Session {
   }
 
   private record EntityKey(int entityId, String key) {}
+
+  /** Identifies a decision's event for one of its keys. For the routing core. */
+  public record DecisionRecord(
+      int streamId, int entityId, String key, String eventId, long eventTime) {}
+
+  /** The offset that the session had observed when a decision's event was first sent. */
+  private record FirstSend(long observedOffset, long usedAtNanos) {}
 
   /**
    * The lowest offset that the in-flight reads of one key may deliver. It is per key, so that
@@ -127,6 +138,8 @@ public final class Session {
       String encoded = omitsOffsets ? token.substring(0, token.length() - 1) : token;
       Session session = readToken(new ByteReader(Base64.getUrlDecoder().decode(encoded)));
       if (omitsOffsets) {
+        session.offsets.forEach(
+            (partition, entry) -> session.omittedWriteOffsets.put(partition, entry.offset));
         session.offsets.clear();
         session.hasOmittedPartitions = true;
       }
@@ -175,6 +188,34 @@ public final class Session {
     }
   }
 
+  /**
+   * Returns the lowest offset of a {@code before_write} result for {@code record}: the highest one
+   * that the session is known to have observed in {@code partition} before the event's first send.
+   * A retry continues a call that began or ended within the staleness budget. For the routing core.
+   */
+  public synchronized long beginDecision(
+      DecisionRecord record, int partition, boolean isRetry, long nowNanos) {
+    Iterator<FirstSend> oldestSends = firstSends.values().iterator();
+    while (oldestSends.hasNext()
+        && nowNanos - oldestSends.next().usedAtNanos() > Limits.STALENESS_BUDGET.toNanos()) {
+      oldestSends.remove();
+    }
+    FirstSend firstSend = isRetry ? firstSends.get(record) : null;
+    long observedOffset =
+        firstSend == null
+            ? getOffset(partition).orElse(omittedWriteOffsets.getOrDefault(partition, 0L))
+            : firstSend.observedOffset();
+    recordFirstSend(record, observedOffset, nowNanos);
+    return observedOffset;
+  }
+
+  /** Keeps the result of {@link #beginDecision} for a retry. For the routing core. */
+  public synchronized void recordFirstSend(
+      DecisionRecord record, long observedOffset, long nowNanos) {
+    firstSends.remove(record);
+    firstSends.put(record, new FirstSend(observedOffset, nowNanos));
+  }
+
   /** Returns the newest id under which the offsets may have been written. For the routing core. */
   public synchronized HistoryId getHistoryId() {
     return historyId;
@@ -221,6 +262,7 @@ public final class Session {
     hasUnreportedReset |= hasOmittedPartitions;
     offsets.clear();
     omittedWriteOffsets.clear();
+    firstSends.clear();
     floors.values().forEach(floor -> floor.offset = 0);
   }
 

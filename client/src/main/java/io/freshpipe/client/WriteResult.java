@@ -6,8 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of writing one event.
  *
- * @param sourceTime when the log accepted the event, in epoch milliseconds; 0 unless acknowledged
- * @param offsets the event's offset for each entity that it names; empty unless acknowledged
+ * @param sourceTime when the log accepted the event, in epoch milliseconds; 0 unless acknowledged,
+ *     and for a {@code DUPLICATE} that every key already had
+ * @param offsets for each entity that the event names, an offset from which answers include it. For
+ *     {@code ACCEPTED}, that is the event's own offset. Empty unless acknowledged.
  * @param error the reason for {@code REJECTED} or {@code UNKNOWN}
  * @param late whether the event was acknowledged at or below its own declared source's watermark
  * @param conflict whether a {@code DUPLICATE}'s fields differ from the stored copy's, which wins

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -270,6 +271,56 @@ class FreshpipeClientTest {
 
     assertThat(Thread.interrupted()).isEqualTo(isInterrupted);
     assertThat(result.join().status()).isEqualTo(WriteStatus.ACCEPTED);
+  }
+
+  @Test
+  void closeWaitsForPendingDecisions() {
+    // The decision is still unsent, since the client has no routing table yet.
+    FreshpipeClient client = createBuilder().build();
+    CompletableFuture<DecisionContext> decision =
+        client.decide(
+            client.encode("payments", createEvent("a")),
+            List.of(),
+            ReadOptions.DEFAULT.withTimeout(Duration.ofSeconds(30)));
+
+    client.close();
+
+    assertThat(decision.join().write().status()).isEqualTo(WriteStatus.ACCEPTED);
+  }
+
+  @Test
+  void closeEndsABlockedExplanation() throws InterruptedException {
+    FreshpipeClient client = createBuilder().connect();
+    FutureTask<Explanation> explanation =
+        new FutureTask<>(() -> client.explain(new KeyRead("cards", "c-1"), 1, 1, Map.of()));
+    new Thread(explanation).start();
+    node.scans.take();
+
+    client.close();
+
+    assertThatThrownBy(explanation::get).hasRootCauseMessage("the client is closed");
+  }
+
+  @Test
+  void explainRefusesToBlockTheEventLoop() {
+    try (FreshpipeClient client = createBuilder().connect()) {
+      FutureTask<Explanation> explanation =
+          new FutureTask<>(() -> client.explain(new KeyRead("cards", "c-1"), 1, 1, Map.of()));
+      client.getEventLoop().execute(explanation);
+
+      assertThatThrownBy(explanation::get).hasMessageContaining("would deadlock");
+    }
+  }
+
+  @Test
+  void connectWaitsForTheNodeOfAUrlUntilItsTimeout() {
+    node.unavailableCount.set(2);
+    try (FreshpipeClient client = createBuilder().connect()) {
+      assertThat(client.getRoutingTable().nodes()).isNotEmpty();
+    }
+    node.unavailableCount.set(Long.MAX_VALUE);
+    assertThatThrownBy(() -> createBuilder().connectTimeout(Duration.ofMillis(300)).connect())
+        .hasMessageContaining("cannot bootstrap from");
   }
 
   @Test

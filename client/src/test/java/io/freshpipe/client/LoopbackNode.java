@@ -3,10 +3,13 @@ package io.freshpipe.client;
 import com.sun.net.httpserver.HttpServer;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.Barrier;
+import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Handshake;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -22,8 +25,10 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -32,7 +37,15 @@ final class LoopbackNode implements AutoCloseable {
   static final String TOKEN = "test-token";
 
   final AtomicLong recordCount = new AtomicLong();
+  // The client's reports and scan polls, in the order of arrival.
+  final BlockingQueue<SourceProgress> reports = new LinkedBlockingQueue<>();
+  final BlockingQueue<Request.Scan> scans = new LinkedBlockingQueue<>();
+  final AtomicLong barrierCount = new AtomicLong();
+  // The number of bootstrap requests that are still to get HTTP 503.
+  final AtomicLong unavailableCount = new AtomicLong();
   volatile boolean ignoresWrites;
+  volatile boolean ignoresRouting;
+  volatile long clusterTimeMillis = Fixtures.CLUSTER_TIME;
   volatile int stalledPartition = -1;
   volatile String clusterId = "test";
 
@@ -47,7 +60,7 @@ final class LoopbackNode implements AutoCloseable {
     httpServer.createContext(
         "/v1/bootstrap",
         exchange -> {
-          exchange.sendResponseHeaders(200, 0);
+          exchange.sendResponseHeaders(unavailableCount.getAndDecrement() > 0 ? 503 : 200, 0);
           exchange.getResponseBody().write((getAddress() + "\n").getBytes(StandardCharsets.UTF_8));
           exchange.close();
         });
@@ -106,9 +119,20 @@ final class LoopbackNode implements AutoCloseable {
   private void serveRequest(Request request, ByteWriter frame) {
     long id = request.requestId();
     if (request instanceof Request.GetRouting) {
-      WireCodec.writeResponse(new Response.Routing(id, Fixtures.CLUSTER_TIME, table), frame);
+      WireCodec.writeResponse(
+          ignoresRouting
+              ? new Response.Failure(id, ErrorCode.UNAVAILABLE, 1, 0, "no metadata")
+              : new Response.Routing(id, clusterTimeMillis, table),
+          frame);
     } else if (request instanceof Request.Inspect) {
       WireCodec.writeResponse(new Response.ReplicaStatus(id, 1, 1, null, List.of()), frame);
+    } else if (request instanceof Request.Scan scan) {
+      scans.add(scan);
+    } else if (request instanceof Request.ReportSource report) {
+      reports.add(report.progress());
+      Barrier barrier = new Barrier(1, 1, barrierCount.incrementAndGet(), Fixtures.CLUSTER_TIME);
+      WireCodec.writeResponse(
+          new Response.SourceWatermark(id, SourceProgress.NO_EVENT_TIMES, barrier, true), frame);
     } else if (request instanceof Request.Read) {
       WireCodec.writeResponse(
           new Response.Context(

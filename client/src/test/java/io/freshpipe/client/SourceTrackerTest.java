@@ -69,6 +69,20 @@ class SourceTrackerTest {
   }
 
   @Test
+  void progressResumesOnceTheProducerFollowsAStepBackOfTheClock() {
+    receiveBarrier(50);
+    tracker.advanceTo(nowMillis);
+    nowMillis -= 30_000;
+    receiveBarrier(50);
+    tracker.advanceTo(nowMillis);
+
+    Barrier afterStep = receiveBarrier(50);
+    tracker.advanceTo(nowMillis + 1);
+
+    assertThat(tracker.publishProgress().barrier()).isEqualTo(afterStep);
+  }
+
+  @Test
   void sourceThatIsHoursBehindEchoesNoLaterBarrier() {
     for (int index = 0; index < 200_000; index++) {
       receiveBarrier(50);

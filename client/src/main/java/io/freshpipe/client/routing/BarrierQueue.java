@@ -36,7 +36,7 @@ final class BarrierQueue {
     long unsteppedMillis =
         lastWallMillis + TimeUnit.NANOSECONDS.toMillis(monotonicNanos - lastNanos);
     maxWallMillis =
-        newest.equals(ReceivedBarrier.NONE)
+        maxWallMillis == Long.MIN_VALUE
             ? wallMillis
             : Math.max(wallMillis, Math.max(maxWallMillis, unsteppedMillis));
     lastWallMillis = wallMillis;
@@ -49,6 +49,12 @@ final class BarrierQueue {
     }
     newest = new ReceivedBarrier(newest.sequence() + 1, barrier);
     arrivals.add(new Arrival(newest, maxWallMillis));
+  }
+
+  /** Forgets the unfinished barriers, and the times that the wall clock has shown. */
+  void discardArrivals() {
+    arrivals.clear();
+    maxWallMillis = Long.MIN_VALUE;
   }
 
   /** Finishes the barriers that arrived before {@code wallMillis}. */

@@ -149,9 +149,8 @@ final class Decision {
     for (KeyRead read : reads) {
       ViewEntry view = findView(read);
       if (view == null
-          || (write != null
-              && (write.findReadError(read, view.definition()) != null
-                  || !acceptsArguments(view.definition(), read)))) {
+          || (write != null && write.findReadError(read, view.definition()) != null)
+          || !acceptsArguments(view.definition(), read)) {
         return false;
       }
     }
@@ -161,6 +160,7 @@ final class Decision {
   private boolean acceptsArguments(ViewDefinition view, KeyRead read) {
     try {
       return read.group().contains(null)
+          || (read.group().isEmpty() && view.groupBy().isEmpty() && options.request().isEmpty())
           || new BoundArguments(view, read, options).matchesView(view);
     } catch (IllegalArgumentException e) {
       return false;

@@ -198,7 +198,22 @@ final class DecisionWrite implements RecordListener {
       read.setEventRecord(readRecord);
       read.requireLatest();
       if (event.hasRecord(entity) && !isStarted()) {
-        positionReads.add(new EntityRead(entity, read.createPositionRead(readDeadline)));
+        RecordCursor cursor = RecordCursor.openRecord(record.bytes());
+        String eventId =
+            new String(
+                record.bytes(),
+                cursor.getEventIdStart(),
+                cursor.getEventIdLength(),
+                StandardCharsets.UTF_8);
+        Session.DecisionRecord identity =
+            new Session.DecisionRecord(
+                cursor.getStreamId(),
+                cursor.getEntityId(),
+                storedKey,
+                eventId,
+                cursor.getTimeMillis());
+        positionReads.add(
+            new EntityRead(entity, read.createPositionRead(identity, isRetry, readDeadline)));
       }
     } else if (!records.isEmpty()) {
       read.setEventRecord(new EventRecord(records.get(0)));

@@ -284,20 +284,27 @@ final class PartitionWriter {
     dropAbandonedHead();
     if (batch == null) {
       if (queuedRecords.isEmpty()) {
-        startNextBatch();
+        abandonBatch();
       }
       return;
     }
     while (batch.records.get(batch.abandonedPrefixLength).isAbandoned()) {
       if (++batch.abandonedPrefixLength == batch.records.size()) {
-        // With timeouts below the probe interval, the writer would never leave a silent leader.
-        if (profile.isDecision() && !context.scheduler().isClosed()) {
-          probeReplicas();
-        }
-        startNextBatch();
+        abandonBatch();
         return;
       }
     }
+  }
+
+  /**
+   * With timeouts below the probe interval, only this probe lets a writer leave a silent leader.
+   */
+  private void abandonBatch() {
+    if (isActive && !context.scheduler().isClosed()) {
+      probeReplicas();
+    }
+    leaderId = route.leaderId;
+    startNextBatch();
   }
 
   /** Returns the batch, which it first forms if there is none, or null if that has no record. */
@@ -584,9 +591,9 @@ final class PartitionWriter {
       deferRecords(sentBatch, written.deferred());
     }
     startNextBatch();
+    router.recordAcknowledgment(context.scheduler().getNow() - sentBatch.formedAt, waitingSince);
     waitingSince = context.scheduler().getNow();
     drainRate.recordAcknowledgment(sentBatch.records.size(), waitingSince);
-    router.recordAcknowledgment(waitingSince - sentBatch.formedAt);
     long offset = written.computePreviousOffset(sentBatch.records.size());
     List<RecordOutcome> outcomes =
         RecordOutcome.classifyRecords(
@@ -773,8 +780,9 @@ final class PartitionWriter {
     if (response instanceof Response.Failure failure) {
       context.routing().observeVersion(nodeId, failure.metadataVersion());
     } else if (response instanceof Response.ReplicaStatus status
-        && probedBatch != null
-        && probedBatch.abandonedPrefixLength == probedBatch.records.size()
+        && (probedBatch == null
+            ? !isActive
+            : probedBatch.abandonedPrefixLength == probedBatch.records.size())
         && context.pool().hasNode(status.leaderId())) {
       route.leaderId = status.leaderId();
     } else if (response instanceof Response.ReplicaStatus status

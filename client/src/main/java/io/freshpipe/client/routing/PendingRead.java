@@ -86,6 +86,9 @@ final class PendingRead {
   private boolean isLatest;
   private DecisionWrite.@Nullable EventRecord eventRecord;
   private @Nullable PositionRead positionRead;
+  private Session.@Nullable DecisionRecord decisionRecord;
+  // What the session had observed when the event was first sent.
+  private long firstSendOffset;
   private boolean hasNullGroup;
   private boolean isRowTooLarge;
   private boolean wasShed;
@@ -147,7 +150,16 @@ final class PendingRead {
   }
 
   /** Makes this read's own attempts a fallback for those of the result. */
-  PositionRead createPositionRead(long deadline) {
+  PositionRead createPositionRead(Session.DecisionRecord record, boolean isRetry, long deadline) {
+    decisionRecord = record;
+    synchronized (session) {
+      firstSendOffset =
+          session.beginDecision(
+              record,
+              computePartition(session.enterPartitionCount(partitionCount)),
+              isRetry,
+              context.scheduler().getNow());
+    }
     positionRead = new PositionRead(context, selector, this, deadline, changeListener);
     return positionRead;
   }
@@ -206,10 +218,12 @@ final class PendingRead {
       Answer previousAnswer = previousRead.selectAnswer(now);
       previousReadOffset =
           previousAnswer == null
+                  || !(options.onStale() == OnStale.MARK || isFresh(previousAnswer, now))
               ? previousRead.previousReadOffset
               : Math.max(previousRead.previousReadOffset, previousAnswer.context().offset());
     }
-    if (hasNullGroup || (positionRead != null && !positionRead.needsLatestRead(now))) {
+    if (hasNullGroup
+        || (positionRead != null && !positionRead.needsLatestRead(now) && !isPositionBehind())) {
       return true;
     }
     adoptOvertakingAnswer(now);
@@ -452,6 +466,9 @@ final class PendingRead {
       }
     }
     floor.release();
+    if (decisionRecord != null) {
+      session.recordFirstSend(decisionRecord, firstSendOffset, now);
+    }
     boolean isShareable =
         hasFeatures
             && eventRecord == null
@@ -468,10 +485,22 @@ final class PendingRead {
   /** Returns the answer before the event, unless only the latest read is fresh. */
   private @Nullable Answer findPositionAnswer(long now) {
     Answer answer = positionRead == null ? null : positionRead.findAnswer();
-    if (answer == null || !answer.context().historyId().equals(session.getHistoryId())) {
+    if (answer == null
+        || !answer.context().historyId().equals(session.getHistoryId())
+        || isPositionBehind()) {
       return null;
     }
     return !isFresh(answer, now) && bestAnswer != null && isFresh(bestAnswer, now) ? null : answer;
+  }
+
+  /**
+   * Returns whether the position precedes the decision's previous result for the key, or what the
+   * session had observed before it sent the event, which another writer has then stored.
+   */
+  private boolean isPositionBehind() {
+    Answer answer = positionRead == null ? null : positionRead.findAnswer();
+    return answer != null
+        && answer.context().offset() < Math.max(firstSendOffset, previousReadOffset);
   }
 
   /** Ends the read without a result. */

@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.client.FreshpipeException;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.HistoryId;
@@ -26,6 +27,8 @@ public final class ScanCursor {
   private final byte[] query;
   private final HistoryId historyId;
   private final Scheduler.Timer pollTimer;
+  // Scheduled while a page is awaited, and due only when the client closes.
+  private final Scheduler.Timer closeTimer;
   private CompletableFuture<Response> result = new CompletableFuture<>();
   private byte[] position;
   private int replicaIndex;
@@ -48,22 +51,38 @@ public final class ScanCursor {
     this.position = position;
     historyId = context.routing().getTable().history().getCurrentId();
     pollTimer = context.scheduler().createTimer(this::sendPoll);
+    closeTimer = context.scheduler().createTimeout(this::failAfterClose);
     replicaIndex = random.nextInt(context.routing().getReplicas(partition).size());
   }
 
   /**
    * Polls until {@code newResult} is cancelled, or has a {@link Response.ScanPage} or a {@link
-   * Response.Failure}.
+   * Response.Failure}. It fails with {@link FreshpipeException} if the client closes.
    */
   public void fetchPage(CompletableFuture<Response> newResult) {
     result = newResult;
     startNanos = context.scheduler().getNow();
     successNanos = startNanos;
-    sendPoll();
+    if (context.scheduler().isClosed()) {
+      failAfterClose();
+    } else {
+      closeTimer.scheduleAt(-Scheduler.DISTANT_PAST);
+      sendPoll();
+    }
+  }
+
+  private void failAfterClose() {
+    result.completeExceptionally(new FreshpipeException("the client is closed"));
+  }
+
+  private void completePage(Response response) {
+    closeTimer.cancel();
+    result.complete(response);
   }
 
   private void sendPoll() {
     if (result.isDone()) {
+      closeTimer.cancel();
       return;
     }
     boolean isOpen = nodeId != NodeAddress.NO_NODE;
@@ -103,12 +122,12 @@ public final class ScanCursor {
       if (code == ErrorCode.INVALID_REQUEST
           || code == ErrorCode.FORBIDDEN
           || nowNanos - successNanos > TIMEOUT_NANOS) {
-        result.complete(failure);
+        completePage(failure);
         return;
       }
     } else {
       position = ((Response.ScanPage) response).position();
-      result.complete(response);
+      completePage(response);
       return;
     }
     pollTimer.scheduleAfter(

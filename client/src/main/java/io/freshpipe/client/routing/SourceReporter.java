@@ -27,7 +27,7 @@ public final class SourceReporter {
     this.stream = stream;
     this.source = source;
     this.tracker = tracker;
-    timer = scheduler.createTimer(this::sendReport);
+    timer = scheduler.createTimeout(this::sendReport);
     timer.scheduleAfter(0);
   }
 
@@ -47,6 +47,10 @@ public final class SourceReporter {
   }
 
   private void sendReport() {
+    if (scheduler.isClosed()) {
+      recordResult("the client is closed");
+      return;
+    }
     if (!isStopped) {
       timer.scheduleAfter(INTERVAL_MILLIS * Scheduler.MILLISECOND);
     }

@@ -6,33 +6,48 @@ import io.freshpipe.client.FreshpipeException;
 import io.freshpipe.client.KeyListener;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.protocol.message.SourceProgress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Computes a declared source's progress from its writes. Thread-safe, with no I/O.
  *
  * <p>The producer states the barrier and the event time up to which it has finished. A record that
  * is neither acknowledged nor rejected holds its partition below its own time, and at the barrier
- * that was finished when it was written.
+ * that was finished when its event was first written. So does a record that the event gains later.
+ * An event that a newer catalog could make valid holds the barrier of all partitions.
  */
 public final class SourceTracker {
+  /** A hold under a partition count of 1 applies to every partition. */
+  public static final PartitionKeys ALL_PARTITIONS = new PartitionKeys(0, 1);
+
   static final int MAX_UNACKNOWLEDGED_COUNT = 2_000_000;
 
   private static final long NONE = Long.MIN_VALUE;
 
-  private final long maxDisorderMillis;
   private final LongSupplier clockMillis;
   private final UnacknowledgedRecords unacknowledgedRecords = new UnacknowledgedRecords();
   private final BarrierQueue barriers = new BarrierQueue();
+  // The unencoded events whose writes have ended as UNKNOWN.
+  private final List<EncodedEvent> unsentEvents = new ArrayList<>();
+  private long encodedVersion;
+  private long encodedMillis;
+  private long maxDisorderMillis;
   private PartitionedWatermark<Long> inheritedWatermark = PartitionedWatermark.of(NONE);
   private long finishedTime = NONE;
   private PartitionedWatermark<Long> watermark = PartitionedWatermark.of(NONE);
@@ -42,11 +57,21 @@ public final class SourceTracker {
    * clockMillis} is the wall clock of the arguments of {@link #advanceTo}.
    */
   public SourceTracker(Duration maxDisorder, LongSupplier clockMillis) {
+    this.clockMillis = clockMillis;
+    setMaxDisorder(maxDisorder);
+  }
+
+  /** Starts another instance of the source. The earlier instances' events keep their holds. */
+  public synchronized void reopenSource(Duration maxDisorder) {
+    setMaxDisorder(maxDisorder);
+    barriers.discardArrivals();
+  }
+
+  private void setMaxDisorder(Duration maxDisorder) {
     if (maxDisorder.isNegative()) {
       throw new IllegalArgumentException("maxDisorder must not be negative, but is " + maxDisorder);
     }
     maxDisorderMillis = maxDisorder.toMillis();
-    this.clockMillis = clockMillis;
   }
 
   public synchronized void addBarrier(Barrier barrier, long monotonicNanos) {
@@ -85,15 +110,56 @@ public final class SourceTracker {
     }
     BitSet lateIndexes = new BitSet();
     for (int index = 0; index < events.size(); index++) {
-      lateIndexes.set(index, addEvent(events.get(index)));
+      lateIndexes.set(index, addEvent(events.get(index), barriers.getFinished(), record -> true));
     }
     return lateIndexes;
   }
 
-  /** Moves the hold of an event that was encoded again, and returns whether it is late. */
+  /**
+   * Moves the holds of an event that was encoded again, and returns whether it is late. Its
+   * acknowledged keys hold nothing.
+   */
   public synchronized boolean replaceEvent(EncodedEvent oldEvent, EncodedEvent newEvent) {
+    ReceivedBarrier heldBarrier =
+        Objects.requireNonNullElse(
+            unacknowledgedRecords.removeUnencodedEvent(oldEvent),
+            unacknowledgedRecords.limitToHeldBarrier(oldEvent, barriers.getFinished()));
+    List<String> acknowledgedEntities =
+        oldEvent.getRecords().stream()
+            .filter(
+                record -> !unacknowledgedRecords.containsRecord(oldEvent.getEventTime(), record))
+            .map(KeyRecord::entity)
+            .toList();
     cancelAttempt(oldEvent);
-    return addEvent(newEvent);
+    return addEvent(
+        newEvent, heldBarrier, record -> !acknowledgedEntities.contains(record.entity()));
+  }
+
+  /**
+   * Moves the hold of each {@code UNKNOWN} event that has become valid to its records, by which a
+   * resend or {@link #releaseEvent} identifies it. An event's validity depends on the catalog of
+   * {@code metadataVersion}, and on the time.
+   */
+  public synchronized void encodeUnsentEvents(
+      long metadataVersion, UnaryOperator<EncodedEvent> encoder) {
+    long nowMillis = clockMillis.getAsLong();
+    if (metadataVersion == encodedVersion
+        && Math.abs(nowMillis - encodedMillis) < SourceReporter.INTERVAL_MILLIS) {
+      return;
+    }
+    encodedVersion = metadataVersion;
+    encodedMillis = nowMillis;
+    Set<Map<String, ?>> distinctProperties = new HashSet<>();
+    unsentEvents.removeIf(event -> !distinctProperties.add(event.findUnencodedProperties()));
+    unsentEvents.removeIf(
+        event -> {
+          EncodedEvent newEvent = encoder.apply(event);
+          ReceivedBarrier heldBarrier = unacknowledgedRecords.removeUnencodedEvent(event);
+          if (heldBarrier != null) {
+            addEvent(newEvent, heldBarrier, record -> true);
+          }
+          return heldBarrier == null || newEvent.getError() == null;
+        });
   }
 
   /**
@@ -120,11 +186,16 @@ public final class SourceTracker {
         releaseEvent(events.get(index));
       } else if (results.get(index).status() == WriteStatus.REJECTED) {
         cancelAttempt(events.get(index));
+      } else if (events.get(index).findUnencodedProperties() != null) {
+        // The client's catalog may already be newer than the one that encoded the event.
+        encodedVersion = -1;
+        unsentEvents.add(events.get(index));
       }
     }
   }
 
   public synchronized void releaseEvent(EncodedEvent event) {
+    unacknowledgedRecords.removeUnencodedEvent(event);
     event.getRecords().forEach(record -> releaseRecord(event.getEventTime(), record));
   }
 
@@ -134,6 +205,8 @@ public final class SourceTracker {
       // A watermark from the future would mark every event as late until its time has come.
       finishedTime = eventTime;
       watermark = watermark.mapValues(time -> Math.min(time, eventTime));
+      // The producer has followed a step back of the clock, so it states no earlier reading again.
+      barriers.discardArrivals();
     }
     finishedTime = Math.max(finishedTime, eventTime);
     barriers.finishBarriersBefore(eventTime);
@@ -160,13 +233,18 @@ public final class SourceTracker {
   }
 
   /** Holds the progress back for an event, and returns whether the event is late. */
-  private boolean addEvent(EncodedEvent event) {
+  private boolean addEvent(
+      EncodedEvent event, ReceivedBarrier maxBarrier, Predicate<KeyRecord> isUnacknowledged) {
     long eventTime = event.getEventTime();
+    ReceivedBarrier heldBarrier = unacknowledgedRecords.limitToHeldBarrier(event, maxBarrier);
+    unacknowledgedRecords.addUnencodedEvent(event, heldBarrier);
     for (KeyRecord record : event.getRecords()) {
-      // If late records held the event time, a steady share of them would stop it.
-      boolean isLate = eventTime <= getValue(watermark, record);
-      unacknowledgedRecords.addAttempt(
-          eventTime, record, isLate ? Long.MAX_VALUE : eventTime - 1, barriers.getFinished());
+      if (isUnacknowledged.test(record)) {
+        // If late records held the event time, a steady share of them would stop it.
+        boolean isLate = eventTime <= getValue(watermark, record);
+        unacknowledgedRecords.addAttempt(
+            eventTime, record, isLate ? Long.MAX_VALUE : eventTime - 1, heldBarrier);
+      }
     }
     if (event.getError() == null && eventTime <= clockMillis.getAsLong()) {
       finishedTime = Math.max(finishedTime, eventTime - maxDisorderMillis - 1);
@@ -175,6 +253,7 @@ public final class SourceTracker {
   }
 
   private void cancelAttempt(EncodedEvent event) {
+    unacknowledgedRecords.removeUnencodedEvent(event);
     event
         .getRecords()
         .forEach(record -> unacknowledgedRecords.cancelAttempt(event.getEventTime(), record));

@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EncodedEvent.KeyRecord;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.Barrier;
@@ -8,6 +9,7 @@ import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The records that hold a declared source's barrier and event time back. */
 final class UnacknowledgedRecords {
@@ -17,6 +19,8 @@ final class UnacknowledgedRecords {
       MIN_LISTED_LAG_MILLIS / SourceReporter.INTERVAL_MILLIS;
 
   private final Map<Identity, Attempts> attemptsByIdentity = new HashMap<>();
+  // The events that are invalid by a catalog that may be outdated. Their partitions are unknown.
+  private final Map<Map<String, ?>, ReceivedBarrier> barriersByProperties = new HashMap<>();
   private final PartitionHolds<Long> timeHolds = new PartitionHolds<>();
   private final PartitionHolds<ReceivedBarrier> barrierHolds = new PartitionHolds<>();
 
@@ -43,7 +47,36 @@ final class UnacknowledgedRecords {
   }
 
   int getSize() {
-    return attemptsByIdentity.size();
+    return attemptsByIdentity.size() + barriersByProperties.size();
+  }
+
+  /** Returns the oldest of {@code barrier} and those that {@code event} holds. */
+  ReceivedBarrier limitToHeldBarrier(EncodedEvent event, ReceivedBarrier barrier) {
+    ReceivedBarrier oldest = barrier;
+    for (KeyRecord record : event.getRecords()) {
+      Attempts attempts = attemptsByIdentity.get(Identity.fromRecord(event.getEventTime(), record));
+      if (attempts != null && attempts.heldBarrier().compareTo(oldest) < 0) {
+        oldest = attempts.heldBarrier();
+      }
+    }
+    return oldest;
+  }
+
+  /** Holds all partitions if {@code event} has unencoded properties. A resend adds no hold. */
+  void addUnencodedEvent(EncodedEvent event, ReceivedBarrier heldBarrier) {
+    Map<String, ?> properties = event.findUnencodedProperties();
+    if (properties != null && barriersByProperties.putIfAbsent(properties, heldBarrier) == null) {
+      barrierHolds.addCount(SourceTracker.ALL_PARTITIONS, heldBarrier, 1);
+    }
+  }
+
+  /** Ends the hold of {@code event}'s unencoded properties, and returns its barrier or null. */
+  @Nullable ReceivedBarrier removeUnencodedEvent(EncodedEvent event) {
+    ReceivedBarrier heldBarrier = barriersByProperties.remove(event.findUnencodedProperties());
+    if (heldBarrier != null) {
+      barrierHolds.addCount(SourceTracker.ALL_PARTITIONS, heldBarrier, -1);
+    }
+    return heldBarrier;
   }
 
   boolean containsRecord(long eventTime, KeyRecord record) {

@@ -166,7 +166,7 @@ final class WriteOperation {
         if (addedRecords != null
             && newRecord.entity().equals(record.entity())
             && newRecord.partition() == record.computePartition(newRecord.partitionCount())) {
-          events.set(eventIndex, newEvent);
+          replaceEvent(eventIndex, newEvent);
           event = newEvent;
           record = newRecord;
           addedRecords.forEach(added -> addedSink.accept(addRecord(added)));
@@ -341,14 +341,17 @@ final class WriteOperation {
   }
 
   private void encodeEventsAgain(Predicate<EncodedEvent> isSelected) {
-    KeyListener listener = options.keyListener();
     for (int i = 0; i < events.size(); i++) {
       if (isSelected.test(events.get(i))) {
-        EncodedEvent event = encoder.encodeAgain(events.get(i));
-        if (!events.set(i, event).equals(event) && listener != null) {
-          listener.onEventEncodedAgain(i, event);
-        }
+        replaceEvent(i, encoder.encodeAgain(events.get(i)));
       }
+    }
+  }
+
+  private void replaceEvent(int eventIndex, EncodedEvent event) {
+    KeyListener listener = options.keyListener();
+    if (!events.set(eventIndex, event).equals(event) && listener != null) {
+      listener.onEventEncodedAgain(eventIndex, event);
     }
   }
 
@@ -522,7 +525,10 @@ final class WriteOperation {
       }
       entities[i] = record.record.entity();
       offsets[i] = record.offset;
-      sourceTime = Math.max(sourceTime, record.sourceTime);
+      // A leader knows only the second in which it accepted a duplicate's stored copy.
+      if (record.outcome == RecordOutcome.APPENDED) {
+        sourceTime = Math.max(sourceTime, record.sourceTime);
+      }
       isDuplicate |= record.outcome != RecordOutcome.APPENDED;
       isConflict |= record.outcome == RecordOutcome.CONFLICT;
       addedKeyCount += record.outcome.isAdded() ? 1 : 0;

@@ -49,6 +49,8 @@ final class WriteRouter {
   private long pendingRecordCount;
   private long operationCount;
   private long lastAcknowledgedAt = Scheduler.DISTANT_PAST;
+  // The end of the last period in which records waited, and no partition acknowledged any.
+  private long outageEndedAt = Scheduler.DISTANT_PAST;
   private final Scheduler.Timer evictionTimer;
   private long lastBlockedAt = Scheduler.DISTANT_PAST;
   private long lastThrottledAt = Scheduler.DISTANT_PAST;
@@ -221,9 +223,14 @@ final class WriteRouter {
     lastThrottledAt = context.scheduler().getNow();
   }
 
-  void recordAcknowledgment(long roundTripNanos) {
+  /** {@code waitingSince} is the time from which the writer had records and no acknowledgment. */
+  void recordAcknowledgment(long roundTripNanos, long waitingSince) {
     nodeQueues.recordRoundTrip(roundTripNanos);
-    lastAcknowledgedAt = context.scheduler().getNow();
+    long now = context.scheduler().getNow();
+    if (now - Math.max(waitingSince, lastAcknowledgedAt) > Limits.STALENESS_BUDGET.toNanos()) {
+      outageEndedAt = now;
+    }
+    lastAcknowledgedAt = now;
   }
 
   void setBufferMonitor(BooleanSupplier isBufferHalfFull) {
@@ -247,6 +254,9 @@ final class WriteRouter {
     if (stallStart < lastBlockedAt) {
       evictionTimer.scheduleAfter(profile.probeInterval());
     }
+    if (outageEndedAt > stallStart) {
+      return;
+    }
     for (PartitionWriter writer :
         writersByPartition.values().stream().flatMap(List::stream).toList()) {
       writer.evictStalledRecords(stallStart, isBufferHalfFull);
@@ -255,11 +265,15 @@ final class WriteRouter {
 
   /**
    * An operation holds its part of the buffer until its last record is answered. So while the
-   * buffer is half full and other partitions work, a stalled one gets no more records.
+   * buffer is half full and other partitions work, a stalled one gets no more records. After an
+   * outage of all partitions, they resume one by one, and each one's stall counts from the first.
    */
   private void dispatchOperation(WriteOperation operation) {
     long stallStart = context.scheduler().getNow() - Limits.STALENESS_BUDGET.toNanos();
-    boolean skipsStalled = lastAcknowledgedAt > stallStart && isBufferHalfFull.getAsBoolean();
+    boolean skipsStalled =
+        lastAcknowledgedAt > stallStart
+            && outageEndedAt <= stallStart
+            && isBufferHalfFull.getAsBoolean();
     operation.dispatch(
         context.routing().getTable(),
         records ->

@@ -61,6 +61,12 @@ class DuplicateResultTest {
   }
 
   @Test
+  void duplicateDoesNotReportTheTimeOfItsResend() {
+    assertThat(writeEvents("a").get(0).sourceTime()).isPositive();
+    assertThat(writeEvents("a").get(0).sourceTime()).isZero();
+  }
+
+  @Test
   void redirectedBatchDoesNotClaimARecentCopy() {
     writeEvents("recent");
     cluster.leaderId = 2;

@@ -8,10 +8,14 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.message.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every event has two keys, in different partitions. */
 class StalledPartitionTest {
@@ -51,6 +55,39 @@ class StalledPartitionTest {
     endFault();
 
     assertThat(results).hasSize(EVENT_COUNT).allMatch(WriteResult::isAcknowledged);
+  }
+
+  @Test
+  void partitionThatResumesASecondAfterAnotherFailsNoWrite() {
+    cluster.getNode(1).writeErrorByPartition = partition -> ErrorCode.UNAVAILABLE;
+    writeEvents();
+    cluster.getNode(1).writeErrorByPartition =
+        partition -> partition == stalledPartition ? ErrorCode.UNAVAILABLE : null;
+    for (int index = 0; index < 10; index++, submittedCount++) {
+      cluster.core.write(List.of(encodeEvent()), WriteOptions.DEFAULT, results::addAll);
+      cluster.core.evictStalledRecords(Set.of(healthyPartition));
+      cluster.runFor(100);
+    }
+    endFault();
+
+    assertThat(results).hasSize(submittedCount).allMatch(WriteResult::isAcknowledged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100})
+  void writesWithAShortTimeoutLeaveASilentLeader(int intervalMillis) {
+    WriteOptions options = WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(45));
+    cluster.core.write(List.of(encodeEvent()), options, written -> {});
+    cluster.runFor(100);
+    cluster.getNode(1).isPaused = true;
+    cluster.leaderId = 2;
+    cluster.term++;
+    for (submittedCount = 1; submittedCount <= 20; submittedCount++) {
+      cluster.core.write(List.of(encodeEvent()), options, results::addAll);
+      cluster.runFor(intervalMillis);
+    }
+
+    assertThat(results.get(results.size() - 1).status()).isEqualTo(WriteStatus.ACCEPTED);
   }
 
   @Test

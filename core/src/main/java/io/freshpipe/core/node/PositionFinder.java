@@ -36,13 +36,16 @@ final class PositionFinder {
   private final List<WaitingRead> searches = new ArrayList<>();
   private int waitingCount;
 
-  private record RecordId(int streamId, int entityId, ByteBuffer key, ByteBuffer eventId) {
+  /** The time distinguishes the events that reuse an id after the resend window. */
+  private record RecordId(
+      int streamId, int entityId, ByteBuffer key, ByteBuffer eventId, long eventTime) {
     static RecordId of(RecordCursor record) {
       return new RecordId(
           record.getStreamId(),
           record.getEntityId(),
           ByteBuffer.wrap(record.getArray(), record.getKeyStart(), record.getKeyLength()),
-          ByteBuffer.wrap(record.getArray(), record.getEventIdStart(), record.getEventIdLength()));
+          ByteBuffer.wrap(record.getArray(), record.getEventIdStart(), record.getEventIdLength()),
+          record.getTimeMillis());
     }
   }
 

@@ -7,8 +7,8 @@ import java.util.TreeMap;
 /**
  * The event times of records that were dated after their log append time. Such a record leaves
  * {@link RecentIds} like any other, while its event time is still above the horizon. Only an event
- * whose time can match it then needs a history lookup. The size depends on the clock error, not
- * on the event rate.
+ * whose time can match it then needs a history lookup. The size depends on the clock error, not on
+ * the event rate.
  */
 final class FutureEventTimes {
   private final NavigableMap<Long, Second> seconds = new TreeMap<>();
@@ -32,7 +32,9 @@ final class FutureEventTimes {
     Second second = seconds.isEmpty() ? null : seconds.get(eventTime / 1000);
     return second != null
         && second.minLogAppendTime <= horizon
-        && (eventTime % 1000 == 0 || second.millis.get(0) || second.millis.get((int) (eventTime % 1000)));
+        && (eventTime % 1000 == 0
+            || second.millis.get(0)
+            || second.millis.get((int) (eventTime % 1000)));
   }
 
   void removeBefore(long horizon) {

@@ -302,6 +302,7 @@ final class ContextRoutes {
     writeBound(json, result.stalenessBoundMillis());
     if (result.status() == ReadStatus.FRESH || result.status() == ReadStatus.STALE) {
       json.writeNumberProperty("evaluated_at", result.evaluatedAt());
+      json.writeNumberProperty("partition", result.partition());
       json.writeNumberProperty("offset", result.offset());
       json.writePOJOProperty("features", result.features().getValues());
       if (!result.features().getIncompleteFeatures().isEmpty()) {

@@ -8,6 +8,7 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.control.BlockedProducer;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.netty.handler.codec.http.HttpMethod;
@@ -225,7 +226,7 @@ final class EventRoutes {
                 json,
                 result,
                 sourceWrite != null && result.status() == WriteStatus.UNKNOWN
-                    ? sourceWrite.listPendingRecords(index)
+                    ? sourceWrite.listPendingPartitions(index)
                     : null);
           }
           json.writeEndArray();
@@ -234,13 +235,13 @@ final class EventRoutes {
   }
 
   static void writeResult(
-      JsonGenerator json,
-      WriteResult result,
-      @Nullable List<EncodedEvent.KeyRecord> pendingRecords) {
+      JsonGenerator json, WriteResult result, @Nullable List<PartitionKeys> pendingPartitions) {
     json.writeStartObject();
     json.writeStringProperty("status", result.status().name());
     if (result.isAcknowledged()) {
-      json.writeNumberProperty("source_time", result.sourceTime());
+      if (result.sourceTime() != 0) {
+        json.writeNumberProperty("source_time", result.sourceTime());
+      }
       json.writeObjectPropertyStart("offsets");
       result.offsets().forEach(json::writeNumberProperty);
       json.writeEndObject();
@@ -252,13 +253,11 @@ final class EventRoutes {
       }
     } else {
       json.writeStringProperty("error", result.error());
-      if (pendingRecords != null) {
+      if (pendingPartitions != null) {
         json.writePOJOProperty(
             "pending_partitions",
-            pendingRecords.stream().map(EncodedEvent.KeyRecord::partition).distinct().toList());
-        if (!pendingRecords.isEmpty()) {
-          json.writeNumberProperty("partition_count", pendingRecords.getFirst().partitionCount());
-        }
+            pendingPartitions.stream().map(PartitionKeys::partition).toList());
+        json.writeNumberProperty("partition_count", pendingPartitions.getFirst().partitionCount());
       }
     }
     json.writeEndObject();

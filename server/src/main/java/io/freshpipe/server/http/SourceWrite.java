@@ -4,6 +4,7 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyListener;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.SourceTracker;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -48,9 +49,22 @@ final class SourceWrite implements KeyListener {
     return marked;
   }
 
-  List<EncodedEvent.KeyRecord> listPendingRecords(int eventIndex) {
-    return events.get(eventIndex).getRecords().stream()
-        .filter(record -> !getAcknowledgedIndexes(record.entity()).get(eventIndex))
+  /**
+   * Returns the partitions that an {@code UNKNOWN} event must hold, under one partition count. That
+   * is all of them if the event has no records, or if a restore has voided their acknowledgments.
+   */
+  List<PartitionKeys> listPendingPartitions(int eventIndex) {
+    List<EncodedEvent.KeyRecord> records =
+        events.get(eventIndex).getRecords().stream()
+            .filter(record -> !getAcknowledgedIndexes(record.entity()).get(eventIndex))
+            .toList();
+    if (records.isEmpty()) {
+      return List.of(SourceTracker.ALL_PARTITIONS);
+    }
+    int partitionCount = records.getFirst().partitionCount();
+    return records.stream()
+        .map(record -> new PartitionKeys(record.computePartition(partitionCount), partitionCount))
+        .distinct()
         .toList();
   }
 

@@ -757,8 +757,8 @@ components:
       required: [status]
       properties:
         status: {type: string, enum: [ACCEPTED, DUPLICATE, REJECTED, UNKNOWN]}
-        source_time: {type: integer, format: int64}
-        offsets: {type: object, additionalProperties: {type: integer, format: int64}}
+        source_time: {type: integer, format: int64, description: When the log accepted the event. Absent for a DUPLICATE that every key already had.}
+        offsets: {type: object, additionalProperties: {type: integer, format: int64}, description: "For each entity, an offset from which answers include the event. For ACCEPTED, the event's own."}
         conflict: {type: boolean, description: True if a DUPLICATE's fields differ from the stored copy's; otherwise absent.}
         pending_partitions: {type: array, items: {type: integer}, description: The partitions that have not acknowledged a declared source's UNKNOWN event.}
         partition_count: {type: integer, description: The count under which pending_partitions are numbered.}
@@ -832,6 +832,7 @@ components:
         before_write: {type: boolean, description: Whether the result is at the position just before the written event. Absent without write.}
         staleness_bound_ms: {type: integer, format: int64, description: Absent if no replica answered.}
         evaluated_at: {type: integer, format: int64}
+        partition: {type: integer, description: The partition whose log the offset refers to.}
         offset: {type: integer, format: int64}
         features:
           description: A non-finite double is the string NaN, Infinity or -Infinity.

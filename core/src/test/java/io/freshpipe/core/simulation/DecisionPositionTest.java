@@ -1,0 +1,184 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.Consistency;
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.Session;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourceProgress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which duplicates get the position of their stored copy, and which get a latest read. */
+class DecisionPositionTest {
+  private static final KeyRead CARD = KeyRead.ofEvent("card");
+  private static final String PIPELINE =
+      """
+      streams:
+        payments: {retention: 2h, fields: {card: string}, keys: {card: card}}
+        changes: {retention: 2h, fields: {card: string}, keys: {card: card}, sources: [bank]}
+      views:
+        card:
+          version: 1
+          entity: card
+          request: {amount: long}
+          features:
+            count: {stream: payments, function: count, window: 1h}
+        combined:
+          version: 1
+          entity: card
+          features:
+            count: {stream: payments, function: count, window: 1h}
+            change_count: {stream: changes, function: count, window: 1h}
+      """;
+
+  private final DirectedCluster nodes =
+      new DirectedCluster(
+          new SimulatedCluster.Shape(
+              3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 3_600_000, LogTuning.DEFAULT));
+  private SimulatedClient client;
+  private SimulatedClient producer;
+  private ReadOptions options = ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(300));
+
+  @BeforeEach
+  void applyPipeline() {
+    nodes.applyPipeline(1, PIPELINE);
+    List.of("card", "combined").forEach(view -> nodes.waitUntilReady(view, 1));
+    client = nodes.connectClient();
+    producer = nodes.connectClient();
+    nodes.writeEvents(producer, "payments", List.of(createPayment("initial")));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    nodes.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "~"})
+  void copyThatTheSessionHadSeenBeforeItsFirstSendGetsALatestRead(String tokenSuffix) {
+    Map<String, Object> payment = createPayment("a");
+    nodes.writeEvents(producer, "payments", List.of(payment, createPayment("b")));
+    nodes.timeline.runFor(50 * MILLISECOND);
+    long observedOffset = readCard().offset();
+    options =
+        options.withSession(
+            Session.fromToken(client.getCore().getSession().toToken() + tokenSuffix));
+
+    ReadResult result = sendDecision(payment, true, CARD).results().getFirst();
+
+    assertThat(result.beforeWrite()).isFalse();
+    assertThat(result.offset()).isEqualTo(observedOffset).isEqualTo(3);
+  }
+
+  @Test
+  void retryKeepsItsPositionAfterReadsThatFollowedItsFirstSend() {
+    Map<String, Object> payment = createPayment("a");
+    sendDecision(payment, false, CARD);
+    assertThat(readCard().offset()).isEqualTo(2);
+
+    ReadResult result = sendDecision(payment, true, CARD).results().getFirst();
+
+    assertThat(result.beforeWrite()).isTrue();
+    assertThat(result.offset()).isOne();
+  }
+
+  @Test
+  void positionIsNotBelowTheDecisionsEarlierResultForItsKey() {
+    Map<String, Object> payment = createPayment("a");
+    sendDecision(payment, false, CARD);
+    nodes.writeEvents(producer, "payments", List.of(createPayment("b")));
+    // Only a latest read of the first view includes this report.
+    reportSource(
+        new SourceProgress(
+            nodes.timeline.getWallMillis(), reportSource(SourceProgress.NONE).barrier()));
+
+    DecisionContext retry = sendDecision(payment, true, KeyRead.ofEvent("combined"), CARD);
+
+    assertThat(retry.getStatus()).isEqualTo(ReadStatus.FRESH);
+    assertThat(retry.results()).extracting(ReadResult::offset).containsExactly(3L, 3L);
+  }
+
+  @Test
+  void retryDoesNotGetThePositionOfALaterEventWithItsId() {
+    Map<String, Object> payment = createPayment("a");
+    sendDecision(payment, false, CARD);
+    nodes.timeline.runFor(135 * SECOND);
+    assertThat(sendDecision(createPayment("a"), false, CARD).write().status())
+        .isEqualTo(WriteStatus.ACCEPTED);
+    options = options.withSession(new Session());
+
+    ReadResult result = sendDecision(payment, true, CARD).results().getFirst();
+
+    assertThat(result.beforeWrite()).isFalse();
+    assertThat(result.offset()).isEqualTo(3);
+  }
+
+  @Test
+  void requestFieldThatOnlyAnOutdatedCatalogRejectsIsAccepted() {
+    String secondVersion = PIPELINE.replaceFirst("version: 1", "version: 2");
+    nodes.applyPipeline(1, secondVersion.replace("amount: long", "amount: double"));
+    nodes.waitUntilReady("card", 2);
+    client = nodes.connectClient();
+    nodes.runCommand(1, new AdminCommand.Promote("card", 2, /* force= */ true));
+    options = options.withConsistency(Consistency.LATEST);
+    options = options.withRequest(Map.of("amount", 12.5));
+
+    assertThat(readCard().version()).isEqualTo(2);
+  }
+
+  private Map<String, Object> createPayment(String eventId) {
+    return Map.of("event_id", eventId, "event_time", nodes.timeline.getWallMillis(), "card", "c-1");
+  }
+
+  private ReadResult readCard() {
+    DecisionContext context =
+        awaitResult(
+            callback ->
+                client.getCore().read(List.of(new KeyRead("card", "c-1")), options, callback));
+    assertThat(context.getStatus()).as("%s", context).isEqualTo(ReadStatus.FRESH);
+    return context.results().getFirst();
+  }
+
+  private DecisionContext sendDecision(
+      Map<String, Object> payment, boolean isRetry, KeyRead... reads) {
+    return awaitResult(
+        callback ->
+            client
+                .getCore()
+                .decide(client.encodePayment(payment), isRetry, List.of(reads), options, callback));
+  }
+
+  private Response.SourceWatermark reportSource(SourceProgress progress) {
+    int streamId = client.getCore().getRoutingTable().catalog().findStream("changes").id();
+    Response response =
+        awaitResult(
+            callback -> client.getCore().reportSource(streamId, "bank", progress, callback));
+    return (Response.SourceWatermark) response;
+  }
+
+  private <T> T awaitResult(Consumer<Consumer<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    client.runOnLoop(() -> operation.accept(result::complete));
+    nodes.waitUntil(result::isDone);
+    return result.join();
+  }
+}
