@@ -164,7 +164,7 @@ public final class EventBuilder {
               ? (Long) convertRequired(time, values)
               : parseTimeField(time.name(), convertRequired(time, values), timeParser));
       for (int i = 0; i < isPresent.length; i++) {
-        Object value = mapping.getProperties().get(i).convertValue(values[i]);
+        Object value = convertField(i, values[i]);
         hasConvertedValue |=
             value != null
                 && !value.equals(values[i])
@@ -186,7 +186,7 @@ public final class EventBuilder {
     recordWriter.beginEvent(new byte[0], eventTime);
     for (int i = 0; i < isPresent.length; i++) {
       try {
-        setValue(i, mapping.getProperties().get(i).convertValue(values[i]));
+        setValue(i, convertField(i, values[i]));
         clearEmptyKeys();
         encodeField(i);
       } catch (IllegalArgumentException e) {
@@ -195,6 +195,14 @@ public final class EventBuilder {
       }
     }
     return encodeRecords(schema.keys().size());
+  }
+
+  /** Only {@link #clearEmptyKeys} turns an empty string of a string field into null. */
+  private @Nullable Object convertField(int fieldIndex, @Nullable Object value) {
+    InputProperty property = mapping.getProperties().get(fieldIndex);
+    return property.type() == FieldType.STRING && "".equals(value)
+        ? value
+        : property.convertValue(value);
   }
 
   private void setValue(int fieldIndex, @Nullable Object value) {
@@ -224,10 +232,13 @@ public final class EventBuilder {
     return value;
   }
 
-  /** Producers write an absent key as the empty string, which must not become one shared key. */
+  /**
+   * Producers write an absent key as the empty string, which must not become one shared key. The
+   * field of an added key keeps that value, as in the stream's earlier events.
+   */
   private void clearEmptyKeys() {
     for (StreamSchema.KeyBinding binding : schema.keys()) {
-      if ("".equals(strings[binding.fieldIndex()])) {
+      if (binding.addedTime() == 0 && "".equals(strings[binding.fieldIndex()])) {
         isPresent[binding.fieldIndex()] = false;
       }
     }
@@ -290,7 +301,7 @@ public final class EventBuilder {
     List<EncodedEvent.KeyRecord> records = new ArrayList<>(schema.keys().size());
     for (int i = 0; i < schema.keys().size(); i++) {
       StreamSchema.KeyBinding binding = schema.keys().get(i);
-      if (!isPresent[binding.fieldIndex()]) {
+      if (!isPresent[binding.fieldIndex()] || "".equals(strings[binding.fieldIndex()])) {
         continue;
       }
       byte[] key = encodeKey(binding.fieldIndex());

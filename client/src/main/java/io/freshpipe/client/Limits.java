@@ -1,10 +1,11 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.record.KeyFields;
 import java.time.Duration;
 
 /** The limits on the client's input. Text is measured in UTF-8. */
 public final class Limits {
-  public static final int MAX_KEY_BYTES = 1024;
+  public static final int MAX_KEY_BYTES = KeyFields.MAX_KEY_BYTES;
   public static final int MAX_EVENT_ID_BYTES = 1024;
 
   /** The limit on one encoded record: the key, the id and the known fields. */

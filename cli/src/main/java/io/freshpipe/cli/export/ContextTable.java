@@ -119,8 +119,8 @@ final class ContextTable {
   private String getIncompleteExpression() {
     BitSet allColumns = new BitSet();
     allColumns.set(0, (int) streamColumns().count());
-    return "coalesce(%s.incomplete, if(events.field_%d IS NULL, '', '%s'))"
-        .formatted(name, key.fieldIndex(), formatColumnNumbers(allColumns));
+    return "coalesce(%s.incomplete, if(events.record_hash_%d IS NULL, '', '%s'))"
+        .formatted(name, key.entityId(), formatColumnNumbers(allColumns));
   }
 
   /** Each number follows a space. */

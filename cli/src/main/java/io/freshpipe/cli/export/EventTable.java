@@ -4,6 +4,7 @@ import io.freshpipe.cli.CommandException;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.KeyFields;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
@@ -17,13 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The table {@code events} of a job. It has the scanned record's {@code entity} and {@code key},
  * the event's {@code id}, {@code time} and {@code hash}, each field, each key's partition, and the
- * {@link JoinHashes}.
+ * {@link JoinHashes}. A partition and a record's hash are null if the event lacks that key.
  */
 final class EventTable {
   static final String NAME = "events";
@@ -37,7 +36,8 @@ final class EventTable {
     SequencedMap<String, String> columns = new LinkedHashMap<>();
     columns.put("key", "VARCHAR");
     columns.put("id", "VARCHAR");
-    for (String name : List.of("row_id", "entity", "time", "hash", "log_offset", "event_hash")) {
+    for (String name :
+        List.of("row_id", "entity", "time", "hash", "log_offset", "log_time", "event_hash")) {
       columns.put(name, "BIGINT");
     }
     for (int index = 0; index < stream.fields().size(); index++) {
@@ -80,8 +80,7 @@ final class EventTable {
       throws InterruptedException, ExecutionException, SQLException {
     for (StreamSchema.KeyBinding key : stream.keys()) {
       ScanQuery query =
-          new ScanQuery(
-              ScanQuery.Kind.FIRST_KEY_EVENTS, key.entityId(), List.of(), selection, List.of());
+          new ScanQuery(ScanQuery.Kind.EVENTS, key.entityId(), List.of(), selection, List.of());
       for (int partition = 0; partition < job.getPartitionCount(); partition++) {
         job.submitScan(
             "events by " + key.entity(),
@@ -89,48 +88,7 @@ final class EventTable {
       }
     }
     job.awaitAllScans();
-    return excludePartialCopies();
-  }
-
-  /**
-   * An event has a second row if a resend added a key that precedes its first key, or if its first
-   * key has an earlier erasure.
-   */
-  private String excludePartialCopies() throws SQLException {
-    String candidates = "(FROM events WHERE entity <> " + stream.keys().getFirst().entityId() + ")";
-    if (job.getDatabase().countRows(candidates) == 0) {
-      return NAME;
-    }
-    String hasAllValues =
-        IntStream.range(0, stream.fields().size())
-            .mapToObj(this::formatFieldMatch)
-            .collect(Collectors.joining());
-    String entityIds =
-        stream.keys().stream().map(StreamSchema.KeyBinding::entityId).toList().toString();
-    job.getDatabase()
-        .executeSql(
-            """
-        CREATE OR REPLACE TABLE partial_copies AS
-        SELECT copy.row_id FROM %1$s copy JOIN events
-        ON copy.id = events.id AND copy.time // 1000 = events.time // 1000
-        WHERE (copy.time = events.time OR copy.time %% 1000 = 0 OR events.time %% 1000 = 0)
-          AND list_position(%2$s, copy.entity) > list_position(%2$s, events.entity) %3$s
-        """
-                .formatted(candidates, entityIds, hasAllValues));
-    return "events ANTI JOIN partial_copies USING (row_id)";
-  }
-
-  /** The copy may have a surrogate in place of the key under which the other row is stored. */
-  private String formatFieldMatch(int fieldIndex) {
-    return stream.keys().stream()
-        .filter(key -> key.fieldIndex() == fieldIndex)
-        .map(key -> " OR events.entity = " + key.entityId())
-        .collect(
-            Collectors.joining(
-                "",
-                " AND (copy.field_%1$d IS NULL OR copy.field_%1$d = events.field_%1$d"
-                    .formatted(fieldIndex),
-                ")"));
+    return new EventCopies(stream).selectDistinctEvents(job.getDatabase());
   }
 
   /** Stores the selected events of some keys; see {@link KeyedScans#submitScans}. */
@@ -162,19 +120,20 @@ final class EventTable {
     output.writeLong(
         output.isNextColumnUsed() ? hashEvent(event.decodeEventId(), event.getTimeMillis()) : 0);
     output.writeLong(row.offset());
+    output.writeLong(row.time());
     output.writeLong(output.isNextColumnUsed() ? JoinHashes.hashEvent(event) : 0);
     for (int index = 0; index < stream.fields().size(); index++) {
       output.writeField(event, index, stream.fields().get(index).type());
     }
     for (StreamSchema.KeyBinding binding : stream.keys()) {
-      if (output.isNextColumnUsed() && !event.isNull(binding.fieldIndex())) {
+      if (output.isNextColumnUsed() && KeyFields.hasKey(event, stream, binding)) {
         output.writeLong(
             Partitioner.computePartition(
                 binding.entityId(), encodeKey(event, binding), job.getPartitionCount()));
       } else {
         output.writeNull();
       }
-      if (output.isNextColumnUsed() && !event.isNull(binding.fieldIndex())) {
+      if (output.isNextColumnUsed() && KeyFields.hasKey(event, stream, binding)) {
         byte[] key = encodeKey(event, binding);
         output.writeLong(JoinHashes.hashRecord(event, key, 0, key.length));
       } else {

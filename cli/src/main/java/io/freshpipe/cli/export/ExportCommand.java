@@ -64,7 +64,10 @@ public final class ExportCommand implements Callable<Integer> {
                 job,
                 events.listColumns(stream.eventIdField(), stream.eventTimeField()),
                 source,
-                "events.time, events.log_offset");
+                // Copies that conflict are in several partitions, and an import keeps the first.
+                entityKey == null
+                    ? "events.time, events.log_time, events.log_offset"
+                    : "events.time, events.log_offset");
         job.markComplete();
       }
     }

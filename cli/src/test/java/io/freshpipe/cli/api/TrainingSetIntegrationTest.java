@@ -2,6 +2,8 @@ package io.freshpipe.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -346,6 +349,49 @@ class TrainingSetIntegrationTest {
     assertThat(readRows(file))
         .map(row -> row.path("event_id").asString() + row.path("card"))
         .containsExactlyInAnyOrder("a\"c\"", "bnull");
+  }
+
+  @Test
+  void exportHasEachConflictingCopyAndNoOther() throws Exception {
+    String streams = PIPELINE.substring(0, PIPELINE.indexOf("views:"));
+    fixture.runSuccessfully(
+        "apply", fixture.writeFile("copies.yaml", streams.replace("payments", "copies")));
+    long time = System.currentTimeMillis() / 1000 * 1000 + 1;
+    Map<String, Object> event = Map.of("event_time", time, "card", "c", "shop", 1);
+    try (FreshpipeClient client =
+        FreshpipeClient.builder().bootstrap(fixture.getCluster().getNode(1).httpUrl()).connect()) {
+      BiConsumer<String, Map<String, ?>> writePart =
+          (entity, changes) -> {
+            Map<String, Object> properties = new HashMap<>(event);
+            properties.putAll(changes);
+            EncodedEvent part = client.encode("copies", properties).selectEntity(entity);
+            assertThat(client.write(part).join().isAcknowledged()).isTrue();
+          };
+      for (String id : List.of("changed", "equal")) {
+        writePart.accept("card", Map.of("event_id", id));
+        writePart.accept("shop", Map.of("event_id", id));
+      }
+      writePart.accept("shop", Map.of("event_id", "changed", "shop", 2));
+      writePart.accept("card", Map.of("event_id", "retried"));
+      writePart.accept("shop", Map.of("event_id", "retried", "event_time", time + 5000));
+      writePart.accept("card", Map.of("event_id", "extended"));
+      writePart.accept("shop", Map.of("event_id", "extended", "note", "n"));
+      writePart.accept("shop", Map.of("event_id", "partial"));
+    }
+    Path file = directory.resolve("copies.jsonl");
+
+    fixture.runSuccessfully("export", "copies", "--output", file.toString());
+
+    assertThat(readRows(file))
+        .allMatch(row -> row.path("event_time").asLong() == time)
+        .map(row -> row.path("event_id").asString() + row.path("shop") + row.path("note"))
+        .containsExactlyInAnyOrder(
+            "changed1null",
+            "changed2null",
+            "equal1null",
+            "retried1null",
+            "extended1\"n\"",
+            "partial1null");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
 import io.freshpipe.client.Credentials;
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.FreshpipeException;
 import io.freshpipe.client.KeyRead;
@@ -16,6 +17,12 @@ import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordKind;
+import io.freshpipe.protocol.record.RecordOrigin;
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.rejected.RejectedQuery;
 import io.freshpipe.server.security.Role;
 import java.io.IOException;
@@ -103,6 +110,29 @@ class TlsClusterTest {
             "token=write .* method=DELETE uri=/v1/views/cards/versions/1 outcome=forbidden");
   }
 
+  private static Request.Write createAliasCopy(FreshpipeClient client, String key) {
+    EncodedEvent event = client.encode("payments", createEvent(key));
+    EncodedEvent.KeyRecord record = event.getRecords().getFirst();
+    RoutingTable table = client.getRoutingTable();
+    return new Request.Write(
+        1,
+        record.partition(),
+        table.metadataVersion(),
+        table.history().getCurrentId(),
+        true,
+        record.bytes(),
+        false,
+        false,
+        List.of(event.getFingerprint()),
+        1,
+        RecordBatch.NO_BATCH_ID,
+        false,
+        0,
+        List.of(
+            new RecordOrigin(
+                RecordKind.ALIAS, false, event.getEventTime(), RecordTimes.NO_ORDER_CAP)));
+  }
+
   @Test
   void theJavaClientHasOnlyItsTokensRoles() throws Exception {
     String key = PRIVATE_PREFIX + "java";
@@ -114,6 +144,9 @@ class TlsClusterTest {
                   .write(writer.createRejectedRecordEncoder(stream, 0).encodeMarker(1, 1))
                   .join()
                   .error())
+          .contains("lacks the role 'admin'");
+      assertThat(writer.forwardWrite(createAliasCopy(writer, key)).join())
+          .asString()
           .contains("lacks the role 'admin'");
       assertThat(writer.listRejectedRecords(0, RejectedQuery.createCount(stream.id(), 1)).join())
           .asString()

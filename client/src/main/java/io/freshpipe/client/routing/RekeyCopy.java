@@ -153,7 +153,10 @@ final class RekeyCopy {
     ByteReader suffix = new ByteReader(row.record());
     suffix.skipBytes(source.getRecordLength());
     RecordOrigin origin = RecordOrigin.readFrom(suffix);
-    EncodedEvent copy = encoder.apply(source, origin);
+    // Release 0.3.0 sends no list.
+    boolean hasSurrogate =
+        suffix.hasRemaining() && suffix.readList(suffix::readVarInt).contains(range.entityId());
+    EncodedEvent copy = hasSurrogate ? null : encoder.apply(source, origin);
     return copy == null ? null : new Event(row, origin, copy);
   }
 

@@ -44,6 +44,7 @@ public final class RekeyCoordinator {
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final NodeTracker tracker;
+  private final ErasureRepeater erasureRepeater = new ErasureRepeater();
   // By stream id and entity id.
   private final Map<List<Integer>, HoldSchedule> schedules = new HashMap<>();
   private long checkpointDeadlineNanos = Long.MIN_VALUE;
@@ -127,8 +128,9 @@ public final class RekeyCoordinator {
    * Returns the catalog after the steps that are due, or null if none is. A time of 0 is unknown.
    */
   @Nullable Catalog advanceRekeys(ClusterMetadata metadata, long timeMillis, long nowNanos) {
-    if (!metadata.catalog().isRekeying()) {
-      return null;
+    Catalog repeated = erasureRepeater.requestBatch(metadata);
+    if (repeated != null || !metadata.catalog().isRekeying()) {
+      return repeated;
     }
     Catalog catalog =
         mapKeys(

@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,7 +64,10 @@ final class RetentionHorizons {
                 Math.max(stream.retentionHorizon(), stream.firstHorizon())
                     + MAX_SPEED * Math.min(elapsedMillis, MAX_STEP_MILLIS));
       }
-      if (horizon >= stream.retentionHorizon() + stepMillis || checkPremature(stream, timeMillis)) {
+      boolean isDue =
+          horizon >= stream.retentionHorizon() + stepMillis
+              && !isRetentionSuspended(catalog, stream);
+      if (isDue || checkPremature(stream, timeMillis)) {
         raisedNanosByStreamId.put(stream.id(), nowNanos);
         streams.add(stream.withRetentionHorizon(horizon));
       } else {
@@ -73,6 +77,27 @@ final class RetentionHorizons {
     Catalog raised = streams.equals(catalog.streams()) ? catalog : catalog.withStreams(streams);
     Catalog result = minEventTimeRepair.replaceGroups(raised, timeMillis);
     return Objects.equals(result, catalog) ? null : result;
+  }
+
+  /**
+   * Returns whether a windowless feature reads a key that is being rekeyed. Retention would keep
+   * that key's newest values, but its events are stored only under other keys so far.
+   */
+  private static boolean isRetentionSuspended(Catalog catalog, StreamSchema stream) {
+    return stream.keys().stream()
+        .filter(StreamSchema.KeyBinding::isRekeying)
+        .flatMap(
+            key ->
+                catalog.views().stream()
+                    .filter(
+                        view ->
+                            view.state() != ViewState.FAILED
+                                && view.definition().entityId() == key.entityId()))
+        .flatMap(view -> view.definition().features().stream())
+        .anyMatch(
+            feature ->
+                feature.streamId() == stream.id()
+                    && feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW);
   }
 
   /**

@@ -90,7 +90,8 @@ public final class ErasedIdSelector {
             erasure,
             erasure.hashEventId(stream.name(), idArray, idStart, idLength),
             record,
-            !isBackfill && !record.isRetryAlias());
+            !isBackfill && !record.isRetryAlias(),
+            binding.rekeyedTime());
       }
     }
   }
@@ -104,7 +105,11 @@ public final class ErasedIdSelector {
   }
 
   private void addCandidate(
-      Erasure erasure, long idHash, FieldValues record, boolean startsResendWindow) {
+      Erasure erasure,
+      long idHash,
+      FieldValues record,
+      boolean startsResendWindow,
+      long rekeyedTime) {
     Candidates candidates =
         candidatesByErasureId.computeIfAbsent(erasure.id(), _ -> new Candidates());
     long erasureTime = erasure.timeMillis();
@@ -112,7 +117,8 @@ public final class ErasedIdSelector {
     long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
     long windowEnd = startsResendWindow ? logAppendTime + WINDOW_MILLIS : 0;
     if (Math.min(record.getTimeMillis(), logAppendTime) > erasureTime) {
-      if (record.isAlias() && logAppendTime <= erasureTime + WINDOW_MILLIS) {
+      // A rekey's copy of an alias has the log append time of the copying.
+      if (record.isAlias() && logAppendTime <= Math.max(erasureTime, rekeyedTime) + WINDOW_MILLIS) {
         candidates.laterAliasIds.add(idHash);
         candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);
       }

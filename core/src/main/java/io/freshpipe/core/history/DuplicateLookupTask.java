@@ -42,7 +42,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   private Iterator<SegmentRange> ranges = Collections.emptyIterator();
   private @Nullable SectionLookup lookup;
 
-  /** Fails if a candidate is not found and its time is at most {@code maxMissingEventTime}. */
+  /** Fails if no event matches a candidate, and its time is at most {@code maxMissingEventTime}. */
   DuplicateLookupTask(
       HistorySnapshot snapshot,
       LookupCache cache,
@@ -120,7 +120,8 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       StoredCopy copy = probe.getCopy();
       if (copy != null) {
         copies.put(probe.getRecordIndex(), copy);
-      } else if (probe.getMinTime() <= maxMissingEventTime) {
+      }
+      if ((copy == null || !copy.hasEvent()) && probe.getMinTime() <= maxMissingEventTime) {
         throw new IOException(
             "history is being fetched, and may lack an event with time " + probe.getEventTime());
       }

@@ -63,7 +63,7 @@ final class EventProbe {
 
   /** Returns whether no further copy can change the result. */
   boolean isResolved() {
-    return copy != null && !copy.isConflict();
+    return copy != null && !copy.isConflict() && copy.hasEvent();
   }
 
   boolean overlapsTimes(long lowestTime, long highestTime) {
@@ -110,7 +110,8 @@ final class EventProbe {
                   isConflict,
                   record.getLogAppendTimeMillis(),
                   time == eventTime && !record.isBackfill(),
-                  RecordBatch.NO_BATCH_ID));
+                  RecordBatch.NO_BATCH_ID,
+                  !record.isAlias()));
     }
   }
 }

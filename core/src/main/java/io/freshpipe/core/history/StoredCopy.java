@@ -10,12 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param maxLogAppendTime an upper bound of its log append time, or 0 if it was stored without one
  * @param hasExactLiveCopy whether any copy that was found is live, and has the same event time
  * @param batchId its {@link RecordBatch#batchId}, which history does not keep
+ * @param hasEvent whether any copy that was found is no alias
  */
 public record StoredCopy(
-    boolean isConflict, long maxLogAppendTime, boolean hasExactLiveCopy, int batchId) {
+    boolean isConflict,
+    long maxLogAppendTime,
+    boolean hasExactLiveCopy,
+    int batchId,
+    boolean hasEvent) {
 
   public StoredCopy(boolean isConflict, long maxLogAppendTime) {
-    this(isConflict, maxLogAppendTime, false, RecordBatch.NO_BATCH_ID);
+    this(isConflict, maxLogAppendTime, false, RecordBatch.NO_BATCH_ID, true);
   }
 
   /** Returns a copy with equal fields if there is one, and otherwise any. */
@@ -29,6 +34,7 @@ public record StoredCopy(
         closest.isConflict,
         closest.maxLogAppendTime,
         left.hasExactLiveCopy || right.hasExactLiveCopy,
-        Math.max(left.batchId, right.batchId));
+        Math.max(left.batchId, right.batchId),
+        left.hasEvent || right.hasEvent);
   }
 }

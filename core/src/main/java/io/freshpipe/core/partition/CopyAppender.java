@@ -3,13 +3,17 @@ package io.freshpipe.core.partition;
 import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
 import static io.freshpipe.protocol.record.RecordTimes.RESEND_WINDOW_MILLIS;
 
+import io.freshpipe.core.erasure.ErasedIdSelector;
+import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordOrigin;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.util.List;
 import java.util.Objects;
 
@@ -17,17 +21,28 @@ import java.util.Objects;
  * Appends one write of a rekey's copies. A copy is a duplicate only by its event time, since its
  * first key has already applied the resend window. A live event's copy is live, and has an earlier
  * log append time than its entry, which gives it the original's order time and resend window.
+ *
+ * <p>An alias can arrive before its event, from another key or after a failed write, so it never
+ * makes an event a duplicate.
  */
 final class CopyAppender {
   private final PendingWrite write;
   private final RecentIds recentIds;
   private final OpenEntry entry;
   private final RecordEraser eraser;
+  private final RecordEraser batchEraser;
+  private final MaskedAliases maskedAliases;
   private final RecordCursor record = new RecordCursor();
 
   CopyAppender(PartitionLog log, PartitionHost host, OrderCaps orderCaps, PendingWrite write) {
     this.write = write;
     eraser = RecordEraser.forAllErasures(host.getCatalog());
+    Erasures erasures = host.getCatalog().getErasures();
+    batchEraser =
+        new RecordEraser(
+            host.getCatalog(),
+            Math.max(erasures.progress().batchId(), erasures.getResendFilter().requestedId()));
+    maskedAliases = new MaskedAliases(erasures, host.getPartitionCount());
     recentIds = Objects.requireNonNull(log.getRecentIds());
     write.resetCursor(record);
     write.maxPlausibleTime = OrderCaps.findMaxPlausibleTime(record, host.getClusterClock());
@@ -42,24 +57,61 @@ final class CopyAppender {
       recentIds.selectIdentity(identities, i);
       RecordOrigin origin = write.request.origins().get(i);
       FieldValues fields = eraser.eraseLogRecord(record, origin.logAppendTime());
-      if (fields == null) {
+      if (fields != null) {
+        appendCopy(i, eraser.encodeRecord(record, fields), origin, /* isErased= */ false);
+      } else if (!mayHaveUncoveredResend(origin)) {
         write.duplicates.addErasedRecord(i);
-        continue;
-      }
-      StoredCopy recentCopy =
-          recentIds.findCopy(record.getTimeMillis(), false, entry.logAppendTime);
-      StoredCopy stored =
-          write.duplicates.checkRecord(i, recentCopy, entry.logAppendTime, write.request, false);
-      if (origin.kind().isAlias()) {
-        if (stored == null || !stored.hasExactLiveCopy()) {
-          addAlias(eraser.encodeRecord(record, fields), origin);
-        }
-      } else if (stored == null) {
-        addEvent(eraser.encodeRecord(record, fields), origin);
+      } else if (origin.kind().isAlias()) {
+        appendMaskedAlias(i, origin);
+      } else {
+        // Like the erased key's other records, it detects resends until a batch takes its event id.
+        // No batch starts during a rekey.
+        appendCopy(i, record, origin, /* isErased= */ true);
       }
     }
     entry.addWrite(write);
     entry.close(commitQueue);
+  }
+
+  /** Returns whether a resend of the erased record can have a time that no erasure covers. */
+  private boolean mayHaveUncoveredResend(RecordOrigin origin) {
+    long maxResendTime =
+        Math.max(
+            RecordTimes.computeMaxCopyTime(record.getTimeMillis()),
+            origin.logAppendTime() + ErasedIdSelector.WINDOW_MILLIS);
+    return batchEraser.eraseLogRecord(record, origin.logAppendTime()) != null
+        && maskedAliases
+            .erasures()
+            .findErasures(record.getArray(), record.getKeyStart(), record.getKeyLength())
+            .stream()
+            .anyMatch(erasure -> erasure.timeMillis() < maxResendTime);
+  }
+
+  private void appendCopy(int index, RecordCursor copy, RecordOrigin origin, boolean isErased) {
+    StoredCopy recentCopy = recentIds.findCopy(record.getTimeMillis(), false, entry.logAppendTime);
+    StoredCopy stored = write.duplicates.selectCopy(index, recentCopy);
+    if (!origin.kind().isAlias() && (stored == null || !stored.hasEvent())) {
+      addEvent(copy, origin, isErased);
+      return;
+    }
+    write.duplicates.checkRecord(index, recentCopy, entry.logAppendTime, write.request, false);
+    if (origin.kind().isAlias() && (stored == null || !stored.hasExactLiveCopy())) {
+      addAlias(copy, origin);
+    }
+  }
+
+  /** An alias gets its entry's log append time, which the erasure does not cover. */
+  private void appendMaskedAlias(int index, RecordOrigin origin) {
+    RecordCursor masked = Objects.requireNonNull(maskedAliases.maskRecord(record));
+    recentIds.selectIdentity(masked);
+    addAlias(
+        masked,
+        new RecordOrigin(
+            RecordKind.selectAliasKind(false, origin.kind().matchesOnlyItsTime()),
+            false,
+            origin.logAppendTime(),
+            origin.orderCap()));
+    write.duplicates.addErasedRecord(index);
   }
 
   private void addAlias(RecordCursor copy, RecordOrigin origin) {
@@ -70,8 +122,9 @@ final class CopyAppender {
     }
   }
 
-  private void addEvent(RecordCursor copy, RecordOrigin origin) {
-    long logAppendTime = origin.isBackfill() ? entry.logAppendTime : selectLogAppendTime(origin);
+  private void addEvent(RecordCursor copy, RecordOrigin origin, boolean isErased) {
+    long logAppendTime =
+        origin.isBackfill() ? entry.logAppendTime : selectLogAppendTime(origin, isErased);
     if (logAppendTime < entry.logAppendTime) {
       recentIds.addLaggedRecord(record.getTimeMillis(), logAppendTime, entry.logAppendTime);
     } else {
@@ -83,9 +136,13 @@ final class CopyAppender {
 
   /**
    * Returns the log append time of a live event's copy. Unless its order cap matters, the time is
-   * rounded up, so that many copies share an entry.
+   * rounded up, so that many copies share an entry. An erased copy keeps the time by which its
+   * erasure covers it.
    */
-  private long selectLogAppendTime(RecordOrigin origin) {
+  private long selectLogAppendTime(RecordOrigin origin, boolean isErased) {
+    if (isErased) {
+      return Math.clamp(origin.logAppendTime(), 1, entry.logAppendTime);
+    }
     long roundedTime =
         origin.logAppendTime() <= computeMaxExpiredTime()
             ? computeMaxExpiredTime()

@@ -43,7 +43,12 @@ final class DuplicateSet {
     if (copy != null && hasSurrogate) {
       // The copy has the key or the surrogate, so a difference of the fields means nothing.
       copy =
-          new StoredCopy(false, copy.maxLogAppendTime(), copy.hasExactLiveCopy(), copy.batchId());
+          new StoredCopy(
+              false,
+              copy.maxLogAppendTime(),
+              copy.hasExactLiveCopy(),
+              copy.batchId(),
+              copy.hasEvent());
     }
     if (copy != null) {
       long ageMillis =

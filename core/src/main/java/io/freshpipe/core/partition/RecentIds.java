@@ -76,6 +76,9 @@ final class RecentIds {
   /** Marks the alias of a conflict. */
   private static final int CONFLICT_TAG = RecordBatch.RESERVED_BATCH_TAG;
 
+  /** Replaces the lowest bit of a slot's value in {@code fieldsHashes}. */
+  private static final int ALIAS_FLAG = 1;
+
   /** Leaves 5 minutes of a packed time's range for future-dated events. */
   private static final long MAX_PACKED_DELAY_MILLIS = 220_000;
 
@@ -87,7 +90,7 @@ final class RecentIds {
   private final FutureEventTimes futureTimes = new FutureEventTimes();
   private final Identities buffer = new Identities(PREFETCH_COUNT);
   private final boolean[] bufferedLiveFlags = new boolean[PREFETCH_COUNT];
-  private final boolean[] bufferedRetryFlags = new boolean[PREFETCH_COUNT];
+  private final RecordKind[] bufferedKinds = new RecordKind[PREFETCH_COUNT];
   private final long[] bufferedLogAppendTimes = new long[PREFETCH_COUNT];
   private final int[] bufferedBatchIds = new int[PREFETCH_COUNT];
   private int bufferedCount;
@@ -314,7 +317,8 @@ final class RecentIds {
         slot = getNextSlot(slot, slots)) {
       if (matchesIdentity(slots, slot)
           && matchesTime(slots[slot + 1], eventTime, isLive, nowMillis)) {
-        boolean isConflict = fieldsHashes[shardIndex][slot / SLOT_LONGS] != fieldsHash;
+        int storedHash = fieldsHashes[shardIndex][slot / SLOT_LONGS];
+        boolean isConflict = ((storedHash ^ fieldsHash) & ~ALIAS_FLAG) != 0;
         int batchId = getBatchIdOrTag(shardIndex, slot);
         copy =
             StoredCopy.selectClosest(
@@ -323,7 +327,8 @@ final class RecentIds {
                     isConflict,
                     getTimeMillis(slots[slot + 1]),
                     isLive(slots[slot + 1]) && hasEventTime(slots[slot + 1], eventTime),
-                    batchId));
+                    batchId,
+                    (storedHash & ALIAS_FLAG) == 0));
       }
     }
     return copy;
@@ -383,7 +388,13 @@ final class RecentIds {
 
   void addLiveRecord(long eventTime, long logAppendTime, RecordKind kind) {
     int tag = kind.isConflict() ? CONFLICT_TAG : RecordBatch.NO_BATCH_ID;
-    addSlot(eventTime, /* isLive= */ true, logAppendTime, tag, kind.matchesOnlyItsTime());
+    addSlot(
+        eventTime,
+        /* isLive= */ true,
+        logAppendTime,
+        tag,
+        kind.matchesOnlyItsTime(),
+        kind.isAlias());
   }
 
   void addRecord(long eventTime, boolean isLive, long logAppendTime) {
@@ -391,7 +402,8 @@ final class RecentIds {
   }
 
   void addRecord(long eventTime, boolean isLive, long logAppendTime, int batchId) {
-    addSlot(eventTime, isLive, logAppendTime, batchId, /* isRetryAlias= */ false);
+    addSlot(
+        eventTime, isLive, logAppendTime, batchId, /* isRetryAlias= */ false, /* isAlias= */ false);
   }
 
   /**
@@ -401,7 +413,8 @@ final class RecentIds {
    */
   void addLaggedRecord(long eventTime, long logAppendTime, long entryTime) {
     boolean isRecent = hasTwoSlots(eventTime, logAppendTime, entryTime);
-    addSlot(eventTime, isRecent, entryTime, RecordBatch.NO_BATCH_ID, isRecent);
+    addSlot(
+        eventTime, isRecent, entryTime, RecordBatch.NO_BATCH_ID, isRecent, /* isAlias= */ false);
     if (isRecent) {
       addRecord(eventTime, /* isLive= */ true, logAppendTime);
     }
@@ -414,7 +427,12 @@ final class RecentIds {
   }
 
   private void addSlot(
-      long eventTime, boolean isLive, long logAppendTime, int batchId, boolean isRetryAlias) {
+      long eventTime,
+      boolean isLive,
+      long logAppendTime,
+      int batchId,
+      boolean isRetryAlias,
+      boolean isAlias) {
     if (logAppendTime < evictionLimit.sealedBeforeMillis()) {
       // The limit was an idle log's, and this record is not sealed.
       evictionLimit = evictionLimit.lowerTo(logAppendTime);
@@ -456,7 +474,8 @@ final class RecentIds {
             | (isLive ? LIVE_FLAG : 0)
             | (isRetryAlias ? RETRY_FLAG : 0)
             | (seconds & SECONDS_MASK);
-    fieldsHashes[shardIndex][slot / SLOT_LONGS] = fieldsHash;
+    fieldsHashes[shardIndex][slot / SLOT_LONGS] =
+        (fieldsHash & ~ALIAS_FLAG) | (isAlias ? ALIAS_FLAG : 0);
     storeLateTag(shardIndex, slot, isLive && !isPacked ? batchId : RecordBatch.NO_BATCH_ID);
     if (!isLive) {
       maxBackfillTime = Math.max(maxBackfillTime, eventTime);
@@ -478,7 +497,7 @@ final class RecentIds {
     bufferedBatchIds[bufferedCount] = record.getKind().isConflict() ? CONFLICT_TAG : batchId;
     hashRecord(record, buffer, bufferedCount);
     bufferedLiveFlags[bufferedCount] = isLive;
-    bufferedRetryFlags[bufferedCount] = record.isRetryAlias();
+    bufferedKinds[bufferedCount] = record.getKind();
     bufferedLogAppendTimes[bufferedCount] = logAppendTime;
     if (++bufferedCount == PREFETCH_COUNT) {
       flushBuffer();
@@ -502,7 +521,8 @@ final class RecentIds {
           bufferedLiveFlags[i],
           bufferedLogAppendTimes[i],
           bufferedBatchIds[i],
-          bufferedRetryFlags[i]);
+          bufferedKinds[i].matchesOnlyItsTime(),
+          bufferedKinds[i].isAlias());
     }
     bufferedCount = 0;
   }

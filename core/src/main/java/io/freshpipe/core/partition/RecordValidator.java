@@ -38,9 +38,17 @@ public final class RecordValidator {
 
   private RecordValidator() {}
 
-  /** Returns the number of records, or throws {@link MalformedDataException}. */
+  /**
+   * Returns the number of records, or throws {@link MalformedDataException}. A rekey's copies can
+   * be of any age, since a pause or a restore delays the deletion of their originals.
+   */
   static int validateRecords(
-      RecordCursor record, Catalog catalog, int partition, int partitionCount, long nowMillis)
+      RecordCursor record,
+      Catalog catalog,
+      int partition,
+      int partitionCount,
+      long nowMillis,
+      boolean areCopies)
       throws DroppedStreamException, ForeignKeyException {
     int recordCount = 0;
     while (record.next()) {
@@ -51,7 +59,7 @@ public final class RecordValidator {
       String problem =
           stream == null
               ? "unknown stream id " + record.getStreamId()
-              : findProblem(record, stream, nowMillis);
+              : findProblem(record, stream, nowMillis, areCopies);
       if (problem == null
           && Partitioner.computePartition(
                   record.getEntityId(),
@@ -71,7 +79,7 @@ public final class RecordValidator {
   }
 
   private static @Nullable String findProblem(
-      RecordCursor record, StreamSchema stream, long nowMillis) {
+      RecordCursor record, StreamSchema stream, long nowMillis, boolean isCopy) {
     if (record.getKeyLength() > MAX_KEY_BYTES
         || record.getEventIdLength() > MAX_KEY_BYTES
         || record.getRecordLength() > MAX_RECORD_BYTES) {
@@ -81,8 +89,9 @@ public final class RecordValidator {
           + MAX_RECORD_BYTES;
     }
     long eventTime = record.getTimeMillis();
-    if (eventTime > nowMillis + MAX_LEAD_MILLIS
-        || eventTime < nowMillis - 2 * stream.retentionMillis() - TimeUnit.DAYS.toMillis(30)) {
+    long minTime =
+        isCopy ? 0 : nowMillis - 2 * stream.retentionMillis() - TimeUnit.DAYS.toMillis(30);
+    if (eventTime > nowMillis + MAX_LEAD_MILLIS || eventTime < minTime) {
       return "event time " + eventTime + " is far outside the retention";
     }
     if (record.getEntityId() == RejectedFormat.ENTITY_ID) {

@@ -51,7 +51,8 @@ final class WriteValidator {
               host.getCatalog(),
               request.partition(),
               host.getPartitionCount(),
-              host.getClusterClock().getTimeMillis());
+              host.getClusterClock().getTimeMillis(),
+              request.hasCopies());
     } catch (RecordValidator.DroppedStreamException e) {
       guard.failWrite(write, ErrorCode.STALE_CATALOG, String.valueOf(e.getMessage()));
       return false;

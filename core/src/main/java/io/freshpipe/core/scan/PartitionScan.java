@@ -342,6 +342,8 @@ public final class PartitionScan implements Closeable {
     long orderCap = record.isCapped() ? entry.orderCap() : RecordTimes.NO_ORDER_CAP;
     new RecordOrigin(entry.kind(), entry.isBackfill(), entry.logAppendTime(), orderCap)
         .writeTo(writer);
+    writer.writeList(
+        pass.listErasedEntityIds(record, record.getStreamId()), id -> writer.writeVarLong(id));
     return writer.toByteArray();
   }
 

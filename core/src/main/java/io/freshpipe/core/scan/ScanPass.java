@@ -7,6 +7,7 @@ import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.KeyFields;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
@@ -48,14 +49,17 @@ final class ScanPass {
   private final Map<Integer, StreamInput> inputsByStreamId = new HashMap<>();
   private final long endTime;
   private final RecordEraser eraser;
-  private final RecordEraser fallbackEraser;
+  private final RecordEraser appliedEraser;
   private final long rekeyedTime;
   private @Nullable Set<Object> surrogates;
 
   ScanPass(ScanQuery query, ScanPosition position, Catalog catalog, List<ViewProgram> programs) {
     this.query = query;
     eraser = RecordEraser.forAllErasures(catalog);
-    fallbackEraser = new RecordEraser(catalog, catalog.getErasureProgress().batchId());
+    appliedEraser =
+        query.kind() == ScanQuery.Kind.REKEYED_EVENTS
+            ? new RecordEraser(catalog, catalog.getErasureProgress().batchId())
+            : eraser;
     isImportPass = position.isImportPass();
     rekeyedTime = computeRekeyedTime(query, catalog);
     if (isImportPass) {
@@ -89,20 +93,12 @@ final class ScanPass {
   }
 
   /**
-   * Returns {@code stored} after the erasures, or null. A rekey may have skipped an event's other
-   * keys before its first was erased, so it still gets that key's record. No batch that would
-   * delete the record starts during a rekey, and the copy's leader applies the erasure.
+   * Returns {@code stored} after the erasures, or null. A rekey gets it without the erasures that
+   * have no batch yet, since it needs the added key's value, and may have skipped the event's other
+   * keys. No batch starts during a rekey, and the copy's leader applies those erasures.
    */
   @Nullable FieldValues eraseRecord(int streamId, byte[] key, byte[] eventId, FieldValues stored) {
-    FieldValues record = applyEraser(eraser, streamId, key, eventId, stored);
-    return record == null && query.kind() == ScanQuery.Kind.REKEYED_EVENTS
-        ? applyEraser(fallbackEraser, streamId, key, eventId, stored)
-        : record;
-  }
-
-  private @Nullable FieldValues applyEraser(
-      RecordEraser selected, int streamId, byte[] key, byte[] eventId, FieldValues stored) {
-    return selected.eraseRecord(
+    return appliedEraser.eraseRecord(
         streamId,
         query.entityId(),
         ByteBuffer.wrap(key),
@@ -164,16 +160,25 @@ final class ScanPass {
         || isFirstStoredKey(input.schema(), record);
   }
 
+  /** Returns the entities by which {@code stream} is being rekeyed, and that have a surrogate. */
+  List<Integer> listErasedEntityIds(FieldValues record, int streamId) {
+    StreamSchema stream = Objects.requireNonNull(findInput(streamId)).schema();
+    return stream.keys().stream()
+        .filter(key -> key.isRekeying() && hasSurrogate(stream, key.fieldIndex(), record))
+        .map(StreamSchema.KeyBinding::entityId)
+        .toList();
+  }
+
   /**
-   * An event has no record under a null key, or under one that an erasure has replaced. For an
-   * erased key's later events that is uncertain, so two keys can yield the event.
+   * An event has no record under a value that is no valid key, or that an erasure has replaced. For
+   * an erased key's later events that is uncertain, so two keys can yield the event.
    */
   private boolean isFirstStoredKey(StreamSchema stream, FieldValues record) {
     for (StreamSchema.KeyBinding key : stream.keys()) {
       if (key.entityId() == query.entityId()) {
         return true;
       }
-      if (!record.isNull(key.fieldIndex())
+      if (KeyFields.hasKey(record, stream, key)
           && !hasSurrogate(stream, key.fieldIndex(), record)
           && !eraser.mayEraseCopy(stream, key, record)) {
         return false;

@@ -2,8 +2,11 @@ package io.freshpipe.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +71,27 @@ class RetentionHorizonsTest {
 
     assertThat(catalog.findView("recent", 1).definition().features().getFirst().minEventTime())
         .isLessThan(START_MILLIS);
+  }
+
+  @Test
+  void horizonWaitsForTheRekeyOfAWindowlessFeature() {
+    long firstHorizon = raiseHorizon(START_MILLIS, 0);
+    String yaml =
+        """
+        streams: {payments: {fields: {ip: string}, keys: {ip: ip}}}
+        views: {ips: {version: 1, entity: ip, features: {card: {stream: payments, function: last, value: card}}}}
+        """;
+    catalog =
+        PipelineCompiler.apply(catalog, yaml, new ApplyOptions(0, false, START_MILLIS)).catalog();
+
+    assertThat(raiseHorizon(START_MILLIS + HOUR_MILLIS, HOUR_MILLIS)).isEqualTo(firstHorizon);
+    StreamSchema stream = catalog.requireStream("payments");
+    List<StreamSchema.KeyBinding> keys =
+        List.of(
+            stream.keys().getFirst(), stream.keys().getLast().withRekeyState(START_MILLIS, null));
+    catalog = catalog.withStreams(List.of(stream.withKeys(keys)));
+    assertThat(raiseHorizon(START_MILLIS + 2 * HOUR_MILLIS, 2 * HOUR_MILLIS))
+        .isEqualTo(firstHorizon + 2 * HOUR_MILLIS);
   }
 
   private long raiseHorizon(long timeMillis, long monotonicMillis) {

@@ -27,6 +27,8 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -42,6 +44,7 @@ import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +59,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The rules of a rekey that random faults rarely reach. */
 class RekeyTest {
   private static final String IP = "ip-1";
+  private static final String SURROGATE = "erased-0000000000000002";
+  private static final String CARD_VIEW =
+      """
+      views:
+        cards:
+          version: 1
+          entity: card
+          features: {addresses: {stream: payments, function: last_n, n: 10, value: ip, window: 1d}}
+      """;
 
   private final DirectedCluster test = new DirectedCluster(3, 1);
   private final RekeyFixture fixture = new RekeyFixture(test, 10);
@@ -523,6 +535,7 @@ class RekeyTest {
   @Test
   void keyThatIsErasedAfterTheScanIsNotStoredAgain() {
     writeEvent(createEvent(1, -5000));
+    test.timeline.runFor(140 * SECOND);
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
     test.timeline.runFor(300 * MILLISECOND);
     test.runCommand(1, new AdminCommand.Erase("ip", IP, false, 1, 2));
@@ -532,6 +545,158 @@ class RekeyTest {
     assertThat(test.cluster.getMachines())
         .allMatch(machine -> machine.getDisk().hasTextInWal("c\3p-1"))
         .noneMatch(machine -> machine.getDisk().hasTextInWal(IP + "\3p-1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void eventIsCopiedAfterTheAliasOfItsResend(int pauseSeconds) {
+    Map<String, Object> event = new HashMap<>(createEvent(1, -100));
+    event.put("device", "d");
+    EncodedEvent encoded = client.encodePayment(event);
+    writeEncodedEvent(encoded.selectEntity("device"));
+    event.remove("card");
+    event.put("event_time", startTime - 1001);
+    assertThat(writeEvent(event).status()).isEqualTo(WriteStatus.DUPLICATE);
+    test.applyPipeline(1, NEW_KEY);
+    fixture.areLastCopiesStalled = true;
+    test.waitUntil(
+        () ->
+            fixture.findKey().progress() != null && fixture.findKey().progress().isHistoryCopied());
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    test.timeline.runFor((5 + pauseSeconds) * SECOND);
+    assertThat(fixture.findKey().isRekeying()).isTrue();
+    writeEncodedEvent(encoded.selectEntity("card"));
+    fixture.areLastCopiesStalled = false;
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1025})
+  void addedKeyWithAnInvalidValueIsNoFirstKey(int valueLength) {
+    test.applyPipeline(1, "streams: {payments: {fields: {note: string}}}");
+    Map<String, Object> event = new HashMap<>(createEvent(1, 0));
+    event.put("note", "n".repeat(valueLength));
+    writeEvent(event);
+    test.applyPipeline(1, "streams: {payments: {keys: {note: note, amount: amount}}}");
+    test.waitUntil(() -> !test.cluster.getNewestMetadata().catalog().isRekeying());
+    eraseKey("card", "c", true);
+    waitForErasures();
+
+    test.applyPipeline(1, NEW_KEY);
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void emptyValueOfAnAddedKeyStaysEmpty() {
+    test.applyPipeline(1, CARD_VIEW);
+    Map<String, Object> event = new HashMap<>(createEvent(1, 0));
+    event.put("ip", "");
+    writeEvent(event);
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+    writeEvent(createEvent(2, 1));
+
+    assertThat(writeEvent(event).conflict()).isFalse();
+    event.putAll(Map.of("event_id", "later", "event_time", startTime + 2));
+    assertThat(writeEvent(event).offsets()).containsOnlyKeys("card");
+    assertThat(readCardAddresses()).isEqualTo(List.of("", IP, ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void resendsOfAKeyThatIsErasedDuringItsRekeyDoNotCount(int pauseSeconds) {
+    test.applyPipeline(1, CARD_VIEW);
+    Map<String, ?> futureEvent = createEvent(1, 290_000);
+    writeEvent(futureEvent);
+    writeEvent(createEvent(2, 0));
+    writeEvent(createEvent(3, 0));
+    Map<String, ?> futureRetry = createEvent(3, 280_000);
+    writeEvent(futureRetry);
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    eraseKey("ip", IP, false);
+    Map<String, ?> laterRetry = createEvent(2, 5000);
+    writeEvent(laterRetry);
+    test.timeline.runFor(pauseSeconds * SECOND);
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntilReady("ips", 1);
+
+    for (int round = 0; round < 2; round++) {
+      List.of(futureEvent, futureRetry, laterRetry).forEach(this::writeEvent);
+      assertThat(readAmounts()).isEqualTo(List.of());
+      waitForErasures();
+    }
+    assertThat(readCardAddresses()).isEqualTo(Collections.nCopies(3, SURROGATE));
+    // Only its id covers the alias of laterRetry, which has the key.
+    Erasures erasures = test.cluster.getNewestMetadata().catalog().getErasures();
+    Erasure erasure = erasures.entries().getFirst();
+    assertThat(erasures.getResendFilter().findEvents(erasure.id()).idHashes())
+        .contains(erasure.hashEventId(STREAM, "p-2".getBytes(StandardCharsets.UTF_8), 0, 3));
+  }
+
+  @Test
+  void resendsOfAKeyThatIsErasedBeforeItsScanDoNotCount() {
+    test.timeline.runFor(SECOND);
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    test.timeline.runFor(3 * SECOND);
+    writeEvent(createEvent(1, 200_000));
+    writeEvent(createEvent(2, 0));
+    eraseKey("ip", IP, false);
+    // The leader stores this event with the surrogate.
+    writeEvent(createEvent(3, 0));
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntilReady("ips", 1);
+
+    writeEvent(createEvent(1, 200_000));
+    writeEvent(createEvent(2, 20_000));
+
+    assertThat(readAmounts()).isEqualTo(List.of());
+    assertThat(test.readKey(client, new KeyRead("ips", SURROGATE)).features().getValue("count"))
+        .isEqualTo(0L);
+  }
+
+  @Test
+  void keyThatIsAddedAfterAnErasureGetsAnotherBatch() {
+    test.applyPipeline(1, CARD_VIEW);
+    test.applyPipeline(
+        1, "streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}");
+    writeEvent(createEvent(1, 0));
+    eraseKey("ip", IP, true);
+    waitForErasures();
+    assertThat(readCardAddresses()).isEqualTo(List.of(IP));
+
+    test.applyPipeline(1, NEW_KEY);
+
+    assertThat(readAmounts()).isEqualTo(List.of());
+    waitForErasures();
+    assertThat(readCardAddresses()).isEqualTo(List.of(SURROGATE));
+    assertThat(test.readKey(client, new KeyRead("ips", SURROGATE)).features().getValue("count"))
+        .isEqualTo(0L);
+  }
+
+  private void eraseKey(String entity, String key, boolean isUrgent) {
+    test.runCommand(1, new AdminCommand.Erase(entity, key, isUrgent, 1, 2));
+    test.timeline.runFor(SECOND);
+  }
+
+  private void waitForErasures() {
+    assertThat(
+            test.timeline.runUntil(
+                () -> {
+                  Erasures erasures = test.cluster.getNewestMetadata().catalog().getErasures();
+                  return erasures.progress().purgedId() == erasures.lastId();
+                },
+                300 * SECOND))
+        .isTrue();
+  }
+
+  private Object readCardAddresses() {
+    test.waitUntilReady("cards", 1);
+    return test.readKey(client, new KeyRead("cards", "c")).features().getValue("addresses");
   }
 
   private void writeEncodedEvent(EncodedEvent event) {

@@ -60,7 +60,7 @@ public record ScanQuery(
     EXPLANATION(5),
     /**
      * Like {@link #FIRST_KEY_EVENTS} with the {@link #ALIASES}. A {@code RecordOrigin} follows each
-     * record.
+     * record, and then the list of entities whose rekey must skip it, since it has a surrogate.
      */
     REKEYED_EVENTS(6),
     /** The selected aliases that a rekey must copy. */

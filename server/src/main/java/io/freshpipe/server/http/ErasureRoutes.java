@@ -3,6 +3,8 @@ package io.freshpipe.server.http;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ErasureCommand;
+import io.freshpipe.core.control.ErasureRepeater;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.catalog.Erasures;
@@ -11,6 +13,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -81,15 +84,18 @@ final class ErasureRoutes {
   }
 
   private ApiResponse describeErasure(long id) {
-    Erasures erasures = node.getCatalog().getErasures();
-    if (id > erasures.progress().expiredId()
-        && erasures.entries().stream().noneMatch(erasure -> erasure.id() == id)) {
+    Catalog catalog = node.getCatalog();
+    Erasures erasures = catalog.getErasures();
+    Optional<Erasure> erasure =
+        erasures.entries().stream().filter(each -> each.id() == id).findFirst();
+    if (id > erasures.progress().expiredId() && erasure.isEmpty()) {
       throw new ApiException(HttpResponseStatus.NOT_FOUND, "this node knows no erasure " + id);
     }
+    long batchId = erasure.map(each -> ErasureRepeater.computeMinBatchId(catalog, each)).orElse(id);
     return ApiResponse.createJson(
         json ->
             json.writeNumberProperty("erasure_id", id)
-                .writeStringProperty("state", getState(erasures.progress(), id)));
+                .writeStringProperty("state", getState(erasures.progress(), batchId)));
   }
 
   private static String getState(ErasureProgress progress, long id) {

@@ -231,12 +231,17 @@ final class ClientConnection extends FrameHandler {
     };
   }
 
-  /** A record of {@link RejectedFormat} can remove invalid Kafka records. */
+  /**
+   * A record of {@link RejectedFormat} can remove invalid Kafka records, and a rekey's copy can be
+   * an alias, which makes a later event a duplicate.
+   */
   @SuppressWarnings("ReferenceEquality") // A token can have the name and roles of NODE.
   private static Role selectRole(Principal sender, Request.Write write) {
     boolean isTrusted = sender == Principal.NODE || sender.roles().contains(Role.ADMIN);
     try {
-      return isTrusted || !RejectedFormat.occursIn(write.records()) ? Role.WRITE : Role.ADMIN;
+      return isTrusted || !(write.hasCopies() || RejectedFormat.occursIn(write.records()))
+          ? Role.WRITE
+          : Role.ADMIN;
     } catch (MalformedDataException e) {
       // The leader refuses the whole write, and names the cause.
       return Role.WRITE;

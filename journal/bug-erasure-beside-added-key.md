@@ -1,0 +1,16 @@
+# Erasures of an added key
+
+**Found by** an independent tester (a model), and a review. **Fixed.**
+
+| trigger | effect | cause | fix |
+| --- | --- | --- | --- |
+| A key is erased during its rekey. | Resends of covered events counted for it. | The key had no record by which to detect them, or to collect their ids. | The scan omits erasures that have no batch. The copy's leader stores an erased event that can still be resent with a later time, under its original log append time, and masks its aliases. |
+| The same. | The surrogate became a key, with the erased history. | The scan replaced the field before the copy took its key from it. | The scan names the fields that have a surrogate, and they get no copy. |
+| A key is added after an erasure of its entity. | Reads served the erased value, and training rows had the surrogate. | Scans use the current keys, while segments and rows record only an erasure id. | `ErasureRepeater` requests a batch, and the entity's erasures are `PENDING` until it has run. |
+
+Limiting an erasure to the keys that preceded it was rejected: the rekey would make an erased key's history readable by that key.
+
+**Cost.** Adding a key of an entity with erasures rewrites all history once. So does the upgrade of a cluster that has done that, and has had no batch since.
+A scan's row has a list after its origin, which release 0.3.0 ignores.
+
+**Tests.** `RekeyTest.resendsOfAKeyThatIsErased*` and `keyThatIsAddedAfterAnErasureGetsAnotherBatch`.
