@@ -1,5 +1,8 @@
 package io.freshpipe.core.migration;
 
+import io.freshpipe.core.expression.ExpressionCompiler;
+import io.freshpipe.core.expression.Scope;
+import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.history.SegmentScanner;
@@ -10,6 +13,7 @@ import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowReplacer;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LegacyOrder;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.FieldValues;
@@ -27,8 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a base from before 0.3.0 with one that equals a fold of its records. It refolds the keys
- * whose order has changed or whose row no longer decodes, and copies all other rows. Its only write
- * replaces the file atomically, so after a crash it starts again.
+ * whose order has changed, whose row has a rounded sum of doubles or no longer decodes, and copies
+ * all other rows. Its only write replaces the file atomically, so after a crash it starts again.
  *
  * <p>If those keys cannot be found, or exceed the heap limit, it deletes the base and returns the
  * empty one. The replica then copies a peer's base, or folds its history.
@@ -44,6 +48,8 @@ public final class BaseMigrationTask implements SlicedTask<RowBase> {
   private final long heapBytes;
   // The streams of a first, last or last_n.
   private final BitSet orderedStreamIds = new BitSet();
+  // The streams of a sum of doubles, whose rounding depended on how each replica had folded it.
+  private final BitSet roundedStreamIds = new BitSet();
   private final RefoldedRows refoldedRows;
   private final RecordScan search;
   private final RecordScan refold;
@@ -86,6 +92,14 @@ public final class BaseMigrationTask implements SlicedTask<RowBase> {
       int streamId = feature.streamId();
       switch (feature.function()) {
         case FIRST, LAST, LAST_N -> orderedStreamIds.set(streamId);
+        case SUM, AVG, STDDEV -> {
+          Scope scope =
+              ViewScopes.createStreamScope(Objects.requireNonNull(catalog.findStream(streamId)));
+          if (ExpressionCompiler.analyze(Objects.requireNonNull(feature.value()), scope).type()
+              == FieldType.DOUBLE) {
+            roundedStreamIds.set(streamId);
+          }
+        }
         default -> {}
       }
       if (feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
@@ -138,7 +152,8 @@ public final class BaseMigrationTask implements SlicedTask<RowBase> {
 
   private @Nullable SegmentScanner openSearchScanner(SegmentRange range, int streamId) {
     int entityId = program.getDefinition().entityId();
-    return orderedStreamIds.get(streamId) && range.hasCappedOrAliasRecords(streamId, entityId)
+    return roundedStreamIds.get(streamId)
+            || (orderedStreamIds.get(streamId) && range.hasCappedOrAliasRecords(streamId, entityId))
         ? range.openScanner(
             streamId,
             entityId,
@@ -170,8 +185,9 @@ public final class BaseMigrationTask implements SlicedTask<RowBase> {
       FieldValues record,
       long offset,
       boolean isBackfill) {
-    if (orderedStreamIds.get(streamId)
-        && hasChangedOrder(record, program.getLegacyOrder(streamId))) {
+    if (roundedStreamIds.get(streamId)
+        || (orderedStreamIds.get(streamId)
+            && hasChangedOrder(record, program.getLegacyOrder(streamId)))) {
       refoldedRows.addKey(Arrays.copyOfRange(keyArray, keyStart, keyStart + keyLength));
     }
   }

@@ -26,7 +26,9 @@ import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordKind;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
@@ -125,6 +127,60 @@ final class BaseMigrationTest {
       assertThat(view.readFeatures("retained-capped", NOW)).containsExactly("future", 2L);
       assertThat(view.readFeatures("undecodable", NOW)).containsExactly("live", 1L);
       assertThat(view.readFeatures("d17", NOW)).containsExactly("ordinary", 1L);
+    }
+  }
+
+  @Test
+  void refoldsEveryRowWithASumOfDoubles() throws IOException {
+    ViewDefinition definition =
+        new ViewDefinition(
+            1,
+            "view",
+            1,
+            1,
+            "card",
+            List.of(new Feature("sum", 1, FeatureFunction.SUM, "0.5", null, MINUTE, 1000, 0)),
+            List.of());
+    try (TestView sums = new TestView(ViewProgram.compile(definition, catalog))) {
+      // The base has another sum than the records of "d17", as after a different rounding.
+      UpdateBatch update = new UpdateBatch();
+      byte[] key = "d17".getBytes(UTF_8);
+      TestEvent event = new TestEvent(1, "d17", NOW, false, List.of(1L, "ordinary"), NOW);
+      ViewDefinition rounded =
+          new ViewDefinition(
+              1,
+              "view",
+              1,
+              1,
+              "card",
+              List.of(
+                  new Feature("sum", 1, FeatureFunction.SUM, "0.5000001", null, MINUTE, 1000, 0)),
+              List.of());
+      ViewProgram.compile(rounded, catalog)
+          .createProjector()
+          .projectEvent(1, key, 0, key.length, event, 1, false, update);
+      int start = update.getUpdatesStart(0);
+      byte[] row = Arrays.copyOfRange(update.getArray(), start, start + update.getUpdatesLength(0));
+      UnmigratedBases.writeBase(
+          sums.rows.directory,
+          sums.rows.memory,
+          1,
+          baseOffset,
+          NOW,
+          new TreeMap<>(Map.of("d17", row)));
+      HistorySnapshot snapshot = history.pinSnapshot();
+
+      sums.rows.attachBase(
+          SlicedTask.runToCompletion(
+              new BaseMigrationTask(
+                  sums.program,
+                  catalog,
+                  RowBase.openFile(sums.rows.directory, 1, baseOffset, sums.rows.memory),
+                  new BaseMigrationTask.Records(
+                      snapshot::close, snapshot.getRanges(0, sealedOffset), tail),
+                  sums.rows.memory)));
+
+      assertThat(sums.readFeatures("d17", NOW)).containsExactly(0.5);
     }
   }
 

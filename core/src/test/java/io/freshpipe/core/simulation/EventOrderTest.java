@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The value of a {@code last} when the clock of a producer or of the leader is wrong. */
 class EventOrderTest {
@@ -156,6 +157,35 @@ class EventOrderTest {
     assertThat(readStatus()).isEqualTo("capped");
     writeEvent("later", nowMillis + 41);
     assertThat(readStatus()).isEqualTo("later");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A row from a fast clock has the same bytes as a newer row from a correct clock",
+      withExceptions = InconsistentOrderError.class)
+  void olderRowFromAFastClockDoesNotReplaceALiveValue() {
+    startCluster();
+    long rowTime = nodes.timeline.getWallMillis() + 3000;
+    nodes.timeline.runFor(SECOND);
+    writeEvent("newer", nodes.timeline.getWallMillis());
+    nodes.timeline.runFor(3 * SECOND);
+
+    importRow("older", rowTime);
+
+    if (!readStatus().equals("newer")) {
+      throw new InconsistentOrderError();
+    }
+  }
+
+  @Test
+  void newerRowReplacesALiveValue() {
+    startCluster();
+    writeEvent("older", nodes.timeline.getWallMillis());
+    nodes.timeline.runFor(3 * SECOND);
+
+    importRow("newer", nodes.timeline.getWallMillis() - 1000);
+
+    assertThat(readStatus()).isEqualTo("newer");
   }
 
   private static final class InconsistentOrderError extends AssertionError {

@@ -1,0 +1,20 @@
+# An older backfill row from a fast clock replaces a live value
+
+**Found by** a review, and reproduced by an independent tester (a model). A producer whose clock was 3 s fast dated a row `t + 3`. A live event followed at `t + 1`,
+and the row was imported at `t + 4`. `last` then had the row's value.
+
+**No fix exists** that keeps the event order.
+
+| time | execution 1 | execution 2 |
+| --- | --- | --- |
+| `t` | The row's event happens, and is dated `t + 3`. | |
+| `t + 1` | A live event is written. | The same. |
+| `t + 3` | | The row's event happens, and is dated `t + 3`. |
+| `t + 4` | The row is imported. | The same. |
+
+The cluster receives the same bytes at the same instants, so it gives one answer. The live value is right in the first execution, and the row's in the second.
+A live event's clock can be checked against its arrival, but a row arrives at any later time.
+
+Letting every live event beat every row would pass the first. The second is plain use with correct clocks: a backfill after a producer's outage would then leave outdated values in `last`.
+
+**Tests.** `EventOrderTest#olderRowFromAFastClockDoesNotReplaceALiveValue` is expected to fail, and `newerRowReplacesALiveValue` is the second execution.
