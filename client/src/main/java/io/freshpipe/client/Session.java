@@ -45,6 +45,7 @@ public final class Session {
   private int partitionCount;
   private HistoryId historyId = HistoryId.INITIAL;
   private boolean hasUnreportedReset;
+  private volatile @Nullable EarlierOffsets uncheckedOffsets;
 
   private static final class PartitionOffset {
     final int partition;
@@ -58,6 +59,11 @@ public final class Session {
   }
 
   private record EntityKey(int entityId, String key) {}
+
+  /**
+   * The offsets, by partition, with which a session left {@code historyId}. For the routing core.
+   */
+  public record EarlierOffsets(HistoryId historyId, Map<Integer, Long> offsets) {}
 
   /** Identifies a decision's event for one of its keys. For the routing core. */
   public record DecisionRecord(
@@ -236,9 +242,33 @@ public final class Session {
         return false;
       }
       discardOffsets();
+    } else if (!historyId.equals(history.getCurrentId())
+        && !historyId.equals(HistoryId.INITIAL)
+        && uncheckedOffsets == null) {
+      Map<Integer, Long> earlier = new HashMap<>(omittedWriteOffsets);
+      offsets.forEach((partition, entry) -> earlier.merge(partition, entry.offset, Math::max));
+      uncheckedOffsets = earlier.isEmpty() ? null : new EarlierOffsets(historyId, earlier);
     }
     historyId = history.getCurrentId();
     return true;
+  }
+
+  /**
+   * Returns what no node has compared with the logs since a full stop, or null. For the routing
+   * core.
+   */
+  public @Nullable EarlierOffsets findUncheckedOffsets() {
+    return uncheckedOffsets;
+  }
+
+  /** Records a node's verdict on {@link #findUncheckedOffsets}. For the routing core. */
+  public synchronized void completeOffsetCheck(EarlierOffsets checked, boolean hasLostEvents) {
+    if (checked.equals(uncheckedOffsets)) {
+      uncheckedOffsets = null;
+      if (hasLostEvents) {
+        discardOffsets();
+      }
+    }
   }
 
   /**
@@ -257,6 +287,7 @@ public final class Session {
   }
 
   private void discardOffsets() {
+    uncheckedOffsets = null;
     partitionCount = 0;
     hasOmittedPartitions |= !offsets.isEmpty();
     hasUnreportedReset |= hasOmittedPartitions;

@@ -7,4 +7,5 @@ record CoreContext(
     RoutingCache routing,
     Counters counters,
     DeliveredAnswers deliveredAnswers,
-    RemoteClocks remoteClocks) {}
+    RemoteClocks remoteClocks,
+    OffsetChecker offsetChecker) {}

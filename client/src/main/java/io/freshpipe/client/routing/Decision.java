@@ -48,6 +48,7 @@ final class Decision {
   private long deadline;
   private final Scheduler.Timer advanceTimer;
   private final Runnable refreshWaiter = this::resumeAfterRefresh;
+  private final Runnable checkWaiter = this::start;
   // By index in reads. A read of an unknown view has no entry.
   private final Map<Integer, PendingRead> pendingReads = new LinkedHashMap<>();
   private final Map<KeyRead, String> errorsByInvalidRead = new HashMap<>();
@@ -173,6 +174,11 @@ final class Decision {
   }
 
   private void startReads() {
+    if (!reads.isEmpty() && context.offsetChecker().tryAwaitCheck(session, checkWaiter)) {
+      isStarted = false;
+      advanceTimer.scheduleAt(deadline);
+      return;
+    }
     isStarted = true;
     RoutingTable table = context.routing().findTable();
     if (write != null) {
@@ -314,6 +320,7 @@ final class Decision {
       budget.releaseBytes();
       pendingReads.values().forEach(PendingRead::releaseFeatures);
       context.routing().cancelWaiter(refreshWaiter);
+      context.offsetChecker().cancelWaiter(session, checkWaiter);
       long waitedNanos = now - startedAt;
       callback.accept(
           new DecisionContext(
@@ -376,6 +383,14 @@ final class Decision {
           UNKNOWN_PARTITION,
           ReadCause.CLUSTER_RESTORED,
           "the cluster was restored from a backup or recovered, or the session token is from before release 0.3.0, so events that this session observed may be lost; read again to continue on the present data");
+    }
+    if (!isStarted && session.findUncheckedOffsets() != null) {
+      return createRefusal(
+          read,
+          UNKNOWN_PARTITION,
+          ReadCause.UNAVAILABLE,
+          "after a stop of all nodes, no node checked the session's offsets "
+              + context.scheduler().describeExpiry(options.timeout()));
     }
     if (!isStarted) {
       return createRefusal(

@@ -117,7 +117,8 @@ public final class RoutingCore {
             routing,
             counters,
             new DeliveredAnswers(),
-            new RemoteClocks(scheduler, pool));
+            new RemoteClocks(scheduler, pool),
+            new OffsetChecker(scheduler, pool, routing));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
     liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
     liveWrites.enableRelays(new RelayGroups(context, random));

@@ -49,6 +49,7 @@ final class WriteOperation {
   // By entity and key, the first record that the caller must resend. No later one may overtake it.
   private final Map<EntityKey, PendingRecord> firstFailedRecords = new HashMap<>();
   private final RoutingCache routing;
+  private final OffsetChecker offsetChecker;
   private @Nullable HistoryId lastAcknowledgedId;
   private long pacingDeadline;
   private int unresolvedCount;
@@ -291,6 +292,7 @@ final class WriteOperation {
     counters = context.counters();
     scheduler = context.scheduler();
     routing = context.routing();
+    offsetChecker = context.offsetChecker();
     timeoutTimer = context.scheduler().createTimeout(() -> timeoutHandler.accept(this));
   }
 
@@ -469,6 +471,7 @@ final class WriteOperation {
       ClusterHistory history = routing.getTable().history();
       // If the table lacks the session's id, that is newer, or the next read discards the offsets.
       session.tryEnterHistory(history, null);
+      offsetChecker.startCheck(session);
       int partitionCount = session.enterPartitionCount(routing.getPartitionCount());
       for (PendingRecord record : records) {
         if (record.isAcknowledged && history.isValid(record.historyId)) {

@@ -19,6 +19,7 @@ final class HistoryRecorder {
 
   private final LocalHistory localHistory;
   private final Map<Integer, LogStart> reportedStarts = new TreeMap<>();
+  private final Map<Integer, Long> reportedStartOffsets = new TreeMap<>();
   private final Map<Integer, Integer> reportedLossCounts = new TreeMap<>();
 
   HistoryRecorder(LocalHistory localHistory) {
@@ -27,6 +28,7 @@ final class HistoryRecorder {
 
   void addReport(LocalHistory.Report report) {
     reportedStarts.putAll(report.starts());
+    reportedStartOffsets.putAll(report.startOffsets());
     reportedLossCounts.putAll(report.lossCounts());
   }
 
@@ -55,7 +57,12 @@ final class HistoryRecorder {
             boolean isIntact =
                 start.includesStart(recorded) || partition >= metadata.getPartitionCount();
             int lossCount = recorded.lossCount() + (isIntact ? 0 : 1);
-            changes.put(partition, new RecordedStart(start.id(), lossCount));
+            Long offset = reportedStartOffsets.get(partition);
+            RecordedStart.Position position =
+                offset == null || metadata.featureLevel() < FeatureLevels.FOURTH
+                    ? null
+                    : new RecordedStart.Position(start.historyId(), offset);
+            changes.put(partition, new RecordedStart(start.id(), lossCount, position));
           }
         });
     reportedLossCounts.forEach(
@@ -63,11 +70,11 @@ final class HistoryRecorder {
           RecordedStart recorded = metadata.getRecordedStart(partition);
           if (lossCount == recorded.lossCount()) {
             changes.put(
-                partition,
-                new RecordedStart(changes.getOrDefault(partition, recorded).id(), lossCount + 1));
+                partition, changes.getOrDefault(partition, recorded).withLossCount(lossCount + 1));
           }
         });
     reportedStarts.clear();
+    reportedStartOffsets.clear();
     reportedLossCounts.clear();
     if (changes.isEmpty()) {
       return null;

@@ -114,7 +114,7 @@ public final class PeerGate {
         && metadata != null
         && !historyId.followsVersion(metadata.version())
         && !metadata.history().containsVersion(peerVersion, historyId)) {
-      return "nodes %d and %d have different histories, since one of them missed a restore; restore both from the same backup, or empty the outdated node's data_dir"
+      return "nodes %d and %d have different histories, since one of them missed a restore, or a disk is from before a recover. Each may have the only copy of acknowledged events, so delete neither data_dir; see 'Two histories' in the runbook"
           .formatted(peerId, self.id());
     }
     return mismatch;
@@ -125,7 +125,7 @@ public final class PeerGate {
     if (epoch == UNKNOWN_EPOCH || peerEpoch == UNKNOWN_EPOCH || peerEpoch == epoch) {
       return null;
     }
-    return "node %d was %s, but node %d was %s; restore both from the same backup with the same --time, or empty the outdated node's data_dir"
+    return "node %d was %s, but node %d was %s; restore both from the same backup with the same --time, or move the outdated node's data_dir aside and start it on an empty one"
         .formatted(peerId, describeRestore(peerEpoch), self.id(), describeRestore(epoch));
   }
 

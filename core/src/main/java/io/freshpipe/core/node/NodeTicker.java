@@ -37,7 +37,8 @@ final class NodeTicker {
       ControlLink control,
       RoutingService routing,
       ScanService scans,
-      SourceGossip sources) {}
+      SourceGossip sources,
+      ObservedOffsetCheck observedOffsets) {}
 
   NodeTicker(ShardContext context, CyclePacer pacer, LoopScheduler scheduler, Components node) {
     this.context = context;
@@ -180,6 +181,7 @@ final class NodeTicker {
   private void tickControlPlane(long nowNanos) {
     node.control().onTick();
     node.routing().onTick(nowNanos);
+    node.observedOffsets().checkTailsIfDue(nowNanos);
     node.replicaSet().openNextChild();
     node.views().onTick();
     if (node.control().isSynchronized()) {

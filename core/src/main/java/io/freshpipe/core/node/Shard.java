@@ -64,6 +64,7 @@ public final class Shard {
   private final ControlService controlService;
   private final ControlLink control;
   private final RoutingService routing;
+  private final ObservedOffsetCheck observedOffsets;
   private final SourceGossip sources;
   private final SequenceTable sequences = new SequenceTable();
   private final PeerNetwork.Receiver receiver = new FrameReceiver();
@@ -117,6 +118,7 @@ public final class Shard {
             this::listRejectedUsages);
     control = new ControlLink(controlService, context, this::applyMetadata);
     routing = new RoutingService(context, control, replicaSet);
+    observedOffsets = new ObservedOffsetCheck(context);
 
     pacer = new CyclePacer(context.getNowNanos());
     ticker =
@@ -125,7 +127,16 @@ public final class Shard {
             pacer,
             scheduler,
             new NodeTicker.Components(
-                replicaSet, views, feeds, indexes, admission, control, routing, scans, sources));
+                replicaSet,
+                views,
+                feeds,
+                indexes,
+                admission,
+                control,
+                routing,
+                scans,
+                sources,
+                observedOffsets));
 
     commitPoller = new CommitPoller(context, replicaSet);
   }
@@ -173,6 +184,7 @@ public final class Shard {
     switch (request) {
       case Request.GetRouting getRouting -> routing.onRequest(getRouting, reply);
       case Request.ReadClock read -> reply.accept(ClockCheck.readClock(context, read.requestId()));
+      case Request.CheckOffsets check -> reply.accept(observedOffsets.checkOffsets(check));
       case Request.ReportSource report -> onSourceReport(report, reply);
       case Request.ListRejected list ->
           withReplica(
@@ -413,6 +425,7 @@ public final class Shard {
 
   private void applyMetadata(ClusterMetadata metadata) {
     context.setMetadata(metadata);
+    observedOffsets.applyMetadata(metadata);
     replicaSet.applyPlacement();
     if (role == NodeRole.INDEX && getId().hasPartitions()) {
       indexes.applyMetadata(metadata);

@@ -44,7 +44,7 @@ final class ShardSet {
       case Request.Inspect inspect -> getOwner(inspect.partition());
       case Request.ListRejected list -> getOwner(list.partition());
       case Request.Scan scan -> getOwner(scan.partition());
-      case Request.AdvanceSequence _ -> getControlShard();
+      case Request.AdvanceSequence _, Request.CheckOffsets _ -> getControlShard();
       case Request.GetRouting _, Request.ReadClock _, Request.ReportSource _ ->
           selectShardWithPartitions(request.requestId());
     };

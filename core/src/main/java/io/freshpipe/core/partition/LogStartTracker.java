@@ -51,7 +51,7 @@ public final class LogStartTracker {
     return startsByIndex.floorEntry(index).getValue();
   }
 
-  void onTick() {
+  void onTick(long lastOffset) {
     if (!group.canPropose() || !history.isOpen()) {
       return;
     }
@@ -61,7 +61,7 @@ public final class LogStartTracker {
       group.propose(LogEntry.Kind.START, payload.toByteArray());
     } else if (lastStart.id() != getRecordedStart().id()
         && startsByIndex.lastKey() <= group.getCommitIndex()) {
-      history.reportStart(group.getGroupId(), lastStart);
+      history.reportStart(group.getGroupId(), lastStart, lastOffset);
     }
   }
 

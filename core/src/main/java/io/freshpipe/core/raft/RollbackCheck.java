@@ -169,8 +169,8 @@ final class RollbackCheck {
         rolledBackIds.stream().filter(id -> !divergedIds.contains(id)).toList();
     String remedy =
         recoverableIds.isEmpty()
-            ? "they have continued from those disks, so empty the data_dir of nodes "
-                + laterHolderIds
+            ? "they have continued from those disks, and nodes %s may have the only copy of those events, so delete no data_dir; see 'Two histories' in the runbook"
+                .formatted(laterHolderIds)
             : "put a later disk back, or accept the loss with recover --trust-disk on one of nodes "
                 + recoverableIds;
     return new Conflict(

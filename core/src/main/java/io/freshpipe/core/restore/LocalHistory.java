@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalHistory {
   private final long nonce;
   private final Map<Integer, LogStart> unrecordedStarts = new TreeMap<>();
+  private final Map<Integer, Long> unrecordedStartOffsets = new TreeMap<>();
 
   // The recorded loss count of each partition when this node reported a loss.
   private final Map<Integer, Integer> unrecordedLosses = new TreeMap<>();
@@ -34,6 +35,11 @@ public final class LocalHistory {
 
   public HistoryId getId() {
     return id;
+  }
+
+  /** Returns whether this process, as the metadata leader, has added the current id. */
+  public boolean hasAddedId() {
+    return id.nonce() == nonce;
   }
 
   public boolean isOpen() {
@@ -120,8 +126,9 @@ public final class LocalHistory {
   /**
    * Queues a committed start for the metadata leader. The caller repeats it until it is recorded.
    */
-  public void reportStart(int partition, LogStart start) {
+  public void reportStart(int partition, LogStart start, long lastOffset) {
     unrecordedStarts.put(partition, start);
+    unrecordedStartOffsets.put(partition, lastOffset);
   }
 
   /** Reports, until it is recorded, that a partition may have lost committed entries. */
@@ -140,6 +147,7 @@ public final class LocalHistory {
   /** Takes over the report of a shard's copy. */
   public void addReport(Report report) {
     unrecordedStarts.putAll(report.starts());
+    unrecordedStartOffsets.putAll(report.startOffsets());
     report
         .lossCounts()
         .forEach((partition, count) -> unrecordedLosses.merge(partition, count, Math::max));
@@ -151,8 +159,13 @@ public final class LocalHistory {
     if (unrecordedStarts.isEmpty() && unrecordedLosses.isEmpty()) {
       return null;
     }
-    Report report = new Report(new TreeMap<>(unrecordedStarts), new TreeMap<>(unrecordedLosses));
+    Report report =
+        new Report(
+            new TreeMap<>(unrecordedStarts),
+            new TreeMap<>(unrecordedLosses),
+            new TreeMap<>(unrecordedStartOffsets));
     unrecordedStarts.clear();
+    unrecordedStartOffsets.clear();
     return report;
   }
 
@@ -169,6 +182,10 @@ public final class LocalHistory {
    * A node's requests to the metadata leader, by partition.
    *
    * @param lossCounts the recorded counts to increment
+   * @param startOffsets each log's last offset, at or after its start
    */
-  public record Report(Map<Integer, LogStart> starts, Map<Integer, Integer> lossCounts) {}
+  public record Report(
+      Map<Integer, LogStart> starts,
+      Map<Integer, Integer> lossCounts,
+      Map<Integer, Long> startOffsets) {}
 }

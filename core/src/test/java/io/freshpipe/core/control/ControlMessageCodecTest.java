@@ -75,7 +75,9 @@ class ControlMessageCodecTest {
             new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L), Map.of(3, 5L), List.of(6)),
             new ControlMessage.HistoryReport(
                 new LocalHistory.Report(
-                    Map.of(1, new LogStart(new HistoryId(2, -3), 4, List.of(5L))), Map.of(6, 7))),
+                    Map.of(1, new LogStart(new HistoryId(2, -3), 4, List.of(5L))),
+                    Map.of(6, 7),
+                    Map.of(1, 8L))),
             new ControlMessage.LeaderHint(2, List.of()),
             new ControlMessage.AdminReply(1, effect.result()),
             new ControlMessage.StatusReply(1, status, null),

@@ -93,7 +93,10 @@ class PairRestoreTest {
     fixture.recoverNode(thirdId);
 
     assertThat(fixture.getGroup(thirdId, partition).getBlockedReason())
-        .contains("nodes [4, 5] started", "empty the data_dir of nodes " + thirdIds);
+        .contains(
+            "nodes [4, 5] started",
+            "nodes " + thirdIds + " may have the only copy",
+            "delete no data_dir");
 
     fixture.stopNodes(thirdIds);
     fixture.getMachine(thirdId).replaceDisk(new SimulatedDisk());

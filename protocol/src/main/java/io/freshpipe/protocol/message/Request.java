@@ -4,6 +4,7 @@ import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.rejected.RejectedQuery;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -300,6 +301,16 @@ public sealed interface Request {
       HistoryId historyId,
       byte[] query,
       byte[] position)
+      implements Request {}
+
+  /**
+   * Asks any node whether the logs still reached a session's offsets at their next start, and for
+   * {@link Response.OffsetCheck}.
+   *
+   * @param historyId the earlier id under which the session observed them
+   * @param offsets by partition
+   */
+  record CheckOffsets(long requestId, HistoryId historyId, Map<Integer, Long> offsets)
       implements Request {}
 
   /** Asks a replica for {@link Response.ReplicaStatus}. */

@@ -159,6 +159,9 @@ public sealed interface Response {
   /** The answer to {@link Request.ReadClock}. */
   record Clock(long requestId, ClockReading reading) implements Response {}
 
+  /** The answer to {@link Request.CheckOffsets}. */
+  record OffsetCheck(long requestId, boolean hasLostEvents) implements Response {}
+
   /**
    * A replica's view of its partition.
    *

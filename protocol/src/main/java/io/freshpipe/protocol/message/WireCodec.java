@@ -11,7 +11,9 @@ import io.freshpipe.protocol.rejected.RejectedQuery;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,7 @@ public final class WireCodec {
   private static final int READ_CLOCK = 7;
   private static final int LIST_REJECTED = 8;
   private static final int SCAN = 9;
+  private static final int CHECK_OFFSETS = 10;
 
   private static final int ROUTING = 65;
   private static final int WRITTEN = 66;
@@ -54,6 +57,7 @@ public final class WireCodec {
   private static final int CLOCK = 72;
   private static final int REJECTED_RECORDS = 73;
   private static final int SCAN_PAGE = 74;
+  private static final int OFFSET_CHECK = 75;
 
   // The tags of optional fields. Each message type numbers its own, from 1.
   private static final int CONTEXT_FINGERPRINT_TAG = 1;
@@ -107,6 +111,15 @@ public final class WireCodec {
       }
     } else if (request instanceof Request.ReadClock) {
       writeHeader(READ_CLOCK, request.requestId(), writer);
+    } else if (request instanceof Request.CheckOffsets check) {
+      writeHeader(CHECK_OFFSETS, check.requestId(), writer);
+      check.historyId().writeTo(writer);
+      writer.writeList(
+          check.offsets().entrySet(),
+          entry -> {
+            writer.writeVarLong(entry.getKey());
+            writer.writeVarLong(entry.getValue());
+          });
     } else if (request instanceof Request.Write write) {
       writeHeader(WRITE, write.requestId(), writer);
       writer.writeVarLong(write.partition());
@@ -215,6 +228,12 @@ public final class WireCodec {
             reader.seekField(READ_RANK_TAG) ? reader.readVarInt() : 0);
       }
       case READ_CLOCK -> new Request.ReadClock(requestId);
+      case CHECK_OFFSETS ->
+          new Request.CheckOffsets(
+              requestId,
+              HistoryId.readFrom(reader),
+              reader.readList(() -> Map.entry(reader.readVarInt(), reader.readVarLong())).stream()
+                  .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)));
       case WRITE ->
           new Request.Write(
               requestId,
@@ -370,6 +389,9 @@ public final class WireCodec {
     } else if (response instanceof Response.SequencePosition position) {
       writeHeader(SEQUENCE_POSITION, position.requestId(), writer);
       writer.writeSignedVarLong(position.position());
+    } else if (response instanceof Response.OffsetCheck check) {
+      writeHeader(OFFSET_CHECK, check.requestId(), writer);
+      writer.writeBoolean(check.hasLostEvents());
     } else if (response instanceof Response.Clock clock) {
       writeHeader(CLOCK, clock.requestId(), writer);
       clock.reading().writeTo(writer);
@@ -422,6 +444,7 @@ public final class WireCodec {
       case FAILURE -> readFailure(requestId, reader);
       case SEQUENCE_POSITION ->
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
+      case OFFSET_CHECK -> new Response.OffsetCheck(requestId, reader.readBoolean());
       case CLOCK -> new Response.Clock(requestId, ClockReading.readFrom(reader));
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
       case REJECTED_RECORDS ->

@@ -79,7 +79,8 @@ class WireCodecTest {
                 11,
                 new ReadArguments(List.of("m", 1L, 1.5), Map.of("flag", true), List.of("count")),
                 new ReadEvent(createRecord(), ReadEvent.Position.BEFORE_STORED_COPY)),
-            new Request.Inspect(12, 13))
+            new Request.Inspect(12, 13),
+            new Request.CheckOffsets(14, new HistoryId(15, -16), Map.of(17, 18L)))
         .forEach(request -> checkCodec(request, WireCodec::writeRequest, WireCodec::readRequest));
   }
 
@@ -95,6 +96,7 @@ class WireCodecTest {
             .withHistory(ClusterHistory.INITIAL.withId(new HistoryId(3, -9), true));
     List.<Response>of(
             new Response.Routing(1, 2, table),
+            new Response.OffsetCheck(1, true),
             new Response.Routing(1, 2, null),
             new Response.Routing(1, 2, null, false),
             new Response.Written(1, 2, 3, BitSet.valueOf(new long[] {5})),

@@ -226,6 +226,8 @@ final class ClientConnection extends FrameHandler {
       case Request.ListRejected _ -> sender.findRefusal(Role.READ);
       case Request.ReportSource _, Request.AdvanceSequence _ -> sender.findRefusal(Role.WRITE);
       case Request.Read _, Request.ReadClock _ -> sender.findRefusal(Role.READ);
+      case Request.CheckOffsets _ ->
+          sender.findRefusal(Role.WRITE) == null ? null : sender.findRefusal(Role.READ);
       // Every client needs these to find leaders. They hold no keys or values.
       case Request.GetRouting _, Request.Inspect _ -> null;
     };
