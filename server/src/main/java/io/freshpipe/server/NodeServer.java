@@ -12,6 +12,7 @@ import io.freshpipe.core.rekey.RekeyWorker;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -209,10 +210,10 @@ public final class NodeServer {
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
     NodeGateway gateway = new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
     BackupService backups = null;
-    if (objectStorage != null) {
+    ObjectStore store = node.findObjectStore();
+    if (store != null) {
       backups =
-          new BackupService(
-              config.getNodeId(), objectStorage.store(), gateway, () -> publishedMetadata, client);
+          new BackupService(config.getNodeId(), store, gateway, () -> publishedMetadata, client);
       backups.startPositionUploads();
     }
     HttpServer httpServer =

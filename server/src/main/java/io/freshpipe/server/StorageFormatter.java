@@ -1,5 +1,6 @@
 package io.freshpipe.server;
 
+import io.freshpipe.core.backup.RestoreAttempt;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
@@ -20,12 +21,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntUnaryOperator;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the storage of a cluster's founding nodes. An empty disk never founds a cluster. */
 public final class StorageFormatter {
   private final ClusterMetadata metadata;
   private final int foundingNodeCount;
   private final FoundingStorage.StateSource states;
+  private final @Nullable RestoreAttempt restore;
 
   /** Computes the placement, which is the same wherever the founding nodes and the count are. */
   public StorageFormatter(NodeConfig config, int partitionCount) {
@@ -51,19 +54,30 @@ public final class StorageFormatter {
     this(
         config,
         createMetadata(config, partitionCount, catalog, weightGetter),
-        FoundingStorage.startLogsAfter(logStart));
+        FoundingStorage.startLogsAfter(logStart),
+        null);
   }
 
   /** Founds a cluster that continues from a backup. */
-  public StorageFormatter(NodeConfig config, RestorePoint point) {
+  public StorageFormatter(NodeConfig config, RestorePoint point) throws IOException {
     this(
         config,
-        point.createMetadata(createMetadata(config, point.logs().size(), Catalog.EMPTY, _ -> 1)),
-        point::restoreGroup);
+        RestoreAttempt.selectAttempt(
+            point,
+            createMetadata(config, point.logs().size(), Catalog.EMPTY, _ -> 1),
+            config.getNodeId()));
+  }
+
+  private StorageFormatter(NodeConfig config, RestoreAttempt restore) {
+    this(config, restore.metadata(), restore.point()::restoreGroup, restore);
   }
 
   private StorageFormatter(
-      NodeConfig config, ClusterMetadata metadata, FoundingStorage.StateSource states) {
+      NodeConfig config,
+      ClusterMetadata metadata,
+      FoundingStorage.StateSource states,
+      @Nullable RestoreAttempt restore) {
+    this.restore = restore;
     this.metadata = metadata;
     this.states = states;
     foundingNodeCount = config.foundingNodes().size();
@@ -149,6 +163,16 @@ public final class StorageFormatter {
     callbacks.forEach(Runnable::run);
     if (!outcome.getNow(false)) {
       throw new IOException("formatting " + config.dataDirectory() + " did not complete");
+    }
+    if (restore != null) {
+      try {
+        restore.recordNode(config.getNodeId());
+      } catch (IOException e) {
+        throw new IOException(
+            "cannot record the restore in the object store; empty data_dir %s, and run the command again: %s"
+                .formatted(config.dataDirectory(), e.getMessage()),
+            e);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -86,10 +87,19 @@ public final class BackupCommand {
     @Parameters(paramLabel = "ID", description = "An id from 'backup list'.")
     private String id;
 
+    @Option(
+        names = "--force",
+        description =
+            "Confirms that the cluster of a latest-... id, which was not restored from this one, will never run again.")
+    private boolean isForced;
+
     @Override
     public void run() {
       try (ApiClient api = options.createApiClient()) {
-        options.printMessage(api.callRoute("DELETE", PATH + "/" + ApiClient.encodePathSegment(id)));
+        options.printMessage(
+            api.callRoute(
+                "DELETE",
+                PATH + "/" + ApiClient.encodePathSegment(id) + (isForced ? "?force=true" : "")));
       }
     }
   }

@@ -5,7 +5,8 @@ import io.freshpipe.core.expression.Suggestions;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
-import io.freshpipe.core.objects.TailPins;
+import io.freshpipe.core.objects.ReleasedPartitions;
+import io.freshpipe.core.objects.RestoreRecord;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;
@@ -56,16 +57,26 @@ public final class BackupRepository {
 
   /** Returns everything that keeps objects, oldest first. */
   public List<Summary> listBackups() throws IOException {
-    List<Summary> backups = new ArrayList<>();
-    for (Summary backup : listUnverifiedBackups()) {
-      backups.add(backup.state() == State.INCOMPLETE ? backup : checkListings(backup));
-    }
-    return backups;
+    List<Summary> backups = listUnverifiedBackups();
+    // A complete backup's objects precede these listings. A continuous upload adds some meanwhile.
+    BackupRepository cached = new BackupRepository(new ListingCache(store), runner);
+    return runner.runRequests(
+        backups,
+        backup ->
+            switch (backup.state()) {
+              case COMPLETE -> cached.checkListings(backup);
+              case CONTINUOUS -> checkListings(backup);
+              case INCOMPLETE, DAMAGED -> backup;
+            });
   }
 
   private Summary checkListings(Summary backup) throws IOException {
     try {
-      RestorePoint point = readRestorePoint(backup.id());
+      RestorePoint point =
+          backup.state() == State.CONTINUOUS
+              ? readLatestPoint(findHistory(backup.id()), StoredLogReader.Depth.UNTIL_JOINED)
+              : readRestorePoint(backup.id());
+      point.readInvalidRecords();
       Set<ObjectKey> suspectKeys = ObjectKey.listKeys(store, ObjectKey.Kind.SUSPECTS);
       runner.runRequests(point.logs(), log -> point.checkListings(log, suspectKeys));
       return new Summary(backup.id(), backup.state(), point.completeTime(), null);
@@ -74,12 +85,22 @@ public final class BackupRepository {
     }
   }
 
+  /** A backup's first object is that of its tails, and a store may have lost it. */
+  private List<HistoryId> listBackupIds() throws IOException {
+    return Stream.concat(
+            ClusterKey.listKeys(store, ClusterKey.Kind.TAIL_PINS).stream(),
+            ClusterKey.listKeys(store, ClusterKey.Kind.BACKUPS).stream())
+        .map(ClusterKey::owner)
+        .distinct()
+        .toList();
+  }
+
   private List<Summary> listUnverifiedBackups() throws IOException {
     Map<HistoryId, Long> times = new HashMap<>();
     ClusterKey.listKeys(store, ClusterKey.Kind.BACKUPS)
         .forEach(key -> times.put(key.owner(), key.number()));
     return Stream.concat(
-            TailPins.listBackupIds(store).stream()
+            listBackupIds().stream()
                 .map(
                     id ->
                         new Summary(
@@ -106,16 +127,24 @@ public final class BackupRepository {
           "a continuous upload changes while it is read; verify an id from 'backup create'");
     }
     RestorePoint point = readRestorePoint(id);
+    point.readInvalidRecords();
     return runner.runRequests(point.logs(), point::verifyContents).stream()
         .mapToLong(Long::longValue)
         .sum();
   }
 
-  /** Deletes the objects that name others. The leaders of a running cluster then collect those. */
-  public void deleteBackup(String id, ClusterHistory ownHistory) throws IOException {
-    for (HistoryId backupId : TailPins.listBackupIds(store)) {
+  /**
+   * Deletes the objects that name others. The leaders of a running cluster then collect those.
+   *
+   * @param isForced whether the operator has confirmed that a cluster which does not descend from
+   *     {@code ownHistory} will never run again
+   */
+  public void deleteBackup(String id, ClusterHistory ownHistory, boolean isForced)
+      throws IOException {
+    for (HistoryId backupId : listBackupIds()) {
       if (ObjectKey.formatId(backupId).equals(id)) {
         deleteObjects(ClusterKey.Kind.BACKUPS, backupId::equals);
+        deleteObjects(ClusterKey.Kind.INVALID_RECORDS, backupId::equals);
         deleteObjects(ObjectKey.Kind.PINS, backupId::equals);
         deleteObjects(ClusterKey.Kind.TAIL_PINS, backupId::equals);
         return;
@@ -127,11 +156,25 @@ public final class BackupRepository {
       throw new IllegalArgumentException(
           id + " is this cluster's own history, and cannot be deleted");
     }
+    if (!isForced && !descendsFrom(history, ownHistory)) {
+      throw new IllegalArgumentException(
+          "%s belongs to a cluster that was not restored from this one, and has the only copy of that cluster's evicted history; its last upload was at %s. If that cluster will never run again, repeat the command with --force"
+              .formatted(id, Instant.ofEpochMilli(upload.getLastTime())));
+    }
     HistoryDependencies.requireIndependence(store, ownHistory, upload);
     Predicate<HistoryId> isOwner = owner -> history.isValid(owner) && !ownHistory.isValid(owner);
     deleteObjects(ObjectKey.Kind.MANIFESTS, isOwner);
+    deleteObjects(ClusterKey.Kind.INVALID_RECORDS, isOwner);
     deleteObjects(ClusterKey.Kind.POSITIONS, isOwner);
     deleteObjects(ClusterKey.Kind.METADATA, isOwner);
+  }
+
+  /** Returns whether {@code history} is of the same cluster, or of one restored from it. */
+  private boolean descendsFrom(ClusterHistory history, ClusterHistory ownHistory)
+      throws IOException {
+    RestoreRecord restore = RestoreRecord.findRecord(store, history);
+    return RestoreRecord.sharesId(ownHistory.ids(), history.ids())
+        || (restore != null && RestoreRecord.sharesId(ownHistory.ids(), restore.ancestorIds()));
   }
 
   /** Finds what {@code id} restores. It changes nothing in the store. */
@@ -144,22 +187,38 @@ public final class BackupRepository {
             new StoredLogReader(store, runner)
                 .readBackupLogs(key.owner(), backup.lastOffsets().size());
         BackupWriter.requireOffsets(logs, backup.lastOffsets());
-        return new RestorePoint(store, backup.metadata(), backup.topics(), logs, key.number());
+        return new RestorePoint(
+            store,
+            backup.metadata(),
+            backup.topics(),
+            logs,
+            key.number(),
+            backup.hasInvalidRecords()
+                ? StoredInvalidRecords.createKey(key.owner(), key.number())
+                : null);
       }
     }
-    return readLatestPoint(id.equals(UploadHistory.LATEST) ? findLatestHistory() : findHistory(id));
+    return readLatestPoint(
+        id.equals(UploadHistory.LATEST) ? findLatestHistory() : findHistory(id),
+        StoredLogReader.Depth.ALL);
   }
 
-  private RestorePoint readLatestPoint(UploadHistory history) throws IOException {
+  private RestorePoint readLatestPoint(UploadHistory history, StoredLogReader.Depth depth)
+      throws IOException {
     StoredLogReader reader = new StoredLogReader(store, runner);
-    List<StoredLog> logs = reader.readCurrentLogs(history.metadata());
+    List<StoredLog> logs = reader.readCurrentLogs(history.metadata(), depth);
     long completeTime = Collections.min(runner.runRequests(logs, this::readCompleteTime));
     ClusterMetadata metadata =
         UploadHistory.readNewestMetadata(store, history.metadata().history());
     reader.requireMetadataVersion(metadata, logs);
     BackupWriter.requirePartitionCount(metadata, logs);
     return new RestorePoint(
-        store, metadata, history.readTopics(store, completeTime), logs, completeTime);
+        store,
+        metadata,
+        history.readTopics(store, completeTime),
+        logs,
+        completeTime,
+        StoredInvalidRecords.findNewestKey(store, metadata.history()));
   }
 
   /**
@@ -198,13 +257,14 @@ public final class BackupRepository {
             .map(other -> other.metadata().history().ids().getFirst())
             .filter(id -> id.metadataVersion() == history.metadata().version() + 1)
             .toList();
-    return histories.stream().anyMatch(other -> other.followsRecoveryOf(history))
-        || (!firstIds.isEmpty()
-            && firstIds.contains(
-                readLatestPoint(history)
-                    .createMetadata(history.metadata())
-                    .history()
-                    .getCurrentId()));
+    if (histories.stream().anyMatch(other -> other.followsRecoveryOf(history))) {
+      return true;
+    }
+    if (firstIds.isEmpty()) {
+      return false;
+    }
+    HistoryId stateId = readLatestPoint(history, StoredLogReader.Depth.ALL).computeStateId();
+    return firstIds.stream().anyMatch(id -> RestoreAttempt.restoresState(id, stateId));
   }
 
   private UploadHistory findHistory(String id) throws IOException {
@@ -237,11 +297,13 @@ public final class BackupRepository {
   }
 
   private void deleteObjects(ObjectKey.Kind kind, Predicate<HistoryId> isOwner) throws IOException {
-    deleteKeys(
-        ObjectKey.listKeys(store, kind).stream()
-            .filter(key -> isOwner.test(key.owner()))
-            .map(ObjectKey::format)
-            .toList());
+    List<ObjectKey> keys =
+        ObjectKey.listKeys(store, kind).stream().filter(key -> isOwner.test(key.owner())).toList();
+    if (!keys.isEmpty()) {
+      ReleasedPartitions.writeCount(
+          store, keys.stream().mapToInt(ObjectKey::partition).max().orElseThrow() + 1);
+    }
+    deleteKeys(keys.stream().map(ObjectKey::format).toList());
   }
 
   private void deleteKeys(List<String> keys) throws IOException {

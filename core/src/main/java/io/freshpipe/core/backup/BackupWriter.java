@@ -6,10 +6,10 @@ import io.freshpipe.core.objects.LogTail;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.TailPins;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.List;
@@ -29,15 +29,17 @@ public final class BackupWriter {
    *
    * @param offsets by partition, an offset that includes every event acknowledged until {@code
    *     topics} were read
+   * @param invalidRecords those that releases before 0.3.0 stored outside the partitions
    */
   public record Start(
       HistoryId id,
       long timeMillis,
       ClusterMetadata metadata,
       List<TopicState> topics,
-      List<Long> offsets) {}
+      List<Long> offsets,
+      RejectedStore invalidRecords) {}
 
-  /** The partition count or a topic has changed since the metadata was read. */
+  /** The partition count, a topic or the backup itself has changed since the metadata was read. */
   public static final class ConcurrentChangeException extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -58,7 +60,8 @@ public final class BackupWriter {
    * repeated.
    */
   public void writeBackup() throws IOException {
-    List<StoredLog> logs = reader.readCurrentLogs(start.metadata());
+    List<StoredLog> logs =
+        reader.readCurrentLogs(start.metadata(), StoredLogReader.Depth.UNTIL_JOINED);
     requireOffsets(logs, start.offsets());
     TailPins.writeKeys(
         store,
@@ -78,11 +81,38 @@ public final class BackupWriter {
     if (!listTopicKeys(start.metadata()).containsAll(listTopicKeys(metadata))) {
       throw new ConcurrentChangeException("a stream got a new topic");
     }
+    boolean hasInvalidRecords = !start.invalidRecords().listUsages().isEmpty();
+    if (hasInvalidRecords) {
+      StoredInvalidRecords.writeRecords(
+          store,
+          StoredInvalidRecords.createKey(start.id(), start.timeMillis()),
+          start.invalidRecords());
+    }
     BackupRecord.OBJECTS.writeValue(
         store,
         new ClusterKey(ClusterKey.Kind.BACKUPS, start.id(), start.timeMillis()),
         new BackupRecord(
-            metadata, start.topics(), logs.stream().map(StoredLog::getLastOffset).toList()));
+            metadata,
+            start.topics(),
+            logs.stream().map(StoredLog::getLastOffset).toList(),
+            hasInvalidRecords));
+    requirePins(logs.size());
+  }
+
+  /** Another node lists a running backup as incomplete, and may be told to delete it. */
+  private void requirePins(int partitionCount) throws IOException {
+    long pinnedCount =
+        ObjectKey.listKeys(store, ObjectKey.Kind.PINS).stream()
+            .filter(key -> key.owner().equals(start.id()))
+            .map(ObjectKey::partition)
+            .distinct()
+            .count();
+    if (pinnedCount < partitionCount
+        || !ClusterKey.listKeys(store, ClusterKey.Kind.TAIL_PINS)
+            .contains(new ClusterKey(ClusterKey.Kind.TAIL_PINS, start.id(), attemptCount))) {
+      throw new ConcurrentChangeException(
+          "backup " + ObjectKey.formatId(start.id()) + " was deleted");
+    }
   }
 
   private static List<TopicKey> listTopicKeys(ClusterMetadata metadata) {
@@ -115,7 +145,7 @@ public final class BackupWriter {
    * afterwards.
    */
   private ObjectKey pinManifest(ObjectKey key) throws IOException {
-    Catalog catalog = start.metadata().catalog();
+
     ObjectManifest manifest = null;
     try {
       manifest = ObjectManifest.readObject(store, key);
@@ -143,7 +173,7 @@ public final class BackupWriter {
       throw new ObjectStore.MissingObjectException(key.format());
     }
     new StoredSegments(store, key.partition(), StoredSegments.Check.SUSPECTS)
-        .resolveManifest(manifest, catalog);
+        .resolveManifest(manifest, start.metadata());
     return key;
   }
 }

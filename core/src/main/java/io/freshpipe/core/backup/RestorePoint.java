@@ -2,16 +2,19 @@ package io.freshpipe.core.backup;
 
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
+import io.freshpipe.core.control.RejectedStoreService;
 import io.freshpipe.core.control.RekeyCoordinator;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.OfflineHistory;
+import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.LogTail;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.partition.SnapshotStateCodec;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
@@ -21,6 +24,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state from which empty nodes found a restored cluster. They download the segments once they
@@ -37,33 +42,49 @@ import java.util.UUID;
  * @param logs by partition
  * @param completeTime the logs have every event that was acknowledged before this cluster time. A
  *     later one may be there for only some of its keys.
+ * @param invalidRecordsKey that of the {@link StoredInvalidRecords}, or null if there are none
  */
 public record RestorePoint(
     ObjectStore store,
     ClusterMetadata metadata,
     List<TopicState> topics,
     List<StoredLog> logs,
-    long completeTime) {
+    long completeTime,
+    @Nullable ClusterKey invalidRecordsKey) {
   private static final long SEGMENT_INPUT_BYTES = 8 << 20;
 
-  /**
-   * Returns the restored metadata on the nodes of {@code founding}. Its only history id is a hash
-   * of the restored state, so nodes that restored different states refuse each other.
-   */
-  public ClusterMetadata createMetadata(ClusterMetadata founding) {
-    ByteWriter state = new ByteWriter();
-    state.writeBytes(encodeGroupState(metadata));
-    logs.forEach(log -> state.writeVarLong(log.getLastOffset()));
+  /** Returns the restored metadata on the nodes of {@code founding}, with one history id. */
+  public ClusterMetadata createMetadata(ClusterMetadata founding, long historyNonce) {
     return RekeyCoordinator.reopenRekeys(metadata, completeTime)
-        .moveToNodes(
-            founding, UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits());
+        .moveToNodes(founding, historyNonce);
+  }
+
+  /**
+   * Returns the id from which each {@link RestoreAttempt} derives its own. It has a hash of the
+   * restored state, so nodes that restored different states refuse each other.
+   */
+  HistoryId computeStateId() {
+    ByteWriter state = new ByteWriter();
+    state.writeBytes(
+        TopicStoreService.encodeSnapshot(
+            listTopicStates(), MetadataCodec.encodeMetadata(metadata)));
+    if (invalidRecordsKey != null) {
+      state.writeString(invalidRecordsKey.format());
+    }
+    logs.forEach(log -> state.writeVarLong(log.getLastOffset()));
+    return new HistoryId(
+        metadata.version() + 1,
+        UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits());
   }
 
   /** Writes the files of one replica, and returns the state of its log's snapshot. */
   public byte[] restoreGroup(FileStore files, ClusterMetadata restored, int groupId)
       throws IOException {
     if (groupId == ClusterMetadata.METADATA_GROUP) {
-      return encodeGroupState(restored);
+      return TopicStoreService.encodeSnapshot(
+          listTopicStates(),
+          RejectedStoreService.encodeSnapshot(
+              MetadataCodec.encodeMetadata(restored), readInvalidRecords()));
     }
     StoredLog log = logs.get(groupId);
     ObjectManifest manifest = readManifest(log.manifestKey());
@@ -101,7 +122,7 @@ public record RestorePoint(
     ObjectKey key = log.manifestKey();
     ObjectManifest manifest =
         new StoredSegments(store, key.partition(), StoredSegments.Check.ALL)
-            .resolveManifest(ObjectManifest.readObject(store, key), metadata.catalog());
+            .resolveManifest(ObjectManifest.readObject(store, key), metadata);
     long byteCount = manifest.objects().stream().mapToLong(StoredObject::sizeBytes).sum();
     for (LogTail.Chunk chunk : log.chunks()) {
       try {
@@ -118,12 +139,13 @@ public record RestorePoint(
   private ObjectManifest readManifest(ObjectKey key) throws IOException {
     ObjectManifest manifest = ObjectManifest.readObject(store, key);
     return new StoredSegments(store, key.partition(), StoredSegments.Check.SUSPECTS)
-        .resolveManifest(manifest, metadata.catalog());
+        .resolveManifest(manifest, metadata);
   }
 
-  private byte[] encodeGroupState(ClusterMetadata groupMetadata) {
-    return TopicStoreService.encodeSnapshot(
-        listTopicStates(), MetadataCodec.encodeMetadata(groupMetadata));
+  RejectedStore readInvalidRecords() throws IOException {
+    return invalidRecordsKey == null
+        ? new RejectedStore()
+        : StoredInvalidRecords.readRecords(store, invalidRecordsKey);
   }
 
   /** Without a state, a topic with {@code start: latest} would silently start at its new end. */

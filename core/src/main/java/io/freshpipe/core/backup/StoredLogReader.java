@@ -10,21 +10,34 @@ import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finds the {@link StoredLog} of each partition. It reads each tail's index only once. */
 final class StoredLogReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoredLogReader.class);
+
+  /** The tails of each writer that one round reads. */
+  private static final int TAILS_PER_ROUND = 8;
+
+  /** How many of the tails are read. Those that manifests have replaced stay for minutes. */
+  enum Depth {
+    ALL,
+    /** Each writer's newest, until every partition's connect to its manifest. */
+    UNTIL_JOINED
+  }
 
   private final ObjectStore store;
   private final RequestRunner runner;
@@ -37,18 +50,40 @@ final class StoredLogReader {
   }
 
   /** Returns what a cluster has uploaded so far. */
-  List<StoredLog> readCurrentLogs(ClusterMetadata metadata) throws IOException {
-    // A tail is deleted once the manifests have its records, so they are listed after it.
-    readTails(key -> metadata.history().isValid(key.owner()));
-    return joinLogs(
-        ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS),
-        metadata.history()::isValid,
-        metadata.getPartitionCount());
+  List<StoredLog> readCurrentLogs(ClusterMetadata metadata, Depth depth) throws IOException {
+    Map<ObjectKey, Long> sizes = ObjectKey.listSizes(store, ObjectKey.Kind.TAILS);
+    Collection<List<ObjectKey>> keysByWriter =
+        sizes.keySet().stream()
+            .filter(key -> metadata.history().isValid(key.owner()))
+            .sorted(ObjectKey.LOG_ORDER.reversed())
+            .collect(Collectors.groupingBy(ObjectKey::term, TreeMap::new, Collectors.toList()))
+            .values();
+    int maxCount = keysByWriter.stream().mapToInt(List::size).max().orElse(0);
+    for (int count = depth == Depth.ALL ? maxCount : TAILS_PER_ROUND; ; count += TAILS_PER_ROUND) {
+      int roundCount = count;
+      readTails(keysByWriter.stream().flatMap(keys -> keys.stream().limit(roundCount)), sizes);
+      // A tail is deleted once the manifests have its records, so they are listed after it.
+      List<StoredLog> logs =
+          joinLogs(
+              ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS),
+              metadata.history()::isValid,
+              metadata.getPartitionCount());
+      if (count >= maxCount || logs.stream().allMatch(this::reachesNewestChunk)) {
+        return logs;
+      }
+    }
+  }
+
+  private boolean reachesNewestChunk(StoredLog log) {
+    List<LogTail.Chunk> chunks = chunksByPartition.get(log.manifestKey().partition());
+    return chunks != null
+        && chunks.stream().allMatch(chunk -> chunk.throughOffset() <= log.getLastOffset());
   }
 
   List<StoredLog> readBackupLogs(HistoryId backupId, int partitionCount) throws IOException {
     Set<String> pinnedKeys = TailPins.readKeys(store, backupId::equals);
-    readTails(key -> pinnedKeys.contains(key.format()));
+    Map<ObjectKey, Long> sizes = ObjectKey.listSizes(store, ObjectKey.Kind.TAILS);
+    readTails(sizes.keySet().stream().filter(key -> pinnedKeys.contains(key.format())), sizes);
     return joinLogs(
         ObjectKey.listKeys(store, ObjectKey.Kind.PINS), backupId::equals, partitionCount);
   }
@@ -75,12 +110,9 @@ final class StoredLogReader {
     }
   }
 
-  private void readTails(Predicate<ObjectKey> isSelected) throws IOException {
-    Map<ObjectKey, Long> sizes = ObjectKey.listSizes(store, ObjectKey.Kind.TAILS);
-    List<ObjectKey> keys =
-        sizes.keySet().stream()
-            .filter(key -> isSelected.test(key) && !indexedTails.contains(key))
-            .toList();
+  private void readTails(Stream<ObjectKey> selectedKeys, Map<ObjectKey, Long> sizes)
+      throws IOException {
+    List<ObjectKey> keys = selectedKeys.filter(key -> !indexedTails.contains(key)).toList();
     for (List<LogTail.Chunk> index : runner.runRequests(keys, this::readIndex)) {
       index.stream()
           .filter(chunk -> chunk.position() + chunk.length() <= sizes.getOrDefault(chunk.key(), 0L))

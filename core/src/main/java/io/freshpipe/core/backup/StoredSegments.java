@@ -1,11 +1,15 @@
 package io.freshpipe.core.backup;
 
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.MetadataCodec;
+import io.freshpipe.core.objects.ChecksumTask;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.ObjectRepair;
+import io.freshpipe.core.objects.StoredMetadata;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.ObjectStore;
-import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.core.runtime.SlicedTask;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,11 +17,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.CRC32C;
 
 /** One listing of a partition's segments. */
 final class StoredSegments {
-  private static final int CHUNK_BYTES = 4 << 20;
 
   private final ObjectStore store;
   private final int partition;
@@ -43,23 +45,28 @@ final class StoredSegments {
   /**
    * Returns {@code manifest} with a replacement for each damaged object.
    *
-   * @throws MissingDataException if one has no replacement with all events of {@code catalog}
+   * @throws MissingDataException if one has no replacement with all events of {@code metadata}
    */
-  ObjectManifest resolveManifest(ObjectManifest manifest, Catalog catalog) throws IOException {
+  ObjectManifest resolveManifest(ObjectManifest manifest, ClusterMetadata metadata)
+      throws IOException {
     List<StoredObject> objects = new ArrayList<>();
     for (StoredObject object : manifest.objects()) {
-      objects.add(isIntact(object) ? object : findReplacement(object, catalog));
+      objects.add(
+          isIntact(object)
+              ? object
+              : findReplacement(object, MetadataCodec.toStoredMetadata(metadata)));
     }
     return new ObjectManifest(objects);
   }
 
-  private StoredObject findReplacement(StoredObject object, Catalog catalog) throws IOException {
+  private StoredObject findReplacement(StoredObject object, StoredMetadata metadata)
+      throws IOException {
     List<ObjectRepair> repairs = ObjectRepair.readRepairs(store, partition);
     Deque<StoredObject> damagedObjects = new ArrayDeque<>(List.of(object));
     while (!damagedObjects.isEmpty()) {
       StoredObject damaged = damagedObjects.remove();
       for (ObjectRepair repair : repairs) {
-        if (repair.damaged().equals(damaged) && repair.retainsEventsOf(catalog)) {
+        if (repair.damaged().equals(damaged) && retainsEvents(repair, metadata)) {
           if (isIntact(repair.replacement())) {
             return repair.replacement();
           }
@@ -71,26 +78,33 @@ final class StoredSegments {
         "object " + object.formatKey(partition) + " is missing or corrupt");
   }
 
+  /**
+   * A repair of release 0.3.0 has no scope. Its writer's newest metadata has all changes up to the
+   * repair, and so is at least as strict.
+   */
+  private boolean retainsEvents(ObjectRepair repair, StoredMetadata metadata) throws IOException {
+    if (repair.scope() != null) {
+      return repair.retainsEventsOf(metadata, repair.scope());
+    }
+    return UploadHistory.listHistories(store).stream()
+        .map(history -> MetadataCodec.toStoredMetadata(history.metadata()))
+        .filter(writer -> writer.history().isValid(repair.replacement().historyId()))
+        .anyMatch(writer -> repair.retainsEventsOf(metadata, new ObjectRepair.Scope(writer)));
+  }
+
   private boolean isIntact(StoredObject object) throws IOException {
     ObjectKey key = object.createKey(partition);
     if (sizes.getOrDefault(key, 0L) != object.sizeBytes()) {
       return false;
     }
     boolean isSuspect = suspectKeys.contains(key.withKind(ObjectKey.Kind.SUSPECTS));
-    if ((check == Check.SUSPECTS && !isSuspect) || computeChecksum(object) == object.checksum()) {
+    if ((check == Check.SUSPECTS && !isSuspect)
+        || SlicedTask.runToCompletion(new ChecksumTask(store, partition, object))) {
       return true;
     }
     if (!isSuspect) {
       key.markSuspect(store);
     }
     return false;
-  }
-
-  private long computeChecksum(StoredObject object) throws IOException {
-    CRC32C checksum = new CRC32C();
-    for (long position = 0; position < object.sizeBytes(); position += CHUNK_BYTES) {
-      checksum.update(store.readRange(object.formatKey(partition), position, CHUNK_BYTES));
-    }
-    return checksum.getValue();
   }
 }

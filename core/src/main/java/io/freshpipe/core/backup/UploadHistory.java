@@ -5,9 +5,12 @@ import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.Envelope;
 import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.RestoreRecord;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -87,6 +90,28 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
     return readMetadata(store, keys.getLast());
   }
 
+  /** Returns the last time at which the cluster that had {@code ids} stored positions, or 0. */
+  static long readLastTime(ObjectStore store, List<HistoryId> ids) throws IOException {
+    Set<HistoryId> clusterIds = new HashSet<>(ids);
+    for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.METADATA).reversed()) {
+      if (!clusterIds.contains(key.owner())) {
+        try {
+          List<HistoryId> laterIds = readMetadata(store, key).history().ids();
+          if (RestoreRecord.sharesId(ids, laterIds)) {
+            clusterIds.addAll(laterIds);
+          }
+        } catch (MalformedDataException | ObjectStore.MissingObjectException _) {
+          // A backup does not need this object, so its restore goes on with an earlier time.
+        }
+      }
+    }
+    return ClusterKey.listKeys(store, ClusterKey.Kind.POSITIONS).stream()
+        .filter(key -> clusterIds.contains(key.owner()))
+        .mapToLong(ClusterKey::number)
+        .max()
+        .orElse(0);
+  }
+
   String formatId() {
     return LATEST + "-" + ObjectKey.formatId(metadata.history().getCurrentId());
   }
@@ -130,8 +155,8 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
         .toList();
   }
 
-  private static List<ClusterKey> listKeys(
-      ObjectStore store, ClusterKey.Kind kind, ClusterHistory history) throws IOException {
+  static List<ClusterKey> listKeys(ObjectStore store, ClusterKey.Kind kind, ClusterHistory history)
+      throws IOException {
     return ClusterKey.listKeys(store, kind).stream()
         .filter(key -> history.isValid(key.owner()))
         .toList();

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param secondLevelTimeMillis the cluster time at which the feature level reached 2, or 0 if it
  *     was never raised to that
  * @param split null until the first {@code split-partitions}
+ * @param storeId the identity of the object store; null without one, and below feature level 4
  */
 public record ClusterMetadata(
     long version,
@@ -48,7 +49,8 @@ public record ClusterMetadata(
     ClusterHistory history,
     Map<Integer, RecordedStart> recordedStarts,
     long secondLevelTimeMillis,
-    @Nullable PartitionSplit split) {
+    @Nullable PartitionSplit split,
+    @Nullable Long storeId) {
   /** The id of the Raft group that replicates the metadata. Partitions have ids from 0. */
   public static final int METADATA_GROUP = -1;
 
@@ -91,6 +93,7 @@ public record ClusterMetadata(
         ClusterHistory.INITIAL,
         Map.of(),
         0,
+        null,
         null);
   }
 
@@ -189,7 +192,8 @@ public record ClusterMetadata(
         new ClusterHistory(List.of(id), id.metadataVersion()),
         Map.of(),
         secondLevelTimeMillis,
-        split == null ? null : split.endSplit());
+        split == null ? null : split.endSplit(),
+        storeId);
   }
 
   ClusterMetadata withRestoreEpoch(int restoreEpoch) {
@@ -210,7 +214,8 @@ public record ClusterMetadata(
         newHistory,
         recordedStarts,
         secondLevelTimeMillis,
-        split);
+        split,
+        storeId);
   }
 
   static List<NodeEntry> selectReplicaNodes(List<NodeEntry> nodes) {
@@ -220,6 +225,11 @@ public record ClusterMetadata(
   /** Returns whether index nodes serve the reads. That is fixed when the cluster is created. */
   public boolean hasIndexNodes() {
     return !partitions.getFirst().indexCopies().target().isEmpty();
+  }
+
+  /** Returns whether a cluster with an object store has yet to record its identity. */
+  public boolean lacksStoreId() {
+    return storeId == null && featureLevel >= FeatureLevels.FOURTH;
   }
 
   public int getPartitionCount() {

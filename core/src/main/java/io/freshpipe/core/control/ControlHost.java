@@ -1,8 +1,8 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
-import io.freshpipe.core.runtime.ObjectStore;
 import org.jspecify.annotations.Nullable;
 
 /** What a node provides to its {@link ControlPlane}, on the event loop. */
@@ -23,7 +23,7 @@ public interface ControlHost {
 
   LocalHistory getLocalHistory();
 
-  default @Nullable ObjectStore findObjectStore() {
+  default @Nullable IdentifiedStore findObjectStore() {
     return null;
   }
 

@@ -9,9 +9,9 @@ import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
 import io.freshpipe.core.migration.CatalogMigration;
+import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
-import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -49,6 +49,7 @@ final class Controller {
 
   private final Regrouper regrouper;
   private final ErasureImporter erasureImporter;
+  private final StoreAdopter storeAdopter;
   private final RekeyCoordinator rekeys;
   private final TopologyManager topology;
   private final RetentionHorizons horizons = new RetentionHorizons();
@@ -77,7 +78,7 @@ final class Controller {
       ZoneOutageTracker zoneOutages,
       AddressPublisher addresses,
       TaskExecutor executor,
-      @Nullable ObjectStore objectStore,
+      @Nullable IdentifiedStore objectStore,
       long replacementDelayNanos,
       long nowNanos) {
     this.term = term;
@@ -99,6 +100,7 @@ final class Controller {
     regrouper = new Regrouper(tracker, readiness, () -> ++round);
     rekeys = new RekeyCoordinator(tracker);
     erasureImporter = new ErasureImporter(executor, objectStore);
+    storeAdopter = new StoreAdopter(executor, objectStore);
     statuses = new StatusService(channel, executor, tracker, progress, this::findProblem);
 
     topology =
@@ -215,6 +217,10 @@ final class Controller {
           "the history id",
           metadata,
           () -> erasureImporter.requireImportAfterLoss(metadata, opening));
+    }
+    MetadataDelta adoption = storeAdopter.createDelta(metadata, nowNanos);
+    if (adoption != null) {
+      return adoption;
     }
     if (metadata.catalog().getErasureProgress().isImportPending()) {
       return createImportDelta(metadata, group, timeMillis, nowNanos);

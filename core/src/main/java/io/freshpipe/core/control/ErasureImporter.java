@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.objects.ErasureOwners;
+import io.freshpipe.core.objects.RestoreRecord;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -87,7 +89,7 @@ final class ErasureImporter {
       executor.<List<Erasure>>submitTask(
           WorkClass.STORE_REQUEST,
           ClusterMetadata.METADATA_GROUP,
-          () -> readErasures(known),
+          () -> readErasures(known, metadata.history()),
           erasures -> imported = erasures,
           cause -> {
             LOGGER.warn(
@@ -115,11 +117,13 @@ final class ErasureImporter {
     return eventsKeysByErasureKey.getOrDefault(StoredErasures.formatKey(erasure), List.of());
   }
 
-  private List<Erasure> readErasures(Erasures known) throws IOException {
+  private List<Erasure> readErasures(Erasures known, ClusterHistory history) throws IOException {
     if (store == null) {
       throw new IOException("this node's configuration has no object_store");
     }
-    for (String key : StoredErasures.listUnknownKeys(store, known)) {
+    RestoreRecord.markStarted(store, history);
+    for (String key :
+        ErasureOwners.selectOwnKeys(store, history, StoredErasures.listUnknownKeys(store, known))) {
       if (!erasuresByKey.containsKey(key)) {
         erasuresByKey.put(key, StoredErasures.readErasure(store, key));
       }

@@ -27,6 +27,8 @@ public final class MetadataCodec {
         metadata.history(),
         metadata.catalog(),
         metadata.getPartitionCount(),
+        metadata.featureLevel(),
+        metadata.storeId(),
         () -> encodeMetadata(metadata));
   }
 

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordedStarts changed starts, by partition
  * @param catalogDelta null if the catalog is unchanged
  * @param split null if it is unchanged
+ * @param storeId null if it is unchanged
  */
 record MetadataDelta(
     long version,
@@ -44,8 +45,40 @@ record MetadataDelta(
     @Nullable ClusterHistory history,
     Map<Integer, RecordedStart> recordedStarts,
     @Nullable CatalogDelta catalogDelta,
-    @Nullable PartitionSplit split) {
+    @Nullable PartitionSplit split,
+    @Nullable Long storeId) {
   static final int MAX_RECENT_COMMAND_COUNT = 64;
+
+  MetadataDelta(
+      long version,
+      List<NodeEntry> nodes,
+      Map<Integer, Placement> placements,
+      @Nullable Catalog catalog,
+      Map<Integer, Long> replayedEventCounts,
+      @Nullable CommandOutcome outcome,
+      int featureLevel,
+      long skippedVersionCount,
+      long featureLevelTimeMillis,
+      @Nullable ClusterHistory history,
+      Map<Integer, RecordedStart> recordedStarts,
+      @Nullable CatalogDelta catalogDelta,
+      @Nullable PartitionSplit split) {
+    this(
+        version,
+        nodes,
+        placements,
+        catalog,
+        replayedEventCounts,
+        outcome,
+        featureLevel,
+        skippedVersionCount,
+        featureLevelTimeMillis,
+        history,
+        recordedStarts,
+        catalogDelta,
+        split,
+        null);
+  }
 
   MetadataDelta(
       long version,
@@ -134,6 +167,24 @@ record MetadataDelta(
         split);
   }
 
+  static MetadataDelta createStoreDelta(ClusterMetadata base, long storeId) {
+    return new MetadataDelta(
+        base.version() + 1,
+        List.of(),
+        Map.of(),
+        null,
+        Map.of(),
+        null,
+        0,
+        0,
+        0,
+        null,
+        Map.of(),
+        null,
+        null,
+        storeId);
+  }
+
   /** Ignores the restore epoch, since a restored log holds deltas from before the restore. */
   boolean followsVersion(long baseVersion) {
     return MetadataVersions.getSequence(version) == MetadataVersions.getSequence(baseVersion) + 1;
@@ -173,7 +224,8 @@ record MetadataDelta(
         featureLevel == FeatureLevels.SECOND || (featureLevel == 0 && featureLevelTimeMillis != 0)
             ? featureLevelTimeMillis
             : base.secondLevelTimeMillis(),
-        split == null ? base.split() : split);
+        split == null ? base.split() : split,
+        storeId == null ? base.storeId() : storeId);
   }
 
   private ClusterHistory mergeHistory(ClusterMetadata base) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param clockProblem why wrong clocks make the node refuse reads, or null
  * @param hasWrongClock whether the node's wall clock is not known to agree with cluster time
  * @param oversizedGroupIds the groups in which a read has met an oversized row
+ * @param storeProblem why the object store lacks data of the partitions that the node leads, or
+ *     null
  */
 public record NodeHealth(
     @Nullable String startingReason,
@@ -24,7 +26,8 @@ public record NodeHealth(
     List<Integer> oversizedGroupIds,
     List<TopicReaderStatus> topicReaders,
     NodeActivity activity,
-    List<RekeyReport> rekeys) {
+    List<RekeyReport> rekeys,
+    @Nullable String storeProblem) {
   public static final NodeHealth HEALTHY =
       new NodeHealth(
           null,
@@ -35,5 +38,6 @@ public record NodeHealth(
           List.of(),
           List.of(),
           NodeActivity.NONE,
-          List.of());
+          List.of(),
+          null);
 }

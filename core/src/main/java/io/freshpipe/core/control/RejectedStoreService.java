@@ -105,6 +105,10 @@ public final class RejectedStoreService {
 
   /** Returns the state of a log snapshot: the encoded metadata, and the store. */
   byte[] encodeSnapshot(byte[] encodedMetadata) {
+    return encodeSnapshot(encodedMetadata, store);
+  }
+
+  public static byte[] encodeSnapshot(byte[] encodedMetadata, RejectedStore store) {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
     writer.writeBytes(encodedMetadata);

@@ -67,7 +67,12 @@ public final class DamagedObjects {
         || cause instanceof ObjectStore.MissingObjectException;
   }
 
-  void recordVerified(StoredObject object) {
+  /** Records that an object has its size, but not its checksum. */
+  public void recordCorrupt(StoredObject object) {
+    objects.put(object, true);
+  }
+
+  public void recordVerified(StoredObject object) {
     objects.remove(object);
   }
 

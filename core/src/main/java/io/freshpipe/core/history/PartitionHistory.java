@@ -194,6 +194,12 @@ public final class PartitionHistory {
     return segments.refreshCoverage().covers(new OffsetRange(afterOffset, throughOffset));
   }
 
+  /** Returns whether only the object store has some of the records after {@code offset}. */
+  public boolean hasStubsAfter(long offset) {
+    return segments.refreshCoverage().findRanges(new OffsetRange(offset, Long.MAX_VALUE)).stream()
+        .anyMatch(SegmentRange::needsObjectStore);
+  }
+
   /** Returns whether an urgent copy of offsets after {@code offset} has failed, or lacks space. */
   public boolean isUrgentCopyBlocked(long offset) {
     return urgentFetcher.isWaitingForSpace()

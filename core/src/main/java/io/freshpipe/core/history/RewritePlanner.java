@@ -55,19 +55,30 @@ final class RewritePlanner {
     for (SegmentRange range : ranges) {
       boolean isDue =
           range.getSegment().isUpgradeRequested() || range.getSegment().hasForeignKeys();
-      boolean isOutputEmpty = true;
+
       for (SectionSummary section : range.getSegment().getSummary().sections()) {
-        RetentionRule rule = rules.selectRule(section.sectionId());
-        isDue |= rule.requiresRewrite(section);
-        isOutputEmpty &= section.maxTime() < rule.cutoffTime() && !rule.keepsExpiredRecords();
+        isDue |= rules.selectRule(section.sectionId()).requiresRewrite(section);
       }
-      boolean fits = isOutputEmpty || range.getSegment().getContentBytes() * 2 < freeBytes;
+      boolean fits =
+          isOutputEmpty(range.getSegment(), rules)
+              || range.getSegment().getContentBytes() * 2 < freeBytes;
       if (fits
           && (range.getSegment().needsErasure() || (isDue && !isRecent(range, logTimeMillis)))) {
         return List.of(range);
       }
     }
     return List.of();
+  }
+
+  /** Returns whether a rewrite of {@code segment} keeps no record, and so reads none. */
+  static boolean isOutputEmpty(Segment segment, RetentionRules rules) {
+    for (SectionSummary section : segment.getSummary().sections()) {
+      RetentionRule rule = rules.selectRule(section.sectionId());
+      if (section.maxTime() >= rule.cutoffTime() || rule.keepsExpiredRecords()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the merge with the smallest inputs, or an empty list. */

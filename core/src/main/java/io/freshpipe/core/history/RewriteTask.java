@@ -204,17 +204,21 @@ final class RewriteTask implements SlicedTask<Segment> {
   /** The scanners share {@link #files}, and so are not closed themselves. */
   private List<SegmentScanner> createScanners(
       long sectionId, int[] fieldIndexes, boolean readsEventIds, long minEventTime) {
-    return IntStream.range(0, inputs.size())
-        .mapToObj(
-            i ->
-                new SegmentScanner(
-                    inputs.get(i),
-                    files.get(i),
-                    sectionId,
-                    fieldIndexes,
-                    readsEventIds,
-                    true,
-                    minEventTime))
-        .toList();
+    List<SegmentScanner> scanners =
+        IntStream.range(0, inputs.size())
+            .mapToObj(
+                i ->
+                    new SegmentScanner(
+                        inputs.get(i),
+                        files.get(i),
+                        sectionId,
+                        fieldIndexes,
+                        readsEventIds,
+                        true,
+                        minEventTime))
+            .toList();
+    // Also skips an expired block that crosses the end of a range, since its object may be lost.
+    scanners.forEach(scanner -> scanner.setBlockFilter(block -> block.maxTime() >= minEventTime));
+    return scanners;
   }
 }

@@ -126,7 +126,9 @@ final class SegmentMaintenance {
     rewriteSearch.restrictInputs(
         segment ->
             !segment.isStub()
-                || (rewritesStubs && !damagedObjects.containsObject(segment.findObject())));
+                || (rewritesStubs
+                    && (!damagedObjects.containsObject(segment.findObject())
+                        || RewritePlanner.isOutputEmpty(segment, rules))));
     List<SegmentRange> inputs =
         rewriteSearch.findInputs(
             segments.refreshCoverage(),

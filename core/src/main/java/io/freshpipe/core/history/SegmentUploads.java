@@ -24,12 +24,14 @@ import org.slf4j.LoggerFactory;
 public final class SegmentUploads {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentUploads.class);
   private static final int RANGES_PER_SEARCH = 128;
+  private static final RetentionRules KEEP_ALL_RULES = new RetentionRules(Catalog.EMPTY);
 
   private final SegmentSet segments;
   private final TaskGroup tasks;
   private final HistoryResources resources;
   private final Set<StoredObject> unequalObjects = new HashSet<>();
   private final Map<StoredObject, Long> erasureIds = new HashMap<>();
+  private final ExpiredObjectSearch expiredObjects;
   private @Nullable ImportPlanner importPlanner;
   private long searchEndOffset = Long.MAX_VALUE;
   private Coverage searchedCoverage = Coverage.EMPTY;
@@ -38,6 +40,7 @@ public final class SegmentUploads {
     this.segments = segments;
     this.tasks = tasks;
     this.resources = resources;
+    expiredObjects = new ExpiredObjectSearch(segments);
   }
 
   /** Sets where to look for the records of damaged objects; null while that is unknown. */
@@ -91,7 +94,7 @@ public final class SegmentUploads {
                     null),
                 object -> {
                   erasureIds.keySet().removeIf(known -> !manifest.containsObject(known));
-                  erasureIds.put(object, segment.getSummary().erasureId());
+                  recordSummary(object, segment.getSummary());
                   segment.setUploadDue(false);
                   onVerified.accept(object);
                 },
@@ -117,20 +120,30 @@ public final class SegmentUploads {
         && unerased != null
         && segments.getCoverage().findLastUnerasedOffset(erasureId) == 0) {
       if (!erasureIds.containsKey(unerased)) {
-        readErasureId(unerased, onVerified, onFailure);
+        readSummary(unerased, onVerified, onFailure);
         return true;
       }
       inputs = findLocalRanges(unerased);
+    }
+    RetentionRules rules = KEEP_ALL_RULES;
+    StoredObject expired =
+        inputs.isEmpty()
+            ? expiredObjects.findNextObject(
+                manifest, resources.getRetentionRules(catalog), timeMillis)
+            : null;
+    if (expired != null) {
+      if (!expiredObjects.hasSummary(expired)) {
+        readSummary(expired, onVerified, onFailure);
+        return true;
+      }
+      inputs = findLocalRanges(expired);
+      rules = resources.getRetentionRules(catalog);
     }
     if (!inputs.isEmpty()) {
       tasks.submitTask(
           resources.getRewriteExecutor(),
           WorkClass.MAINTENANCE,
-          new RewriteTask(
-              segments.getDirectory(),
-              inputs,
-              new RetentionRules(Catalog.EMPTY),
-              segments.allocateSequence()),
+          new RewriteTask(segments.getDirectory(), inputs, rules, segments.allocateSequence()),
           rewritten -> {
             segments.addSegment(rewritten);
             upload.accept(rewritten);
@@ -228,7 +241,12 @@ public final class SegmentUploads {
             .orElse(null);
   }
 
-  private void readErasureId(
+  private void recordSummary(StoredObject object, SegmentSummary summary) {
+    erasureIds.put(object, summary.erasureId());
+    expiredObjects.recordSummary(object, summary);
+  }
+
+  private void readSummary(
       StoredObject object, Consumer<StoredObject> onRead, Consumer<Exception> onFailure) {
     ObjectReader reader = new ObjectReader(segments.getDirectory(), object);
     tasks.<SegmentFooter>submitTask(
@@ -238,7 +256,7 @@ public final class SegmentUploads {
             SegmentFooter.read(
                 reader, new SegmentName(object.firstOffset(), object.lastOffset(), 0)),
         footer -> {
-          erasureIds.put(object, footer.summary().erasureId());
+          recordSummary(object, footer.summary());
           onRead.accept(object);
         },
         onFailure);

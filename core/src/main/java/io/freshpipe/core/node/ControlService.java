@@ -5,13 +5,12 @@ import io.freshpipe.core.control.ControlHost;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.PeerGate;
+import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rekey.RekeyWorker;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.NodeRuntime;
-import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.core.transport.PeerChannel;
 import java.time.Duration;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ControlService implements ControlHost {
   private final ShardSet shards;
   private final Executor eventLoop;
-  private final @Nullable ObjectStorage objectStorage;
+  private final @Nullable IdentifiedStore objectStore;
   private final long memoryLimitBytes;
   private final LocalHistory localHistory;
   private final ControlPlane plane;
@@ -43,7 +42,7 @@ final class ControlService implements ControlHost {
     NodeSettings settings = services.getSettings();
     this.shards = shards;
     eventLoop = runtime.eventLoop();
-    objectStorage = runtime.objectStorage();
+    objectStore = services.findObjectStore();
     memoryLimitBytes = settings.rowMemoryLimitBytes();
     localHistory = services.createLocalHistory();
     plane =
@@ -56,6 +55,7 @@ final class ControlService implements ControlHost {
             this,
             Duration.ofMillis(settings.replacementDelayMillis()));
     metadata = plane.getMetadata();
+    updateStoreId();
     state = createState();
   }
 
@@ -116,6 +116,7 @@ final class ControlService implements ControlHost {
   @Override
   public void onMetadataChanged(ClusterMetadata newMetadata) {
     metadata = newMetadata;
+    updateStoreId();
     earlierMetadata = plane.listEarlierMetadata();
     publishState();
   }
@@ -137,8 +138,8 @@ final class ControlService implements ControlHost {
   }
 
   @Override
-  public @Nullable ObjectStore findObjectStore() {
-    return objectStorage == null ? null : objectStorage.store();
+  public @Nullable IdentifiedStore findObjectStore() {
+    return objectStore;
   }
 
   @Override
@@ -176,6 +177,13 @@ final class ControlService implements ControlHost {
     List<NodeReport> reports = new ArrayList<>(otherReports);
     reports.addFirst(shards.getControlShard().getMonitor().createReport());
     return ShardReports.mergeReports(reports, memoryLimitBytes);
+  }
+
+  /** Precedes the publication of the metadata, and so each request that follows from it. */
+  private void updateStoreId() {
+    if (objectStore != null && metadata != null) {
+      objectStore.setExpectedId(metadata.storeId(), metadata.lacksStoreId());
+    }
   }
 
   private void publishState() {

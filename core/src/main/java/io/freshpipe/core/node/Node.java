@@ -16,6 +16,7 @@ import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rekey.RekeyWorker;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.ShardId;
 import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.core.transport.PeerAdmission;
@@ -67,7 +68,10 @@ public class Node {
     for (ShardId id : shardIds) {
       shards.addShard(
           new Shard(
-              new ShardContext(services, id, runtimes.get(id.index())), shards, controlService));
+              new ShardContext(
+                  services, id, runtimes.get(id.index()).withStore(services.findObjectStore())),
+              shards,
+              controlService));
     }
     context = shards.getControlShard().getContext();
     monitor = shards.getControlShard().getMonitor();
@@ -96,6 +100,11 @@ public class Node {
   /** Returns the scheduler that worker threads drive. Any thread may call this. */
   public BackgroundScheduler getScheduler() {
     return services.getScheduler();
+  }
+
+  /** Returns the object store, whose identity each request checks. Any thread may use it. */
+  public @Nullable ObjectStore findObjectStore() {
+    return services.findObjectStore();
   }
 
   /** Any thread may use the budget. */

@@ -15,6 +15,7 @@ import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.partition.StoreStatus;
+import io.freshpipe.core.partition.TailUploader;
 import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
@@ -286,7 +287,18 @@ final class NodeMonitor {
         listOversizedGroupIds(),
         topicReaders,
         describeActivity(),
-        rekeyReports.get());
+        rekeyReports.get(),
+        findStoreProblem());
+  }
+
+  private @Nullable String findStoreProblem() {
+    TailUploader uploader = context.findTailUploader();
+    if (uploader != null) {
+      return uploader.findProblem();
+    }
+    return self.role() == NodeRole.REPLICA && context.hasAdoptedStore()
+        ? "the cluster has an object store, but this node's configuration has no object_store, so backups fail and erasures wait"
+        : null;
   }
 
   private NodeActivity describeActivity() {

@@ -1,17 +1,20 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.partition.NodeLimits;
 import io.freshpipe.core.raft.WalMultiplexer;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ShardWeight;
 import io.freshpipe.core.split.SplitLinks;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.core.view.RateCaps;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** What all shards of a node share. Any thread may use each part. */
 final class NodeServices {
@@ -25,6 +28,7 @@ final class NodeServices {
   private final RateCaps rateCaps = new RateCaps();
   private final WalMultiplexer wal;
   private final BackgroundScheduler scheduler;
+  private final @Nullable IdentifiedStore objectStore;
   private final AtomicInteger partitionCount = new AtomicInteger();
   private final SplitLinks splitLinks = new SplitLinks();
   private volatile boolean isShuttingDown;
@@ -39,6 +43,8 @@ final class NodeServices {
     rowMemory = new RowMemory(settings.rowMemoryLimitBytes(), heapBudget);
     limits = new NodeLimits(heapBudget, settings.tuning(), settings.workerCount());
     wal = new WalMultiplexer(runtime.wal());
+    ObjectStorage storage = runtime.objectStorage();
+    objectStore = storage == null ? null : new IdentifiedStore(storage.store(), runtime.clock());
     scheduler =
         new BackgroundScheduler(
             runtime.clock(), runtime.eventLoop(), runtime.workerWakeup(), heapBudget);
@@ -86,6 +92,10 @@ final class NodeServices {
 
   SplitLinks getSplitLinks() {
     return splitLinks;
+  }
+
+  @Nullable IdentifiedStore findObjectStore() {
+    return objectStore;
   }
 
   WalMultiplexer getWal() {

@@ -226,6 +226,11 @@ final class ShardContext implements PartitionHost, ServingHost {
   }
 
   @Override
+  public boolean hasAdoptedStore() {
+    return metadata != null && metadata.storeId() != null;
+  }
+
+  @Override
   public @Nullable TailUploader findTailUploader() {
     return tailUploader;
   }

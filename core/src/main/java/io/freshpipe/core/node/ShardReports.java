@@ -84,7 +84,8 @@ final class ShardReports {
         concatLists(parts, NodeHealth::oversizedGroupIds).stream().distinct().toList(),
         concatLists(parts, NodeHealth::topicReaders),
         NodeActivity.merge(parts.stream().map(NodeHealth::activity).toList()),
-        concatLists(parts, NodeHealth::rekeys));
+        concatLists(parts, NodeHealth::rekeys),
+        findFirstReason(parts, NodeHealth::storeProblem));
   }
 
   private static IngestStatistics.Sample mergeStreams(

@@ -23,7 +23,11 @@ public record ClusterKey(Kind kind, HistoryId owner, long number) {
     /** See {@link TailPins}. */
     TAIL_PINS,
     /** A complete backup. The number is its cluster time. */
-    BACKUPS;
+    BACKUPS,
+    /** See {@link RestoreRecord}. The number is a node id, or 0. */
+    RESTORES,
+    /** The invalid Kafka records from before release 0.3.0. The number is a cluster time. */
+    INVALID_RECORDS;
 
     String getDirectory() {
       return name().toLowerCase(Locale.ROOT);

@@ -39,6 +39,8 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
   private final Map<HistoryId, ObjectKey> newestByOwner = new LinkedHashMap<>();
   private final Map<Integer, Long> storedOffsetsByPartition = new HashMap<>();
   private final List<ObjectKey> obsoleteTails = new ArrayList<>();
+  private final Map<ObjectKey, StoredObject> namedSegments = new LinkedHashMap<>();
+  private final Set<ObjectKey> pinnedTails = new LinkedHashSet<>();
   private Map<ObjectKey, Long> segmentSizes = Map.of();
   private boolean isManifestStored;
   private final Set<ObjectKey> neededTails = new HashSet<>();
@@ -49,12 +51,16 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
    * @param unusedKeys the objects to delete once their delay has passed
    * @param lostObjects those of the own manifest that are absent or have another size
    * @param neededTails those with records that no manifest has yet
+   * @param keptSegments those that exist, and that a cluster or a backup needs
+   * @param pinnedTails those that only backups need
    */
   public record Result(
       Set<ObjectKey> unusedKeys,
       List<StoredObject> lostObjects,
       boolean isManifestStored,
-      Set<ObjectKey> neededTails) {}
+      Set<ObjectKey> neededTails,
+      Map<ObjectKey, StoredObject> keptSegments,
+      Set<ObjectKey> pinnedTails) {}
 
   private interface Step {
     void run() throws IOException;
@@ -91,7 +97,8 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
             this::listPins,
             this::readRepairs,
             this::readTailPins,
-            this::planDeletions));
+            this::planDeletions,
+            this::listOtherPartitions));
   }
 
   @Override
@@ -105,7 +112,9 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
         unusedKeys,
         ownManifest.findLostObjects(ownKey.partition(), segmentSizes),
         isManifestStored,
-        neededTails);
+        neededTails,
+        namedSegments,
+        pinnedTails);
   }
 
   private void listSegments() throws IOException {
@@ -142,7 +151,15 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
   }
 
   private void addNames(ObjectManifest manifest) {
-    manifest.objects().forEach(object -> namedKeys.add(object.formatKey(ownKey.partition())));
+    manifest.objects().forEach(this::addName);
+  }
+
+  private void addName(StoredObject object) {
+    ObjectKey key = object.createKey(ownKey.partition());
+    namedKeys.add(key.format());
+    if (segmentSizes.containsKey(key)) {
+      namedSegments.put(key, object);
+    }
   }
 
   /**
@@ -161,7 +178,7 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
     int partition = ownKey.partition();
     unusedKeys.add(repair.createKey(partition));
     if (namedKeys.contains(repair.damaged().formatKey(partition))) {
-      namedKeys.add(repair.replacement().formatKey(partition));
+      addName(repair.replacement());
       namedKeys.add(repair.createKey(partition).format());
     }
   }
@@ -241,9 +258,47 @@ public final class CollectionTask implements SlicedTask<CollectionTask.Result> {
     obsoleteTails.stream()
         .filter(key -> !unusedKeys.contains(key) && !namedKeys.contains(key.format()))
         .forEach(this::addDeletion);
+    obsoleteTails.stream()
+        .filter(key -> namedKeys.contains(key.format()))
+        .forEach(pinnedTails::add);
     unusedKeys.removeIf(key -> namedKeys.contains(key.format()));
     unusedKeys.stream().filter(expiredKeys::contains).forEach(this::addDeletion);
     unusedKeys.removeAll(expiredKeys);
+  }
+
+  /**
+   * Also collects a share of the partitions that only other clusters have had. This one owns
+   * nothing there: its initial history id is in no key.
+   */
+  private void listOtherPartitions() throws IOException {
+    if (ownKey.partition() >= split.getPartitionCount()) {
+      return;
+    }
+    int maxCount = ReleasedPartitions.readMaxCount(store);
+    for (int partition = ownKey.partition();
+        partition < maxCount;
+        partition += split.getPartitionCount()) {
+      if (partition >= split.getLogCount()) {
+        CollectionTask task =
+            new CollectionTask(
+                store,
+                new ObjectKey(ObjectKey.Kind.MANIFESTS, partition, HistoryId.INITIAL, 0, 0, 0),
+                ObjectManifest.EMPTY,
+                ClusterHistory.INITIAL,
+                expiredKeys,
+                split);
+        steps.addLast(() -> runOtherPartition(task));
+      }
+    }
+  }
+
+  private void runOtherPartition(CollectionTask task) throws IOException {
+    Result result = task.runSlice();
+    if (result == null) {
+      steps.addFirst(() -> runOtherPartition(task));
+    } else {
+      unusedKeys.addAll(result.unusedKeys());
+    }
   }
 
   private boolean mayBeCommittedLater(ObjectKey segment) {

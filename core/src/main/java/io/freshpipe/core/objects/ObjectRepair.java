@@ -1,37 +1,73 @@
 package io.freshpipe.core.objects;
 
+import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records that a leader has replaced a damaged segment by one with the same offsets, which the
  * backups that name the damaged one then use.
  *
  * @param horizonsByStreamId the leader's streams and their retention horizons at {@code timeMillis}
+ * @param scope null in a repair that release 0.3.0 wrote
  */
 public record ObjectRepair(
     StoredObject damaged,
     StoredObject replacement,
     long timeMillis,
-    Map<Integer, Long> horizonsByStreamId) {
+    Map<Integer, Long> horizonsByStreamId,
+    @Nullable Scope scope) {
+  /**
+   * What else has determined the contents of the leader's files.
+   *
+   * @param historyIds the valid ones
+   * @param viewIds no id is reused, so each view has existed ever since any backup that has it
+   */
+  public record Scope(List<HistoryId> historyIds, int partitionCount, List<Integer> viewIds) {
+    public Scope(StoredMetadata metadata) {
+      this(
+          metadata.history().ids().stream().filter(metadata.history()::isValid).toList(),
+          metadata.partitionCount(),
+          metadata.catalog().views().stream().map(view -> view.definition().id()).toList());
+    }
+
+    private static Scope readFrom(ByteReader reader) {
+      return new Scope(
+          reader.readList(() -> HistoryId.readFrom(reader)),
+          reader.readVarInt(),
+          reader.readList(reader::readVarInt));
+    }
+
+    private void writeTo(ByteWriter writer) {
+      writer.writeList(historyIds, id -> id.writeTo(writer));
+      writer.writeVarLong(partitionCount);
+      writer.writeList(viewIds, id -> writer.writeVarLong(id));
+    }
+  }
+
   public ObjectRepair(
-      StoredObject damaged, StoredObject replacement, long timeMillis, Catalog catalog) {
+      StoredObject damaged, StoredObject replacement, long timeMillis, StoredMetadata metadata) {
     this(
         damaged,
         replacement,
         timeMillis,
-        catalog.streams().stream()
-            .collect(Collectors.toMap(StreamSchema::id, StreamSchema::retentionHorizon)));
+        metadata.catalog().streams().stream()
+            .collect(Collectors.toMap(StreamSchema::id, StreamSchema::retentionHorizon)),
+        new Scope(metadata));
   }
 
   public static List<ObjectRepair> readRepairs(ObjectStore store, int partition)
@@ -53,7 +89,8 @@ public record ObjectRepair(
         StoredObject.readFrom(reader),
         reader.readSignedVarLong(),
         reader.readList(() -> Map.entry(reader.readVarInt(), reader.readSignedVarLong())).stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        reader.hasRemaining() ? Scope.readFrom(reader) : null);
   }
 
   public void writeObject(ObjectStore store, int partition) throws IOException {
@@ -70,6 +107,9 @@ public record ObjectRepair(
           writer.writeVarLong(horizon.getKey());
           writer.writeSignedVarLong(horizon.getValue());
         });
+    if (scope != null) {
+      scope.writeTo(writer);
+    }
   }
 
   ObjectKey createKey(int partition) {
@@ -77,14 +117,38 @@ public record ObjectRepair(
   }
 
   /**
-   * Returns false if the replacement may lack events because a stream of {@code catalog} was
-   * dropped, or its retention shortened.
+   * Returns whether the replacement has every record and value that a cluster restored with {@code
+   * backup} needs. The leader's files follow its own metadata, so they may lack some after a split,
+   * a dropped stream or view, or a shorter retention, and in another cluster after its erasures.
    */
-  public boolean retainsEventsOf(Catalog catalog) {
-    return catalog.streams().stream()
-        .allMatch(
-            stream ->
-                horizonsByStreamId.getOrDefault(stream.id(), Long.MAX_VALUE)
-                    <= Math.max(stream.retentionHorizon(), stream.computeExpiryTime(timeMillis)));
+  public boolean retainsEventsOf(StoredMetadata backup, Scope writer) {
+    Catalog catalog = backup.catalog();
+    boolean isSameHistory =
+        writer.historyIds().contains(backup.history().getCurrentId())
+            || backup.history().isValid(replacement.historyId());
+    return isSameHistory
+        && writer.partitionCount() <= backup.partitionCount()
+        && catalog.views().stream()
+            .map(ViewEntry::definition)
+            .filter(view -> retainsExpiredValues(view, catalog))
+            .allMatch(view -> writer.viewIds().contains(view.id()))
+        && catalog.streams().stream()
+            .allMatch(
+                stream ->
+                    horizonsByStreamId.getOrDefault(stream.id(), Long.MAX_VALUE)
+                        <= Math.max(
+                            stream.retentionHorizon(), stream.computeExpiryTime(timeMillis)));
+  }
+
+  private static boolean retainsExpiredValues(ViewDefinition view, Catalog catalog) {
+    return view.features().stream()
+        .anyMatch(
+            feature ->
+                catalog.streams().stream()
+                    .anyMatch(
+                        stream ->
+                            stream.id() == feature.streamId()
+                                && ViewScopes.findRetainedField(feature, stream)
+                                    != ViewScopes.NO_RETAINED_FIELD));
   }
 }

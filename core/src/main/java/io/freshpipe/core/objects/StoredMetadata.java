@@ -5,6 +5,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ClusterHistory;
 import java.io.IOException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A version of the cluster's metadata, which the store gets before any record that depends on it.
@@ -16,6 +17,8 @@ public record StoredMetadata(
     ClusterHistory history,
     Catalog catalog,
     int partitionCount,
+    int featureLevel,
+    @Nullable Long storeId,
     Supplier<byte[]> encoder) {
   public void writeObject(ObjectStore store) throws IOException {
     store.writeObject(

@@ -6,7 +6,6 @@ import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -16,14 +15,6 @@ import java.util.function.Predicate;
  */
 public final class TailPins {
   private TailPins() {}
-
-  /** Returns the ids of all backups, complete or not. */
-  public static List<HistoryId> listBackupIds(ObjectStore store) throws IOException {
-    return ClusterKey.listKeys(store, ClusterKey.Kind.TAIL_PINS).stream()
-        .map(ClusterKey::owner)
-        .distinct()
-        .toList();
-  }
 
   public static Set<String> readKeys(ObjectStore store, Predicate<HistoryId> isBackupSelected)
       throws IOException {

@@ -42,6 +42,9 @@ public interface PartitionHost extends StageHost {
   /** Returns null if the node has no object store. */
   @Nullable TailUploader findTailUploader();
 
+  /** Returns whether the metadata names an object store, which this node may lack. */
+  boolean hasAdoptedStore();
+
   /** Returns why this node should lead no group, or null. */
   @Nullable TransferReason findImpairment();
 

@@ -50,6 +50,7 @@ final class StoreMaintenance {
   private final TailUploader tails;
   private final ObjectStorage storage;
   private final ManifestFence fence;
+  private final ObjectScrubber scrubber;
   private final LongSupplier restartOffset;
   private final Map<ObjectKey, Long> unusedSinceNanos = new LinkedHashMap<>();
   private List<StoredObject> storedSuspects = List.of();
@@ -76,6 +77,7 @@ final class StoreMaintenance {
     group = log.getGroup();
     storage = tails.getStorage();
     fence = new ManifestFence(group, host);
+    scrubber = new ObjectScrubber(storage, group.getGroupId());
     this.restartOffset = storage.keepsRestartInput() ? restartOffset : () -> Long.MAX_VALUE;
     nextCollectionNanos =
         host.getNowNanos()
@@ -205,6 +207,18 @@ final class StoreMaintenance {
                       createKey(ObjectKey.Kind.SEGMENTS, historyId, ++uploadCount, lastOffset),
                   object -> handleUpload(object, manifest, metadata),
                   this::handleFailure);
+      if (!isBusy && scrubber.hasDueObjects()) {
+        submitTask(scrubber.takeNextCheck(), this::recordCheck);
+      }
+    }
+  }
+
+  private void recordCheck(ObjectScrubber.Result result) {
+    StoredObject segment = result.segment();
+    if (segment != null && result.isIntact()) {
+      log.getHistory().getDamagedObjects().recordVerified(segment);
+    } else if (segment != null) {
+      log.getHistory().getDamagedObjects().recordCorrupt(segment);
     }
   }
 
@@ -253,7 +267,7 @@ final class StoreMaintenance {
           && damaged.firstOffset() == object.firstOffset()
           && damaged.lastOffset() == object.lastOffset()) {
         ObjectRepair repair =
-            new ObjectRepair(damaged, object, host.getTrustedTimeMillis(), metadata.catalog());
+            new ObjectRepair(damaged, object, host.getTrustedTimeMillis(), metadata);
         submitTask(
             () -> {
               repair.writeObject(storage.store(), group.getGroupId());
@@ -302,6 +316,10 @@ final class StoreMaintenance {
           unusedSinceNanos.keySet().retainAll(result.unusedKeys());
           result.unusedKeys().forEach(unused -> unusedSinceNanos.putIfAbsent(unused, nowNanos));
           log.getHistory().getDamagedObjects().setMissingObjects(result.lostObjects());
+          scrubber.selectObjects(
+              result,
+              log.getHistory().getDamagedObjects().listCorruptObjects(),
+              host.getTrustedTimeMillis());
           if (!result.isManifestStored()) {
             storedKey = null;
             tails.forgetUploads();

@@ -2,13 +2,17 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.objects.ClusterKey;
+import io.freshpipe.core.objects.Envelope;
 import io.freshpipe.core.objects.LogTail;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.StoredMetadata;
+import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
@@ -18,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -36,6 +41,7 @@ public final class TailUploader {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long PROBLEM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MAX_CHUNK_BYTES = 2 << 20;
   private static final long MAX_TAIL_BYTES = 8 << 20;
 
@@ -56,6 +62,7 @@ public final class TailUploader {
   private long nextUploadNanos;
   private long nextWarningNanos;
   private long failingSinceNanos = Long.MAX_VALUE;
+  private String lastFailure = "";
 
   private record UploadedChunk(ObjectKey key, PartitionLog log, long throughOffset) {}
 
@@ -114,6 +121,8 @@ public final class TailUploader {
     if (stored == null
         || !stored.history().equals(metadata.history())
         || stored.partitionCount() != metadata.partitionCount()
+        || stored.featureLevel() != metadata.featureLevel()
+        || !Objects.equals(stored.storeId(), metadata.storeId())
         || !stored.catalog().equals(metadata.catalog())) {
       metadata.writeObject(storage.store());
       storedMetadata = metadata;
@@ -124,6 +133,28 @@ public final class TailUploader {
 
   long getFailureNanos() {
     return Math.max(0, host.getNowNanos() - failingSinceNanos);
+  }
+
+  /** Returns why the store lacks data of a partition that this shard leads, or null. */
+  public @Nullable String findProblem() {
+    for (PartitionLog log : uploadedOffsets.keySet()) {
+      RaftGroup group = log.getGroup();
+      if (group.isLeader()) {
+        if (getFailureNanos() >= PROBLEM_DELAY_NANOS) {
+          return "uploads to the object store fail, so backups fail and erasures wait: "
+              + lastFailure;
+        }
+        List<StoredObject> damaged =
+            log.getHistory()
+                .getDamagedObjects()
+                .listObjects(log.getManifests().getManifest(group.getCommitIndex()));
+        if (!damaged.isEmpty()) {
+          return "object %s is missing or corrupt; backups fail, and erasures and splits wait, until it is put back or repaired, or its events have expired or are dropped"
+              .formatted(damaged.getFirst().formatKey(group.getGroupId()));
+        }
+      }
+    }
+    return null;
   }
 
   void logFailure(Exception cause) {
@@ -252,6 +283,7 @@ public final class TailUploader {
               isUploading = false;
               nextUploadNanos = host.getNowNanos() + INTERVAL_NANOS;
               failingSinceNanos = Math.min(failingSinceNanos, host.getNowNanos());
+              lastFailure = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
               logFailure(cause);
             });
   }
@@ -269,8 +301,18 @@ public final class TailUploader {
 
   /** A worker calls it. */
   private boolean hasMetadata(StoredMetadata metadata, long minVersion) throws IOException {
-    return ClusterKey.listKeys(storage.store(), ClusterKey.Kind.METADATA).stream()
-        .anyMatch(key -> metadata.history().isValid(key.owner()) && key.number() >= minVersion);
+    for (ClusterKey key :
+        ClusterKey.listKeys(storage.store(), ClusterKey.Kind.METADATA).reversed()) {
+      if (metadata.history().isValid(key.owner()) && key.number() >= minVersion) {
+        try {
+          Envelope.readContents(storage.store(), key.format());
+          return true;
+        } catch (MalformedDataException | ObjectStore.MissingObjectException _) {
+          return false;
+        }
+      }
+    }
+    return false;
   }
 
   /** A worker calls it. */

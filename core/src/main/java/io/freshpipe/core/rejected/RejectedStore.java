@@ -124,7 +124,9 @@ public final class RejectedStore {
     return true;
   }
 
-  private void addEntry(int streamId, RejectedEntry entry) {
+  /** Adds an entry of another store. Each stream's must come in ascending order. */
+  public void addEntry(int streamId, RejectedEntry entry) {
+    lastId = Math.max(lastId, entry.id());
     StreamEntries stream = streams.computeIfAbsent(streamId, _ -> new StreamEntries());
     stream.entriesByIdentity.put(entry.record().identity(), entry);
     stream.sizeBytes += entry.record().computeSizeBytes();

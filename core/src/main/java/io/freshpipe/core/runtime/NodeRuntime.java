@@ -36,4 +36,20 @@ public record NodeRuntime(
       Consumer<WorkClass> workerWakeup) {
     this(clock, random, eventLoop, transport, wal, files, remoteFiles, workerWakeup, null);
   }
+
+  /** Returns this runtime with another view of its object store, if it has one. */
+  public NodeRuntime withStore(@Nullable ObjectStore store) {
+    return objectStorage == null || store == null
+        ? this
+        : new NodeRuntime(
+            clock,
+            random,
+            eventLoop,
+            transport,
+            wal,
+            files,
+            remoteFiles,
+            workerWakeup,
+            objectStorage.withStore(store));
+  }
 }

@@ -15,6 +15,9 @@ public record ObjectStorage(ObjectStore store, long localHistoryMillis, boolean 
   private static final long MIN_DELETION_DELAY_MILLIS = 3000;
   private static final long MAX_DELETION_DELAY_MILLIS = TimeUnit.HOURS.toMillis(1);
 
+  private static final long MIN_SCRUB_PERIOD_MILLIS = TimeUnit.SECONDS.toMillis(20);
+  private static final long MAX_SCRUB_PERIOD_MILLIS = TimeUnit.DAYS.toMillis(7);
+
   public ObjectStorage withStore(ObjectStore newStore) {
     return new ObjectStorage(newStore, localHistoryMillis, keepsRestartInput);
   }
@@ -23,6 +26,14 @@ public record ObjectStorage(ObjectStore store, long localHistoryMillis, boolean 
     return TimeUnit.MILLISECONDS.toNanos(
         Math.clamp(
             localHistoryMillis, MIN_COLLECTION_INTERVAL_MILLIS, MAX_COLLECTION_INTERVAL_MILLIS));
+  }
+
+  /** Returns the period in which a leader reads all of its partition's objects once. */
+  public long getScrubPeriodMillis() {
+    return Math.clamp(
+        4 * Math.min(localHistoryMillis, MAX_SCRUB_PERIOD_MILLIS),
+        MIN_SCRUB_PERIOD_MILLIS,
+        MAX_SCRUB_PERIOD_MILLIS);
   }
 
   /** Returns how long a replaced segment stays for the scans that have started on it. */

@@ -26,6 +26,13 @@ public interface ObjectStore {
   /** Deletes an object, if it exists. */
   void deleteObject(String key) throws IOException;
 
+  /**
+   * Returns for how long one check of the store's identity holds. A mount can vanish at any time.
+   */
+  default long getIdentityCheckIntervalNanos() {
+    return 0;
+  }
+
   default byte[] readObject(String key) throws IOException {
     return readRange(key, 0, Integer.MAX_VALUE);
   }

@@ -60,6 +60,14 @@ final class BuildInput {
             || log.getHistory().isUrgentCopyBlocked(offset));
   }
 
+  /**
+   * Returns whether a fold after {@code offset} would read the object store, which may be absent.
+   */
+  boolean needsObjectStore(long offset) {
+    return offset < log.getSnapshotWatermark().getOffset()
+        && log.getHistory().hasStubsAfter(offset);
+  }
+
   private boolean isErasedAfter(long offset) {
     long erasureId = host.getCatalog().getErasureProgress().getAppliedId(job.getViewId());
     return log.getHistory().isErasedAfter(offset, erasureId);
@@ -103,9 +111,7 @@ final class BuildInput {
    */
   LocateBaseTask createPeerSearch(long offset) {
     LocateBaseTask search =
-        createSearch(
-            log.getGroup().getHostPeerIds(),
-            needsPeerBase(offset) ? 0 : BaseCosts.computeMinPeerGain(getMinCopiedRecords()));
+        createSearch(log.getGroup().getHostPeerIds(), computeMinPeerGain(offset));
     SplitChild child = log.getSplitChild();
     if (child.findParent() >= 0) {
       search.setParentCopy(
@@ -118,6 +124,14 @@ final class BuildInput {
           child.findParent());
     }
     return search;
+  }
+
+  /** With a gain above 0, the search ends with the local base if no peer answers. */
+  private long computeMinPeerGain(long offset) {
+    if (needsPeerBase(offset)) {
+      return 0;
+    }
+    return needsObjectStore(offset) ? 1 : BaseCosts.computeMinPeerGain(getMinCopiedRecords());
   }
 
   LocateBaseTask createLocalSearch() {

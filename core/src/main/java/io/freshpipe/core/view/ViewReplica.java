@@ -47,6 +47,9 @@ final class ViewReplica implements LiveRows.Owner {
   // A search lists the bases of all groups, so a new replay skips it.
   private boolean mayHaveBase;
   private boolean hasStartedEarly;
+
+  // Whether the last search would have taken any newer base, to avoid the object store.
+  private boolean hasAskedForAnyBase;
   private long retryNanos;
   private long failureCount;
   private @Nullable Exception lastFailure;
@@ -356,6 +359,7 @@ final class ViewReplica implements LiveRows.Owner {
         return null;
       }
       nextPeerQueryNanos = host.getNowNanos() + PEER_QUERY_INTERVAL_NANOS;
+      hasAskedForAnyBase = input.needsObjectStore(offset);
       resetState();
       locateBase(input.createPeerSearch(offset), /* asksPeers= */ true);
       return null;
@@ -380,6 +384,9 @@ final class ViewReplica implements LiveRows.Owner {
   /** While much history is missing, a peer's base may replace it at any time. */
   private boolean isPeerQueryDue(Waiting waiting) {
     long offset = waiting.getInputOffset();
+    if (!(waiting.hasAskedPeers() && hasAskedForAnyBase) && input.needsObjectStore(offset)) {
+      return true;
+    }
     return input.isCompleteAfter(offset)
         ? !waiting.hasAskedPeers() && input.shouldQueryPeers(offset)
         : !waiting.hasAskedPeers()
@@ -403,7 +410,9 @@ final class ViewReplica implements LiveRows.Owner {
     if (!input.isUsable() || !canFoldAfter(build.getOffset())) {
       return;
     }
-    if (build.getOffset() < log.getSnapshotWatermark().getOffset()
+    if (!job.isShared() && !hasAskedForAnyBase && input.needsObjectStore(build.getOffset())) {
+      resetState();
+    } else if (build.getOffset() < log.getSnapshotWatermark().getOffset()
         || getIndexOffset() - build.getOffset() > MAX_JOIN_RECORDS) {
       startPass(build, null);
     } else if (stages.index().isQueueEmpty()) {

@@ -51,7 +51,8 @@ class ReplacementTest {
               List.of(),
               List.of(),
               NodeActivity.NONE,
-              List.of());
+              List.of(),
+              null);
       cluster.runFor(2000);
     }
 

@@ -28,6 +28,7 @@ public final class UnmigratedMetadata {
             metadata.history(),
             metadata.recordedStarts(),
             metadata.secondLevelTimeMillis(),
-            metadata.split()));
+            metadata.split(),
+            null));
   }
 }

@@ -6,6 +6,7 @@ import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,8 @@ class RepairFormatTest {
           new StoredObject(new HistoryId(3, 9), 1, 2, 10, 20, 30, 40, 50),
           new StoredObject(new HistoryId(3, 9), 4, 5, 10, 20, 31, 41, 50),
           60,
-          Map.of(2, 8L, 1, -1L));
+          Map.of(2, 8L, 1, -1L),
+          null);
 
   private final MemoryObjectStore store = new MemoryObjectStore();
 
@@ -28,6 +30,21 @@ class RepairFormatTest {
     REPAIR.writeObject(store, 7);
 
     assertThat(HexFormat.of().formatHex(store.readObject(KEY))).isEqualTo(CONTENTS_HEX);
+  }
+
+  @Test
+  void scopeFollowsTheFieldsThatTheEarlierReleaseReads() throws IOException {
+    ObjectRepair repair =
+        new ObjectRepair(
+            REPAIR.damaged(),
+            REPAIR.replacement(),
+            REPAIR.timeMillis(),
+            REPAIR.horizonsByStreamId(),
+            new ObjectRepair.Scope(List.of(new HistoryId(3, 9)), 8, List.of(1, 5)));
+    repair.writeObject(store, 7);
+    assertThat(HexFormat.of().formatHex(store.readObject(KEY)))
+        .endsWith(CONTENTS_HEX.substring(20) + "01030900000000000000" + "08" + "020105");
+    assertThat(ObjectRepair.readRepairs(store, 7)).containsExactly(repair);
   }
 
   @Test

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ClusterKey;
+import io.freshpipe.core.objects.ObjectRepair;
 import io.freshpipe.core.objects.StoredMetadata;
+import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.ObjectStorage;
@@ -103,6 +106,156 @@ class BackupRepairTest {
     assertThat(store.openRepository().readRestorePoint("latest").logs())
         .extracting(StoredLog::getLastOffset)
         .containsOnly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"split", "dropped view", "other cluster", "nothing"})
+  void repairCountsOnlyIfItHasWhatTheBackupHad(String change) throws IOException {
+    try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
+      original.test.applyPipeline(
+          1,
+          "views: {newest: {version: 1, entity: card, features: {last_card: {stream: payments, function: last, value: card}}}}");
+      original.writeEvents(60);
+      original.runSeconds(3);
+      SimulatedCluster cluster = original.test.cluster;
+      String id = store.tryBackup(cluster, List.of(), 8);
+      StoredObject damaged = cluster.getObserver().getManifest(0).objects().getFirst();
+      byte[] contents = store.readObject(damaged.formatKey(0));
+      ClusterMetadata writer = cluster.getNewestMetadata();
+      switch (change) {
+        case "split" -> {
+          original.test.runCommand(1, new AdminCommand.SplitPartitions(4));
+          original.test.waitUntil(() -> cluster.getNewestMetadata().getPartitionCount() == 4);
+          writer = cluster.getNewestMetadata();
+        }
+        case "dropped view" -> {
+          original.test.runCommand(1, new AdminCommand.DropView("newest"));
+          writer = cluster.getNewestMetadata();
+        }
+        case "other cluster" -> writer = writer.moveToNodes(writer, 1);
+        default -> {}
+      }
+
+      StoredMetadata stored = MetadataCodec.toStoredMetadata(writer);
+      stored.writeObject(store);
+      StoredObject replacement =
+          new StoredObject(
+              writer.history().getCurrentId(),
+              99,
+              1,
+              damaged.firstOffset(),
+              damaged.lastOffset(),
+              damaged.sizeBytes(),
+              damaged.checksum(),
+              damaged.maxLogAppendTime());
+      store.deleteObject(damaged.formatKey(0));
+      store.writeObject(replacement.formatKey(0), contents);
+      ObjectRepair repair =
+          new ObjectRepair(damaged, replacement, cluster.getTimeline().getWallMillis(), stored);
+      ObjectRepair releasedRepair =
+          new ObjectRepair(
+              damaged, replacement, repair.timeMillis(), repair.horizonsByStreamId(), null);
+      for (ObjectRepair written : List.of(repair, releasedRepair)) {
+        written.writeObject(store, 0);
+        assertThat(findState(id))
+            .isEqualTo(
+                change.equals("nothing")
+                    ? BackupRepository.State.COMPLETE
+                    : BackupRepository.State.DAMAGED);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"segments", "tails"})
+  void leaderFindsACorruptObjectThatNoReplicaReads(String directory) throws IOException {
+    MemoryObjectStore objects = (MemoryObjectStore) storage.store();
+    try (StoreFixture original =
+        new StoreFixture(1, 3, new ObjectStorage(objects, 1000, false), null)) {
+      original.writeEvents(60);
+      original.runSeconds(40);
+      original.writeEvents(1);
+      String id = store.tryBackup(original.test.cluster, List.of(), 8);
+      original.runSeconds(250);
+      for (FileStore.FileInfo object : store.listObjects(directory)) {
+        objects.files.corruptByte(object.name(), (int) object.sizeBytes() - 1);
+      }
+      original.runSeconds(25);
+      assertThat(findState(id)).isEqualTo(BackupRepository.State.DAMAGED);
+    }
+  }
+
+  @Test
+  void corruptMetadataIsUploadedAgain() throws IOException {
+    try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
+      original.writeEvents(2);
+      original.runSeconds(3);
+      for (FileStore.FileInfo object : store.listObjects("metadata")) {
+        original.store.objects.files.corruptByte(object.name(), 20);
+      }
+      assertLatestIsRepaired(original);
+    }
+  }
+
+  @Test
+  void backupWithoutItsTailPinsIsListedAsDamaged() throws IOException {
+    try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
+      original.writeEvents(2);
+      String id = store.tryBackup(original.test.cluster, List.of(), 8);
+      writeEventsAndDeleteObjects(original, "tail_pins");
+      assertThat(findState(id)).isEqualTo(BackupRepository.State.DAMAGED);
+    }
+  }
+
+  @Test
+  void backupFailsIfItIsDeletedMeanwhile() {
+    try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
+      original.writeEvents(2);
+      original.runSeconds(3);
+      MemoryObjectStore objects = original.store.objects;
+      SlowStore deletingStore = new SlowStore(objects, () -> objects.files.deletePath("tail_pins"));
+      assertThat(deletingStore.tryBackup(original.test.cluster, List.of(), 1)).isNull();
+    }
+  }
+
+  @Test
+  void backupAndListingSkipTheTailsThatSegmentsHaveReplaced() throws IOException {
+    try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
+      original.writeEvents(600);
+      original.runSeconds(3);
+      List<FileStore.FileInfo> tails = store.listObjects("tails");
+      SlowStore recordingStore = new SlowStore(original.store, () -> {});
+      long earlierCount =
+          tails.stream().filter(tail -> original.store.hasBeenRead(tail.name())).count();
+      assertThat(recordingStore.tryBackup(original.test.cluster, List.of(), 1)).isNotNull();
+      assertThat(recordingStore.openRepository().listBackups())
+          .allMatch(backup -> backup.problem() == null);
+      assertThat(
+              tails.stream().filter(tail -> original.store.hasBeenRead(tail.name())).count()
+                  - earlierCount)
+          .isLessThan((tails.size() - earlierCount) / 2);
+    }
+  }
+
+  @Test
+  void listingOfSeveralBackupsListsEachDirectoryOnce() throws IOException {
+    try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
+      original.writeEvents(2);
+      int[] listingCounts = new int[2];
+      for (int index : new int[] {0, 1}) {
+        store.tryBackup(original.test.cluster, List.of(), 8);
+        new SlowStore(storage.store(), () -> listingCounts[index]++).openRepository().listBackups();
+      }
+      assertThat(listingCounts[1]).isEqualTo(listingCounts[0]);
+    }
+  }
+
+  private BackupRepository.State findState(String id) throws IOException {
+    return store.openRepository().listBackups().stream()
+        .filter(backup -> backup.id().equals(id))
+        .findFirst()
+        .orElseThrow()
+        .state();
   }
 
   @Test

@@ -80,7 +80,8 @@ final class ObjectStoreScenarios {
       }
       for (BackupRepository.Summary backup : repository.listBackups()) {
         if (backup.state() != BackupRepository.State.CONTINUOUS) {
-          repository.deleteBackup(backup.id(), context.cluster.getNewestMetadata().history());
+          repository.deleteBackup(
+              backup.id(), context.cluster.getNewestMetadata().history(), false);
         }
       }
     } catch (IOException e) {

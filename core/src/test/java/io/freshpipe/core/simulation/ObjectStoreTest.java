@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
@@ -12,12 +13,19 @@ import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.history.SegmentInspector;
 import io.freshpipe.core.history.StubInspector;
 import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.runtime.MemoryObjectStore;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.Erasures;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,12 +161,27 @@ class ObjectStoreTest {
   }
 
   @Test
-  void emptiedStoreIsRefilled() throws IOException {
+  void emptiedStoreIsRefilledOnlyOnceItHasItsIdentity() throws IOException {
     startCluster(true);
     fixture.writeEvents(60);
     fixture.runSeconds(3);
     List<String> keys = fixture.store.listSegmentKeys();
+    String identityKey = fixture.store.listObjects("identity").getFirst().name();
     fixture.store.objects.files.deletePath("");
+    fixture.runSeconds(10);
+    fixture.test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    fixture.test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    fixture.runSeconds(20);
+
+    assertThat(fixture.store.objects.files.listAllFiles()).isEmpty();
+    assertThat(fixture.findLeader().getNode().collectMetrics().report().health().storeProblem())
+        .contains(identityKey);
+    ObjectStore nodeStore = fixture.findLeader().getNode().findObjectStore();
+    assertThatThrownBy(() -> nodeStore.listObjects("erasures")).hasMessageContaining(identityKey);
+    assertThatThrownBy(() -> nodeStore.readObject(keys.getFirst()))
+        .hasMessageContaining(identityKey);
+
+    fixture.store.writeObject(identityKey, new byte[0]);
     fixture.runSeconds(10);
 
     RestorePoint point =
@@ -187,6 +210,85 @@ class ObjectStoreTest {
       assertThat(machine.getProcess().getNode().collectMetrics().partitions())
           .allMatch(partition -> partition.historyRecordCount() == 0);
     }
+  }
+
+  @Test
+  void droppedStreamLeavesTheObjectsOfAnEarlierLeader() {
+    fixture =
+        new StoreFixture(1, 3, new ObjectStorage(new MemoryObjectStore(), 900_000, true), null);
+    fixture.writeEvents(200);
+    fixture.runSeconds(40);
+    fixture.test.runCommand(1, new AdminCommand.DropView("totals"));
+    fixture.test.runCommand(1, new AdminCommand.DropStream("payments"));
+    // The followers rewrite their segments while the leader cannot.
+    SimulatedProcess leader = fixture.findLeader();
+    leader.setWorkersStalled(WorkClass.MAINTENANCE, true);
+    fixture.runSeconds(220);
+    fixture.getMachine(leader.getNodeId()).killProcess();
+    fixture.runSeconds(60);
+
+    for (StoredObject object : fixture.test.cluster.getObserver().getManifest(0).objects()) {
+      assertThat(readStrings(object.formatKey(0))).doesNotContain(StoreFixture.CARDS.getFirst());
+    }
+  }
+
+  private Collection<String> readStrings(String key) {
+    try {
+      return SegmentInspector.collectStrings(fixture.store.objects.readObject(key));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void lostObjectIsReplacedOnceNothingNeedsItsEvents() {
+    startCluster(false);
+    fixture.writeEvents(200);
+    fixture.runSeconds(60);
+    fixture.store.objects.deleteObject(fixture.store.listSegmentKeys().getFirst());
+    fixture.runSeconds(5);
+    SlowStore store = new SlowStore(fixture.store, () -> {});
+    assertThat(store.tryBackup(fixture.test.cluster, List.of(), 2)).isNull();
+    assertThat(fixture.findLeader().getNode().collectMetrics().report().health().storeProblem())
+        .contains("segments/0/", "erasures");
+
+    fixture.test.runCommand(1, new AdminCommand.DropView("totals"));
+    fixture.test.runCommand(1, new AdminCommand.DropStream("payments"));
+    fixture.runSeconds(200);
+    assertThat(store.tryBackup(fixture.test.cluster, List.of(), 2)).isNotNull();
+  }
+
+  @Test
+  void erasureCompletesOnceACorruptObjectIsPutBack() throws IOException {
+    startCluster(false);
+    fixture.writeEvents(60);
+    fixture.runSeconds(250);
+    String key = fixture.store.listSegmentKeys().getFirst();
+    byte[] contents = fixture.store.readObject(key);
+    fixture.store.objects.files.corruptByte(key, 3);
+    fixture.applyVersion(2);
+    fixture.runSeconds(10);
+    fixture.store.objects.writeObject(key, contents);
+
+    fixture.test.runCommand(1, new AdminCommand.Erase("card", "other", true, 1, 2));
+    fixture.runSeconds(120);
+    Erasures erasures = fixture.test.cluster.getNewestMetadata().catalog().getErasures();
+    assertThat(erasures.progress().purgedId()).isEqualTo(erasures.lastId()).isPositive();
+  }
+
+  @Test
+  void nodeThatMissedEvictedEventsRestartsWithoutTheStore() {
+    startCluster(true);
+    fixture.writeEvents(600);
+    fixture.getMachine(3).killProcess();
+    fixture.writeEvents(600);
+    fixture.runSeconds(140);
+    assertThat(countEvictedOffsets(1)).isGreaterThan(700);
+
+    fixture.store.setErrorProbability(1);
+    fixture.getMachine(3).startProcess();
+    fixture.waitUntilHealthy();
+    fixture.assertTotals(1, 1200);
   }
 
   @Test

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.backup.BackupRepository;
+import io.freshpipe.core.backup.StoredInvalidRecords;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.WorkClass;
@@ -22,6 +26,8 @@ import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.message.HistoryId;
+import io.freshpipe.protocol.rejected.RejectedEntry;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +69,39 @@ class OnlineBackupTest {
             copy.test.cluster.getNewestMetadata().history().isValid(original.test.getHistoryId()))
         .isFalse();
     assertThat(loadTopic(copy, topic.key())).isEqualTo(topic);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreHasTheInvalidRecordsOfEarlierReleases(boolean isLatest) throws IOException {
+    original.writeEvents(1);
+    long timeMillis = original.test.timeline.getWallMillis();
+    RejectedEntry entry =
+        new RejectedEntry(
+            3, timeMillis, new RejectedRecord(1, "client", "invalid JSON", new byte[] {1}));
+    RejectedStore records = new RejectedStore();
+    records.addEntry(1, entry);
+    String id = store.tryBackup(original.test.cluster, List.of(), records, 8);
+    if (isLatest) {
+      StoredInvalidRecords.replaceRecords(
+          store, original.test.cluster.getNewestMetadata().history(), records, timeMillis);
+    }
+
+    StoreFixture copy = restoreCluster(isLatest ? "latest" : id, 3);
+    List<RejectedResult> results = new ArrayList<>();
+    SimulatedProcess process = copy.getMachine(1).getProcess();
+    process.runOnLoop(
+        () ->
+            process
+                .getNode()
+                .handleRejectedCommand(new RejectedCommand.ListEntries(1, 0), results::add));
+    copy.runSeconds(1);
+    assertThat(((RejectedResult.Page) results.getFirst()).entries())
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactly(entry);
+
+    deleteBackup(id);
+    assertThat(store.listObjects("invalid_records")).hasSize(isLatest ? 1 : 0);
   }
 
   @Test
@@ -381,7 +420,7 @@ class OnlineBackupTest {
   }
 
   private void deleteBackup(String id) throws IOException {
-    repository.deleteBackup(id, original.test.cluster.getNewestMetadata().history());
+    repository.deleteBackup(id, original.test.cluster.getNewestMetadata().history(), false);
   }
 
   private void storePositions(StoreFixture cluster, long offset, long timeMillis)

@@ -824,8 +824,8 @@ class RekeyTest {
 
   private Catalog restoreCatalog(long completeTime) {
     ClusterMetadata metadata = test.cluster.getNewestMetadata();
-    return new RestorePoint(null, metadata, List.of(), List.of(), completeTime)
-        .createMetadata(metadata)
+    return new RestorePoint(null, metadata, List.of(), List.of(), completeTime, null)
+        .createMetadata(metadata, 1)
         .catalog();
   }
 

@@ -65,12 +65,12 @@ class RelatedHistoryTest {
       fixture.store.setCorruptionProbability(1);
       disks.recoverTwoNodes();
       fixture.runSeconds(20);
-      assertThatThrownBy(() -> repository.deleteBackup(earlierId, getHistory(fixture)))
+      assertThatThrownBy(() -> repository.deleteBackup(earlierId, getHistory(fixture), false))
           .hasMessageContaining("has yet to copy its evicted history");
 
       fixture.store.setCorruptionProbability(0);
       fixture.runSeconds(30);
-      repository.deleteBackup(earlierId, getHistory(fixture));
+      repository.deleteBackup(earlierId, getHistory(fixture), false);
       fixture.runSeconds(20);
       assertThat(fixture.store.hasOnlyCommittedSegments()).isTrue();
       assertReplayedTotals(fixture, 2, EVENT_COUNT);

@@ -1,6 +1,7 @@
 package io.freshpipe.core.simulation;
 
 import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.core.backup.RestoreAttempt;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
@@ -229,14 +230,19 @@ final class SimulatedCluster implements AutoCloseable {
   private void formatMachine(
       SimulatedMachine machine, ClusterMetadata metadata, RestorePoint point) {
     try {
+      RestoreAttempt attempt =
+          point == null ? null : RestoreAttempt.selectAttempt(point, metadata, machine.getId());
       FoundingStorage.formatStorage(
           machine.getId(),
-          point == null ? metadata : point.createMetadata(metadata),
+          attempt == null ? metadata : attempt.metadata(),
           point == null ? FoundingStorage.startLogsAfter(Watermark.INITIAL) : point::restoreGroup,
           machine.getDisk().openWal(_ -> {}),
           machine.getDisk().getFiles(),
           new SimulatedClock(timeline, random, () -> 0),
           () -> {});
+      if (attempt != null) {
+        attempt.recordNode(machine.getId());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

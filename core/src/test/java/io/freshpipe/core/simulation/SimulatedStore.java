@@ -89,7 +89,10 @@ final class SimulatedStore implements ObjectStore {
 
   @Override
   public byte[] readRange(String key, long position, int maxLength) throws IOException {
-    injectError();
+    // Checks of the identity surround other requests, and would multiply their error probability.
+    if (errorProbability == 1 || !key.startsWith("identity/")) {
+      injectError();
+    }
     readKeys.add(key);
     return objects.readRange(key, position, maxLength);
   }

@@ -6,6 +6,7 @@ import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.BackupWriter;
 import io.freshpipe.core.backup.RequestRunner;
 import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicState;
@@ -27,13 +28,22 @@ record SlowStore(ObjectStore store, Runnable pause) implements ObjectStore, Requ
    * fail.
    */
   String tryBackup(SimulatedCluster cluster, List<TopicState> topics, int attemptCount) {
+    return tryBackup(cluster, topics, new RejectedStore(), attemptCount);
+  }
+
+  String tryBackup(
+      SimulatedCluster cluster,
+      List<TopicState> topics,
+      RejectedStore invalidRecords,
+      int attemptCount) {
     BackupWriter.Start start =
         new BackupWriter.Start(
             new HistoryId(1, cluster.getRandom().nextLong()),
             cluster.getTimeline().getWallMillis(),
             cluster.getNewestMetadata(),
             topics,
-            listCommittedOffsets(cluster));
+            listCommittedOffsets(cluster),
+            invalidRecords);
     BackupWriter writer = new BackupWriter(this, this, start);
     for (int attempt = 0; attempt < attemptCount; attempt++) {
       try {

@@ -53,7 +53,7 @@ final class AdminRoutes {
         request ->
             submitCommand(
                 new AdminCommand.Promote(
-                    request.getString("view"), getVersion(request), getFlag(request, "force"))),
+                    request.getString("view"), getVersion(request), request.getFlag("force"))),
         "force");
     router.addRoute(
         HttpMethod.DELETE,
@@ -130,9 +130,9 @@ final class AdminRoutes {
               new AdminCommand.Apply(
                   yaml,
                   maxRate,
-                  getFlag(request, "rebuild"),
-                  getFlag(request, "dry_run"),
-                  getFlag(request, "force")))
+                  request.getFlag("rebuild"),
+                  request.getFlag("dry_run"),
+                  request.getFlag("force")))
           .thenApply(AdminRoutes::createResponse);
     } catch (CharacterCodingException e) {
       throw ApiException.badRequest(
@@ -148,16 +148,6 @@ final class AdminRoutes {
 
   private static int getVersion(ApiRequest request) {
     return request.getInt("version", 1, Integer.MAX_VALUE);
-  }
-
-  private static boolean getFlag(ApiRequest request, String name) {
-    return switch (request.findString(name)) {
-      case null -> false;
-      case "false" -> false;
-      case "true" -> true;
-      case String value ->
-          throw ApiException.badRequest(name + " is '" + value + "'; expected true or false");
-    };
   }
 
   private CompletableFuture<ApiResponse> submitCommand(AdminCommand command) {

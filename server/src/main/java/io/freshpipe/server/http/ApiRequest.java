@@ -56,6 +56,16 @@ record ApiRequest(
     return findString(name) == null ? defaultValue : getLong(name, minimum, maximum);
   }
 
+  boolean getFlag(String name) {
+    return switch (findString(name)) {
+      case null -> false;
+      case "false" -> false;
+      case "true" -> true;
+      case String value ->
+          throw ApiException.badRequest(name + " is '" + value + "'; expected true or false");
+    };
+  }
+
   int getInt(String name, int minimum, int maximum) {
     return (int) getLong(name, minimum, maximum);
   }

@@ -34,8 +34,9 @@ final class BackupRoutes {
         "/v1/backups/{id}",
         request ->
             encodeResult(
-                requireService().deleteBackup(request.getString("id")),
-                (json, id) -> json.writeStringProperty("message", "deleted backup " + id)));
+                requireService().deleteBackup(request.getString("id"), request.getFlag("force")),
+                (json, id) -> json.writeStringProperty("message", "deleted backup " + id)),
+        "force");
   }
 
   private BackupService requireService() {

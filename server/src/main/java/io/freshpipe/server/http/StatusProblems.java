@@ -76,6 +76,7 @@ final class StatusProblems {
 
   private void addNodes(List<ClusterStatus.Node> nodes) {
     addGroups("Node", nodes, ClusterStatus.Node::id, StatusProblems::findNodeProblem);
+    addGroups("Node", nodes, ClusterStatus.Node::id, StatusProblems::findStoreProblem);
     Map<String, Long> rejectedCounts = new TreeMap<>();
     for (ClusterStatus.Node node : nodes) {
       NodeHealth health = Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY);
@@ -107,6 +108,11 @@ final class StatusProblems {
     return health.startingReason() == null
         ? null
         : new Problem(Severity.WARNING, "starting; " + health.startingReason());
+  }
+
+  private static @Nullable Problem findStoreProblem(ClusterStatus.Node node) {
+    String problem = Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY).storeProblem();
+    return problem == null ? null : new Problem(Severity.WARNING, problem);
   }
 
   private void addProducer(int nodeId, BlockedProducer producer) {

@@ -7,8 +7,10 @@ import io.freshpipe.core.backup.RequestRunner;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.objects.ErasureOwners;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
@@ -25,6 +27,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -58,6 +61,9 @@ public final class BackupService {
   private final BackupRepository repository;
   private final Executor commands =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("backup", true));
+  private final Executor listings =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("backup-list", true));
+  private final InvalidRecordCopier invalidRecords;
   private long positionCount;
 
   public BackupService(
@@ -72,6 +78,7 @@ public final class BackupService {
     this.metadataSource = metadataSource;
     this.client = client;
     repository = new BackupRepository(store, runner);
+    invalidRecords = new InvalidRecordCopier(store, gateway);
   }
 
   public void startPositionUploads() {
@@ -110,13 +117,13 @@ public final class BackupService {
   }
 
   public CompletableFuture<List<BackupRepository.Summary>> listBackups() {
-    return submitCommand(repository::listBackups);
+    return submitOperation(repository::listBackups, listings);
   }
 
-  public CompletableFuture<String> deleteBackup(String id) {
+  public CompletableFuture<String> deleteBackup(String id, boolean isForced) {
     return submitCommand(
         () -> {
-          repository.deleteBackup(id, confirmMetadata().history());
+          repository.deleteBackup(id, confirmMetadata().history(), isForced);
           return id;
         });
   }
@@ -126,6 +133,8 @@ public final class BackupService {
     return CompletableFuture.runAsync(
         () -> {
           try {
+            ErasureOwners.writeOwner(
+                store, erasure, Objects.requireNonNull(metadataSource.get()).history());
             StoredErasures.writeErasure(store, erasure);
           } catch (IOException e) {
             throw new CompletionException(e);
@@ -139,6 +148,10 @@ public final class BackupService {
   }
 
   private <T> CompletableFuture<T> submitCommand(Operation<T> command) {
+    return submitOperation(command, commands);
+  }
+
+  private static <T> CompletableFuture<T> submitOperation(Operation<T> command, Executor executor) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
@@ -147,7 +160,7 @@ public final class BackupService {
             throw new CompletionException(e);
           }
         },
-        commands);
+        executor);
   }
 
   private static <T> T retryUntil(long deadlineNanos, Operation<T> operation) throws IOException {
@@ -170,6 +183,7 @@ public final class BackupService {
     long timeMillis = retryUntil(deadlineNanos, this::readTime);
     ClusterMetadata metadata = retryUntil(deadlineNanos, this::confirmMetadata);
     List<TopicState> topics = retryUntil(deadlineNanos, () -> readTopics(metadata));
+    RejectedStore records = retryUntil(deadlineNanos, () -> invalidRecords.readRecords(metadata));
     long startNanos = System.nanoTime();
     List<Long> offsets =
         runner.runRequests(
@@ -180,7 +194,8 @@ public final class BackupService {
         timeMillis,
         metadata,
         topics,
-        offsets);
+        offsets,
+        records);
   }
 
   /**
@@ -208,6 +223,9 @@ public final class BackupService {
     ClusterMetadata metadata = gateway.hasCurrentCatalog().join() ? metadataSource.get() : null;
     if (metadata == null) {
       throw new IOException("this node cannot confirm that its metadata is current");
+    }
+    if (metadata.lacksStoreId()) {
+      throw new IOException("the metadata leader has yet to record the object store's identity");
     }
     return metadata;
   }
@@ -249,6 +267,7 @@ public final class BackupService {
     List<TopicState> topics = readTopics(metadata);
     long timeMillis = readTime();
     UploadHistory.writePositions(store, metadata.history(), topics, timeMillis);
+    invalidRecords.updateCopy(metadata, timeMillis);
     if (positionCount++ % POSITIONS_PER_DELETION == 0) {
       UploadHistory.deleteOutdatedObjects(store, metadata.history(), timeMillis);
     }

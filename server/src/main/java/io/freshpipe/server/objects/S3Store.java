@@ -34,6 +34,9 @@ final class S3Store implements ObjectStore {
   /** S3's minimum for every part but the last. */
   private static final int PART_BYTES = 5 << 20;
 
+  /** Leaves connections to uploads and replays while a backup command runs. */
+  private static final int MAX_CONNECTION_COUNT = 2 * ConcurrentRequests.MAX_REQUEST_COUNT;
+
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
@@ -41,6 +44,8 @@ final class S3Store implements ObjectStore {
 
   /** After a call without an answer, others fail at once for this long, so that queues drain. */
   private static final long FAST_FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long IDENTITY_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final S3Client client;
   private final String bucket;
@@ -69,6 +74,7 @@ final class S3Store implements ObjectStore {
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .httpClientBuilder(
                 Apache5HttpClient.builder()
+                    .maxConnections(MAX_CONNECTION_COUNT)
                     .connectionTimeout(CONNECT_TIMEOUT)
                     .socketTimeout(READ_TIMEOUT))
             .overrideConfiguration(overrides -> overrides.apiCallTimeout(CALL_TIMEOUT))
@@ -120,6 +126,12 @@ final class S3Store implements ObjectStore {
   public void deleteObject(String key) throws IOException {
     sendRequest(
         key, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+  }
+
+  /** The bucket and prefix are fixed, and a check costs a request. */
+  @Override
+  public long getIdentityCheckIntervalNanos() {
+    return IDENTITY_CHECK_INTERVAL_NANOS;
   }
 
   private <T> T sendRequest(String key, Supplier<T> call) throws IOException {

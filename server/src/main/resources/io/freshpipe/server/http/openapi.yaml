@@ -167,6 +167,10 @@ paths:
       summary: Deletes a backup, or the continuous upload of a cluster that no longer runs.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
+        - name: force
+          in: query
+          description: Confirms that the cluster of a `latest-...` id will never run again. It is required unless that cluster was restored from this one.
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/CommandResult"}
         default: {$ref: "#/components/responses/Error"}

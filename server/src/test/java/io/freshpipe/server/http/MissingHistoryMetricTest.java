@@ -28,7 +28,8 @@ class MissingHistoryMetricTest {
             List.of(),
             List.of(),
             NodeActivity.NONE,
-            List.of());
+            List.of(),
+            null);
     NodeMetrics sample =
         new NodeMetrics(
             List.of(),

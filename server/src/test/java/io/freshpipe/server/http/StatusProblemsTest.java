@@ -54,7 +54,8 @@ class StatusProblemsTest {
                     List.of(),
                     List.of(),
                     NodeActivity.NONE,
-                    List.of())))
+                    List.of(),
+                    null)))
         .isEqualTo("STARTING");
     assertThat(describeState(NodeState.UP, NodeHealth.HEALTHY)).isEqualTo("UP");
   }

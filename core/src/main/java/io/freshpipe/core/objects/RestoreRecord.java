@@ -1,0 +1,86 @@
+package io.freshpipe.core.objects;
+
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@code restore} command has read of the cluster that it continues. Each node writes one,
+ * named by the restored cluster's first history id and the node's id. Nothing deletes them.
+ *
+ * @param sourceIds the history ids of the cluster that made the backup
+ * @param ancestorIds those, and the ids of all clusters that it descends from
+ * @param sourceEndMillis the last cluster time at which that cluster is known to have run
+ */
+public record RestoreRecord(
+    List<HistoryId> sourceIds, List<HistoryId> ancestorIds, long sourceEndMillis) {
+  /** The key number of an empty object, which a restored cluster writes before it serves. */
+  private static final int STARTED_NUMBER = 0;
+
+  /** Returns the record of the restore that founded {@code history}, or null if there is none. */
+  public static @Nullable RestoreRecord findRecord(ObjectStore store, ClusterHistory history)
+      throws IOException {
+    return readRecords(store, history::containsId).stream()
+        .max(Comparator.comparingLong(RestoreRecord::sourceEndMillis))
+        .orElse(null);
+  }
+
+  /**
+   * Returns the intact records of the restored clusters whose first id {@code isSelected} accepts.
+   */
+  public static List<RestoreRecord> readRecords(ObjectStore store, Predicate<HistoryId> isSelected)
+      throws IOException {
+    List<RestoreRecord> records = new ArrayList<>();
+    for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.RESTORES)) {
+      if (key.number() != STARTED_NUMBER && isSelected.test(key.owner())) {
+        try {
+          ByteReader reader = Envelope.readContents(store, key.format());
+          records.add(
+              new RestoreRecord(
+                  reader.readList(() -> HistoryId.readFrom(reader)),
+                  reader.readList(() -> HistoryId.readFrom(reader)),
+                  reader.readVarLong()));
+        } catch (MalformedDataException | ObjectStore.MissingObjectException _) {
+          // The other nodes of that restore have written records too.
+        }
+      }
+    }
+    return records;
+  }
+
+  public static ClusterKey createStartedKey(HistoryId firstId) {
+    return new ClusterKey(ClusterKey.Kind.RESTORES, firstId, STARTED_NUMBER);
+  }
+
+  /** Records that the cluster of {@code history} may change its data, if it is a restored one. */
+  public static void markStarted(ObjectStore store, ClusterHistory history) throws IOException {
+    HistoryId firstId = history.ids().getFirst();
+    if (!firstId.equals(HistoryId.INITIAL)) {
+      store.writeObject(createStartedKey(firstId).format(), Envelope.encodeContents(_ -> {}));
+    }
+  }
+
+  /** Returns whether the lists share an id, apart from the one that all new clusters start with. */
+  public static boolean sharesId(List<HistoryId> ids, List<HistoryId> otherIds) {
+    return ids.stream().anyMatch(id -> !id.equals(HistoryId.INITIAL) && otherIds.contains(id));
+  }
+
+  public void writeObject(ObjectStore store, HistoryId firstId, int nodeId) throws IOException {
+    store.writeObject(
+        new ClusterKey(ClusterKey.Kind.RESTORES, firstId, nodeId).format(),
+        Envelope.encodeContents(
+            writer -> {
+              writer.writeList(sourceIds, id -> id.writeTo(writer));
+              writer.writeList(ancestorIds, id -> id.writeTo(writer));
+              writer.writeVarLong(sourceEndMillis);
+            }));
+  }
+}

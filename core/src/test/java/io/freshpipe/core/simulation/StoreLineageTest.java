@@ -1,0 +1,182 @@
+package io.freshpipe.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.core.backup.BackupRepository;
+import io.freshpipe.core.backup.RestoreAttempt;
+import io.freshpipe.core.backup.UploadHistory;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.objects.ErasureOwners;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.RestoreRecord;
+import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clusters that share a store change only what their own lineage owns. */
+class StoreLineageTest {
+  private final ObjectStorage storage = StoreFixture.createStorage(false);
+  private final SlowStore store = new SlowStore(storage.store(), () -> {});
+  private final BackupRepository repository = store.openRepository();
+  private final StoreFixture original = new StoreFixture(1, 3, storage, null);
+  private final List<StoreFixture> clusters = new ArrayList<>(List.of(original));
+  private final String backupId = createBackup();
+
+  @AfterEach
+  void closeClusters() {
+    clusters.forEach(StoreFixture::close);
+  }
+
+  @Test
+  void rehearsalDeletesTheOriginalsUploadOnlyIfForced() throws IOException {
+    ClusterHistory rehearsal = getHistory(restoreCluster());
+    String originalId = "latest-" + ObjectKey.formatId(original.test.getHistoryId());
+    List<FileStore.FileInfo> manifests = store.listObjects("manifests");
+
+    assertThatThrownBy(() -> repository.deleteBackup(originalId, rehearsal, false))
+        .hasMessageContaining("--force");
+    assertThat(store.listObjects("manifests")).isEqualTo(manifests);
+
+    repository.deleteBackup(originalId, rehearsal, true);
+    assertThat(repository.listBackups()).noneMatch(backup -> backup.id().equals(originalId));
+  }
+
+  @Test
+  void restoreSkipsTheErasureOfARehearsal() throws IOException {
+    long erasureMillis = eraseFirstCard(restoreCluster());
+    UploadHistory.writePositions(store, getHistory(original), List.of(), erasureMillis + 1);
+    StoreFixture restored = restoreCluster();
+    restored.assertTotals(1, 5);
+
+    // The record of that restore keeps the time at which the original ended.
+    repository.deleteBackup(
+        "latest-" + ObjectKey.formatId(original.test.getHistoryId()), getHistory(restored), true);
+    restoreCluster().assertTotals(1, 5);
+  }
+
+  @Test
+  void recoverySkipsTheErasureOfARehearsal() throws IOException {
+    eraseFirstCard(restoreCluster());
+    original.runSeconds(700);
+    HistoryId formerId = original.test.getHistoryId();
+    NodeInspector.reportLoss(original.findLeader().getNode(), 0);
+    original.test.waitUntil(() -> !original.test.getHistoryId().equals(formerId));
+    original.runSeconds(5);
+    Erasures erasures = original.test.cluster.getNewestMetadata().catalog().getErasures();
+    assertThat(erasures.progress().isImportPending()).isFalse();
+    assertThat(erasures.entries()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreAppliesTheErasureOfTheClusterThatItReplaces(boolean isEarlierRestore)
+      throws IOException {
+    long erasureMillis = eraseFirstCard(isEarlierRestore ? restoreCluster() : original);
+    UploadHistory.writePositions(
+        store, getHistory(original), List.of(), erasureMillis + (isEarlierRestore ? -1 : 1));
+    StoreFixture restored = restoreCluster();
+    assertThat(StoreFixture.CARDS).map(card -> restored.readTotal(1, card)).containsExactly(0L, 5L);
+  }
+
+  @Test
+  void nodeThatMissesASecondRestoreOfOneBackupIsRefused() throws IOException {
+    StoreFixture first = restoreCluster();
+    first.writeEvents(1);
+    ClusterMetadata second = selectAttempt(1).metadata();
+    PeerIdentity identity =
+        new PeerIdentity(1, 0, 2, second.version(), second.history().getCurrentId());
+    assertThat(
+            first.getMachine(3).getProcess().getNode().getPeerAdmission().findRefusal(1, identity))
+        .contains("missed a restore");
+  }
+
+  @Test
+  void nodesOfOneRestoreAgreeDespiteRepeatedAndLateCommands() throws IOException {
+    RestoreAttempt first = selectAttempt(1);
+    first.recordNode(1);
+    assertThat(selectAttempt(1).metadata()).isEqualTo(first.metadata());
+
+    RestoreRecord.markStarted(store, first.metadata().history());
+    assertThat(selectAttempt(2).metadata()).isEqualTo(first.metadata());
+
+    RestoreAttempt second = selectAttempt(1);
+    assertThat(second.metadata()).isNotEqualTo(first.metadata());
+    second.recordNode(1);
+    assertThat(selectAttempt(2).metadata()).isEqualTo(second.metadata());
+  }
+
+  @Test
+  void partitionsThatOnlyADeletedClusterHadAreCollected() throws IOException {
+    StoreFixture copy = new StoreFixture(2, 3, storage, null);
+    clusters.add(copy);
+    copy.writeEvents(60);
+    copy.test.runCommand(1, new AdminCommand.SplitPartitions(4));
+    copy.test.waitUntil(() -> copy.test.cluster.getNewestMetadata().getPartitionCount() == 4);
+    copy.runSeconds(10);
+    String copyBackupId = store.tryBackup(copy.test.cluster, List.of(), 8);
+
+    repository.deleteBackup(
+        "latest-" + ObjectKey.formatId(copy.test.getHistoryId()), getHistory(original), true);
+    original.runSeconds(20);
+    assertThat(repository.verifyContents(copyBackupId)).isPositive();
+    assertThat(store.listObjects("segments/2")).isNotEmpty();
+
+    repository.deleteBackup(copyBackupId, getHistory(original), false);
+    original.runSeconds(20);
+    assertThat(store.listObjects("segments/2")).isEmpty();
+    assertThat(store.listObjects("segments/3")).isEmpty();
+  }
+
+  private String createBackup() {
+    original.writeEvents(5);
+    return store.tryBackup(original.test.cluster, List.of(), 8);
+  }
+
+  private RestoreAttempt selectAttempt(int nodeId) throws IOException {
+    SimulatedCluster cluster = original.test.cluster;
+    ClusterMetadata founding =
+        ClusterMetadata.createInitial(
+            cluster.getNewestMetadata().clusterId(),
+            IntStream.rangeClosed(1, 3).mapToObj(cluster::createNodeInfo).toList(),
+            2);
+    return RestoreAttempt.selectAttempt(repository.readRestorePoint(backupId), founding, nodeId);
+  }
+
+  /** Returns the time of the erasure. */
+  private long eraseFirstCard(StoreFixture cluster) throws IOException {
+    cluster.test.runCommand(
+        1, new AdminCommand.Erase("card", StoreFixture.CARDS.getFirst(), false, 1, 2));
+    Erasure erasure =
+        cluster.test.cluster.getNewestMetadata().catalog().getErasures().entries().getFirst();
+    ErasureOwners.writeOwner(store, erasure, getHistory(cluster));
+    StoredErasures.writeErasure(store, erasure);
+    return erasure.timeMillis();
+  }
+
+  private StoreFixture restoreCluster() throws IOException {
+    clusters.add(
+        new StoreFixture(clusters.size() + 1, 3, storage, repository.readRestorePoint(backupId)));
+    clusters.getLast().runSeconds(5);
+    return clusters.getLast();
+  }
+
+  private static ClusterHistory getHistory(StoreFixture cluster) {
+    return cluster.test.cluster.getNewestMetadata().history();
+  }
+}
