@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -520,9 +519,19 @@ final class PartitionWriter {
     isActive = !queuedRecords.isEmpty();
     if (isActive) {
       queueFor(leaderId);
+      probeIfLeaderIsSilent();
     } else {
       resetBatchLimit();
       nodeQueue = null;
+    }
+  }
+
+  /** A batch with a short timeout must find a new leader or a forwarder before the next interval. */
+  private void probeIfLeaderIsSilent() {
+    Endpoint leader = context.pool().getEndpoint(leaderId, profile.isBackfill());
+    if (route.forwarderId == NodeAddress.NO_NODE
+        && leader.assessPenalty(context.scheduler().getNow()) > 0) {
+      probeTimer.scheduleAfter(0);
     }
   }
 
@@ -787,7 +796,7 @@ final class PartitionWriter {
       route.leaderId = status.leaderId();
     } else if (response instanceof Response.ReplicaStatus status
         && isActive
-        && Objects.equals(probedBatch, batch)
+        && (probedBatch == null || probedBatch.equals(batch))
         // An isolated candidate's term can exceed the working leader's.
         && context.pool().hasNode(status.leaderId())) {
       if (batch != null) {

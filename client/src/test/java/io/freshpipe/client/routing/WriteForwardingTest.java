@@ -10,6 +10,8 @@ import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +62,26 @@ class WriteForwardingTest {
 
     assertThat(writeEvent(700, "b").isAcknowledged()).isTrue();
     assertThat(writeEvent(10, "c").isAcknowledged()).isTrue();
+  }
+
+  @Test
+  void shortTimeoutsAreForwardedInEveryPartition() {
+    cluster.forwardsWrites = true;
+    writeEvent(20, "a");
+    cluster.getNode(1).isPaused = true;
+    WriteOptions options = WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(45));
+    List<WriteResult> results = new ArrayList<>();
+
+    // Each of the other keys is first written after 0.7 s, or after the connection's timeout.
+    for (int index = 0; index < 60; index++) {
+      String card = index < 7 ? "c-1" : "c-" + (index < 31 ? index % 2 : index);
+      EncodedEvent event =
+          cluster.core.getEncoder().encode("payments", createEvent("e" + index, "card_id", card));
+      cluster.core.write(List.of(event), options, results::addAll);
+      cluster.runFor(100);
+    }
+
+    assertThat(results.subList(7, 60)).allMatch(WriteResult::isAcknowledged);
   }
 
   @Test
