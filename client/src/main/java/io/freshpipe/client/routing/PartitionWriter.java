@@ -526,7 +526,9 @@ final class PartitionWriter {
     }
   }
 
-  /** A batch with a short timeout must find a new leader or a forwarder before the next interval. */
+  /**
+   * A batch with a short timeout must find a new leader or a forwarder before the next interval.
+   */
   private void probeIfLeaderIsSilent() {
     Endpoint leader = context.pool().getEndpoint(leaderId, profile.isBackfill());
     if (route.forwarderId == NodeAddress.NO_NODE

@@ -110,10 +110,14 @@ class DecisionOrderTest {
 
   private Map<String, Object> createPayment(int index) {
     return Map.of(
-        "event_id", index,
-        "event_time", nodes.timeline.getWallMillis(),
-        "card", "c-" + index,
-        "merchant", "m-1");
+        "event_id",
+        index,
+        "event_time",
+        nodes.timeline.getWallMillis(),
+        "card",
+        "c-" + index,
+        "merchant",
+        "m-1");
   }
 
   private List<ReadResult> listResults() {
