@@ -25,6 +25,7 @@ public final class InputMapping {
   private final StreamFingerprint fingerprint;
   private final Map<String, InputProperty> propertiesByName = new LinkedHashMap<>();
   private final Map<String, List<InputProperty>> propertiesByNormalizedName = new HashMap<>();
+  private final Set<String> parentPaths = new HashSet<>();
   private final Set<String> normalizedParentPaths = new HashSet<>();
   private final List<InputProperty> properties;
   private final InputProperty eventId;
@@ -50,9 +51,14 @@ public final class InputMapping {
     for (InputProperty property : properties) {
       String name = normalizeName(property.name());
       propertiesByNormalizedName.computeIfAbsent(name, key -> new ArrayList<>()).add(property);
-      for (int end = name.indexOf('.'); end >= 0; end = name.indexOf('.', end + 1)) {
-        normalizedParentPaths.add(name.substring(0, end));
-      }
+      addParentPaths(name, normalizedParentPaths);
+      addParentPaths(property.name(), parentPaths);
+    }
+  }
+
+  private static void addParentPaths(String name, Set<String> paths) {
+    for (int end = name.indexOf('.'); end >= 0; end = name.indexOf('.', end + 1)) {
+      paths.add(name.substring(0, end));
     }
   }
 
@@ -79,9 +85,23 @@ public final class InputMapping {
 
   /** Returns whether a top-level {@code name} can fill a property, or hold a map that does. */
   public boolean isKnownName(String name) {
-    return propertiesByName.containsKey(name)
-        || !findCandidates(normalizeName(name), false).isEmpty()
-        || normalizedParentPaths.contains(normalizeName(name));
+    return findMatchedName(name) != null;
+  }
+
+  /**
+   * Returns the property that a top-level {@code name} can fill, or the normalized path of the map
+   * that it can hold; or null.
+   */
+  public @Nullable String findMatchedName(String name) {
+    if (propertiesByName.containsKey(name)) {
+      return name;
+    }
+    String normalizedName = normalizeName(name);
+    List<InputProperty> candidates = findCandidates(normalizedName, false);
+    if (!candidates.isEmpty()) {
+      return candidates.get(0).name();
+    }
+    return normalizedParentPaths.contains(normalizedName) ? normalizedName : null;
   }
 
   /**
@@ -100,6 +120,7 @@ public final class InputMapping {
       if (matcher == null) {
         // The map's own key set may ignore case.
         matcher = new InexactMatcher(new HashSet<>(input.keySet()), values);
+        input.forEach(matcher::addExactPaths);
       }
       matcher.matchPath(String.valueOf(entry.getKey()), entry.getValue(), false);
     }
@@ -112,27 +133,48 @@ public final class InputMapping {
     private final @Nullable Object[] values;
     private final @Nullable String[] matchedPaths = new String[properties.size()];
     private final List<String> unknownNames = new ArrayList<>();
+    private final Set<String> exactNestedPaths = new HashSet<>();
 
     InexactMatcher(Set<String> inputNames, @Nullable Object[] values) {
       this.inputNames = inputNames;
       this.values = values;
     }
 
+    /** Notes the members of a nested map whose paths are the exact names of properties. */
+    void addExactPaths(String path, @Nullable Object value) {
+      if (value instanceof Map<?, ?> members && parentPaths.contains(path)) {
+        members.forEach(
+            (key, member) -> {
+              String memberPath = path + "." + key;
+              if (propertiesByName.containsKey(memberPath)
+                  && !(member instanceof Map && parentPaths.contains(memberPath))) {
+                exactNestedPaths.add(memberPath);
+              }
+              addExactPaths(memberPath, member);
+            });
+      }
+    }
+
     void matchPath(String path, @Nullable Object value, boolean isNested) {
       String name = normalizeName(path);
       if (value instanceof Map<?, ?> members && normalizedParentPaths.contains(name)) {
         // Each member copies the path, whose separators have no length limit.
-        String parentPath = path.length() > 2 * name.length() ? name : path;
+        String parentPath =
+            path.length() > 2 * name.length() && !parentPaths.contains(path) ? name : path;
         members.forEach((key, member) -> matchPath(parentPath + "." + key, member, true));
         return;
       }
       List<InputProperty> candidates = findCandidates(name, isNested);
       boolean isUsed = value == null && normalizedParentPaths.contains(name);
       for (InputProperty property : candidates) {
-        if (inputNames.contains(property.name())) {
+        boolean isExact = exactNestedPaths.contains(path);
+        if (inputNames.contains(property.name())
+            || (isExact
+                ? !property.name().equals(path)
+                : exactNestedPaths.contains(property.name()))) {
           continue;
         }
-        if (candidates.size() > 1) {
+        if (candidates.size() > 1 && !isExact) {
           throw new InvalidInputException(
               "'%s' matches the fields %s; use an exact name"
                   .formatted(path, candidates.stream().map(InputProperty::name).toList()));

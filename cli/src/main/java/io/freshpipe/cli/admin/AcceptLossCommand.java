@@ -9,6 +9,7 @@ import picocli.CommandLine.Parameters;
     name = "accept-loss",
     description = {
       "Accepts that Kafka deleted records of a stream's topic before they were read.",
+      "Without such a loss, it stores as invalid the records that wait for a missing or unusable schema.",
       "The stream's views become fresh without those events, so backfill them first."
     },
     footer = {"%nExamples:", "  freshpipe accept-loss payments"})

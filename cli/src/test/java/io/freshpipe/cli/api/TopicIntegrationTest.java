@@ -207,6 +207,13 @@ class TopicIntegrationTest {
         .singleElement()
         .asString()
         .contains("has no", "9999");
+
+    sendValue("avro", 0, createAvro(secondId + 100, 200));
+    sendValue("avro", 0, createAvro(secondId, 8));
+    waitForProblem("avro", "freshpipe accept-loss avro");
+    assertThat(fixture.runSuccessfully("accept-loss", "avro").output())
+        .contains("[" + (secondId + 100) + "]");
+    waitForTotal("avro", 15);
   }
 
   @Test
@@ -351,6 +358,35 @@ class TopicIntegrationTest {
     waitForProblem("compacted", "were compacted unread");
     fixture.runSuccessfully("accept-loss", "compacted");
     waitForTotal("compacted", 1);
+  }
+
+  @Test
+  void readsPastCompressedRecordsThatExceedTheLimitsOfAPollAndAValue() throws Exception {
+    kafka.createTopic("packed", 1);
+    try (var compressing =
+        createProducer(
+            Map.of(
+                "bootstrap.servers",
+                kafka.getAddress(),
+                "compression.type",
+                "zstd",
+                "max.request.size",
+                20 << 20))) {
+      for (int paddingBytes : List.of(900_000, 900_000, 900_000, 17 << 20, 900_000, 0)) {
+        byte[] value =
+            (new String(createJson(1, Duration.ZERO), UTF_8) + " ".repeat(paddingBytes))
+                .getBytes(UTF_8);
+        var _ = compressing.send(new ProducerRecord<>("packed", value));
+      }
+    }
+    applyTopic("packed", "");
+    waitForTotal("packed", 5);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(fixture.runSuccessfully("rejected", "packed").output())
+                    .contains("packed-0@3", "exceeds the limit"));
   }
 
   private static void setTopicConfig(String topic, String name, String value) throws Exception {

@@ -44,11 +44,17 @@ public final class TopicCompiler {
     String cluster = section.getValue("cluster").readName();
     YamlValue formatValue = section.findValue("format");
     Format format =
-        formatValue == null ? Format.JSON : formatValue.readEnum("format", Format.values());
+        formatValue == null ? existing.format() : formatValue.readEnum("format", Format.values());
     YamlValue startValue = section.findValue("start");
     Start start =
-        startValue == null ? Start.EARLIEST : startValue.readEnum("start", Start.values());
+        startValue == null ? existing.start() : startValue.readEnum("start", Start.values());
     if (section.findValue("name") == null && format != Format.JSON && startValue == null) {
+      if (existing.hasReader()) {
+        throw value.createError(
+            "the stream reads topic "
+                + existing.name()
+                + ", so 'name' is required; to stop reading, apply 'topic: none' first");
+      }
       // The cluster only supplies the schema registry for the Kafka port.
       return new StreamTopic(cluster, "", format, start, existing.generation());
     }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.topic;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -45,4 +46,7 @@ public sealed interface TopicCommand {
 
   /** Clears the state's loss if it equals {@code loss}. */
   record AcceptLoss(TopicKey key, String loss) implements TopicCommand {}
+
+  /** Adds to the state's {@code acceptedSchemaIds}. It needs feature level 4. */
+  record AcceptSchemaLoss(TopicKey key, List<Integer> schemaIds) implements TopicCommand {}
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param loadedRecordCount those of the initial load's {@code loadRecordCount} that are read
  * @param expiredRecordCount the records that were skipped as past the stream's retention
  * @param problem why the reader proves no bound, or null
+ * @param unusableSchemaId the missing or unusable schema for which a record waits, or null
  */
 public record TopicReaderStatus(
     String stream,
@@ -21,8 +22,13 @@ public record TopicReaderStatus(
     long loadedRecordCount,
     long loadRecordCount,
     long expiredRecordCount,
-    @Nullable String problem) {
+    @Nullable String problem,
+    @Nullable Integer unusableSchemaId) {
   public TopicReaderStatus withProblem(String newProblem) {
+    return withProblem(newProblem, null);
+  }
+
+  public TopicReaderStatus withProblem(String newProblem, @Nullable Integer newUnusableSchemaId) {
     return new TopicReaderStatus(
         stream,
         topic,
@@ -32,6 +38,7 @@ public record TopicReaderStatus(
         loadedRecordCount,
         loadRecordCount,
         expiredRecordCount,
-        newProblem);
+        newProblem,
+        newUnusableSchemaId);
   }
 }

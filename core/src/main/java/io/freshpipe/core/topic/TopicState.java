@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param loadRanges by Kafka partition, the records of the initial load
  * @param positions by Kafka partition, for those that have advanced
  * @param loss which records Kafka deleted before they were stored, until an operator accepts that
+ * @param acceptedSchemaIds an operator has accepted that records are invalid while these schemas
+ *     are missing or unusable
  */
 public record TopicState(
     TopicKey key,
     String topicId,
     Map<Integer, LoadRange> loadRanges,
     Map<Integer, TopicPosition> positions,
-    @Nullable String loss) {
+    @Nullable String loss,
+    List<Integer> acceptedSchemaIds) {
   // No Kafka topic has this id.
   private static final String UNKNOWN_START_ID = "unknown";
   private static final String UNKNOWN_START_LOSS =
@@ -30,6 +34,15 @@ public record TopicState(
     public long countOffsetsBelow(long offset) {
       return Math.max(0, Math.min(end, offset) - start);
     }
+  }
+
+  public TopicState(
+      TopicKey key,
+      String topicId,
+      Map<Integer, LoadRange> loadRanges,
+      Map<Integer, TopicPosition> positions,
+      @Nullable String loss) {
+    this(key, topicId, loadRanges, positions, loss, List.of());
   }
 
   /** Returns the state of a topic that may have started at offsets which a backup lacks. */
@@ -67,14 +80,24 @@ public record TopicState(
     newPositions.forEach(
         (partition, position) ->
             merged.put(partition, Collections.max(List.of(getPosition(partition), position))));
-    return new TopicState(key, topicId, loadRanges, merged, loss);
+    return new TopicState(key, topicId, loadRanges, merged, loss, acceptedSchemaIds);
   }
 
   TopicState withLoss(@Nullable String newLoss) {
-    return new TopicState(key, topicId, loadRanges, positions, newLoss);
+    return new TopicState(key, topicId, loadRanges, positions, newLoss, acceptedSchemaIds);
   }
 
   TopicState withoutPartitions() {
-    return new TopicState(key, topicId, Map.of(), Map.of(), loss);
+    return new TopicState(key, topicId, Map.of(), Map.of(), loss, acceptedSchemaIds);
+  }
+
+  TopicState acceptSchemaIds(List<Integer> ids) {
+    return new TopicState(
+        key,
+        topicId,
+        loadRanges,
+        positions,
+        loss,
+        Stream.concat(acceptedSchemaIds.stream(), ids.stream()).distinct().toList());
   }
 }

@@ -46,6 +46,7 @@ public final class TopicStore {
           resetPositions(state, reset);
       case TopicCommand.AcceptLoss accept when accept.loss().equals(state.loss()) ->
           state.withLoss(null);
+      case TopicCommand.AcceptSchemaLoss accept -> state.acceptSchemaIds(accept.schemaIds());
       default -> state;
     };
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.StreamTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,8 +25,20 @@ class TopicCompilerTest {
         .containsExactly("east", "kafka:p:2");
     assertThat(applyOptions("topic: {cluster: other, name: p}").sources())
         .containsExactly("east", "kafka:p:3");
+    applyOptions("topic: none");
     assertThat(applyOptions("topic: {cluster: other, format: avro}").sources())
         .containsExactly("east");
+  }
+
+  @Test
+  void keepsAnOmittedFormatAndStart() {
+    applyOptions("topic: {cluster: main, name: p, format: avro, start: latest}");
+    assertThat(applyOptions("topic: {cluster: main, name: p}").getTopic())
+        .isEqualTo(
+            new StreamTopic("main", "p", StreamTopic.Format.AVRO, StreamTopic.Start.LATEST, 1));
+    assertThat(applyOptions("topic: {cluster: main, name: q}").getTopic())
+        .isEqualTo(
+            new StreamTopic("main", "q", StreamTopic.Format.AVRO, StreamTopic.Start.LATEST, 2));
   }
 
   @ParameterizedTest
@@ -36,6 +49,7 @@ class TopicCompilerTest {
         "{name: p} | 'cluster' is",
         "{cluster: main} | name' is required",
         "{cluster: main, format: avro, start: latest} | name' is required",
+        "{cluster: main, format: avro} | apply 'topic: none' first",
         "{cluster: main, name: a/b} | invalid topic name",
         "{cluster: main, name: p, format: xml} | unknown format",
         "{cluster: main, name: p, start: latest} | cannot change"

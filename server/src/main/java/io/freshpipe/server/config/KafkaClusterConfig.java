@@ -2,11 +2,18 @@ package io.freshpipe.server.config;
 
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.config.ConfigValue;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.types.Password;
+import org.apache.kafka.common.security.JaasContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +28,14 @@ public record KafkaClusterConfig(
     Map<String, String> registryProperties) {
   public static final String BASIC_CREDENTIALS = "basic.auth.user.info";
   public static final String BEARER_TOKEN = "bearer.auth.token";
+
+  private static final Pattern SECRET_NAME =
+      Pattern.compile(".*(password|secret|\\.key|jaas\\.config)");
+
+  /** A secret option of a JAAS configuration, or the password in a URL. */
+  private static final Pattern EMBEDDED_SECRET =
+      Pattern.compile(
+          "(?i)(?:(?:password|secret|token)\\s*=\\s*[\"']?|://[^/:@]*:(?=[^/@]*@))((?<=[\"'])[^\"']++|[^\\s;@]++)");
 
   private static final List<String> KEYS =
       List.of("properties", "schema_registry_url", "schema_registry_properties");
@@ -48,6 +63,48 @@ public record KafkaClusterConfig(
     return "KafkaClusterConfig" + properties.keySet();
   }
 
+  /**
+   * Returns why {@code sasl.jaas.config} is unusable, or null. Kafka's own message would quote a
+   * part of the setting, such as the rest of a password that contains a quotation mark.
+   */
+  public @Nullable String findJaasProblem() {
+    String config = properties.get(SaslConfigs.SASL_JAAS_CONFIG);
+    if (config == null
+        || !properties
+            .getOrDefault(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG, "")
+            .toUpperCase(Locale.ROOT)
+            .contains("SASL")) {
+      return null;
+    }
+    try {
+      JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(config)));
+      return null;
+    } catch (RuntimeException _) {
+      return "sasl.jaas.config in node.yaml is invalid; expected one allowed login module, as in"
+          + " 'MODULE required username=\"USER\" password=\"PASSWORD\";', with a backslash before"
+          + " each quotation mark in a value";
+    }
+  }
+
+  /** Returns {@code text}, such as a broker's error, without the secrets of {@code properties}. */
+  public String redactSecrets(String text) {
+    String redacted = text;
+    for (Map.Entry<String, String> property : properties.entrySet()) {
+      List<String> secrets = new ArrayList<>();
+      if (SECRET_NAME.matcher(property.getKey()).matches()) {
+        secrets.add(property.getValue().strip());
+      }
+      EMBEDDED_SECRET
+          .matcher(property.getValue())
+          .results()
+          .forEach(match -> secrets.add(match.group(1)));
+      for (String secret : secrets) {
+        redacted = secret.isEmpty() ? redacted : redacted.replace(secret, "[hidden]");
+      }
+    }
+    return redacted;
+  }
+
   private static KafkaClusterConfig parseCluster(String path, ConfigSection section) {
     Map<String, String> properties = section.getStringMap("properties");
     URI registryUrl =
@@ -64,8 +121,18 @@ public record KafkaClusterConfig(
           && !name.equals(BEARER_TOKEN)) {
         throw new ConfigException(
             "%s.schema_registry_properties has the unknown key '%s'; expected %s, %s or one of Kafka's ssl. settings"
-                .formatted(path, name, BASIC_CREDENTIALS, BEARER_TOKEN));
+                .formatted(
+                    path, name.replaceFirst("(?s)[:=].*", ""), BASIC_CREDENTIALS, BEARER_TOKEN));
       }
+    }
+    // A YAML block scalar ends in a line break.
+    registryProperties.computeIfPresent(
+        BASIC_CREDENTIALS, (_, text) -> text.replaceFirst("\\R++$", ""));
+    String token = registryProperties.computeIfPresent(BEARER_TOKEN, (_, text) -> text.strip());
+    if (token != null && !token.matches("[!-~]++")) {
+      throw new ConfigException(
+          "%s.schema_registry_properties.%s must be printable ASCII, with no space or line break inside"
+              .formatted(path, BEARER_TOKEN));
     }
     return new KafkaClusterConfig(properties, registryUrl, registryProperties);
   }

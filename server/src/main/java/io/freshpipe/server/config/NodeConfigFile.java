@@ -148,7 +148,11 @@ public final class NodeConfigFile {
     try {
       return parser.apply(Files.readAllBytes(file));
     } catch (JacksonException exception) {
-      throw new ConfigException(file + ": invalid YAML: " + exception.getOriginalMessage().strip());
+      // The indented lines quote the file, which can have credentials.
+      throw new ConfigException(
+          file
+              + ": invalid YAML: "
+              + exception.getOriginalMessage().replaceAll("(?m)^ {4}.*\\R?", "").strip());
     } catch (ConfigException exception) {
       throw new ConfigException(file + ": " + exception.getMessage());
     }

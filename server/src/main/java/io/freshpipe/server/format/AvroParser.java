@@ -5,17 +5,14 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.apache.avro.AvroRuntimeException;
-import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
@@ -26,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Parses Avro records with their writer's schema. Avro's generic reader would allocate whatever
  * length a damaged record declares, so this class walks the schema with Avro's decoder.
  *
- * @param isKnownName whether the stream has a field at a dotted path, which selects among aliases
+ * @param findMatchedName gives the stream's name that a dotted path fills, or null
  */
-record AvroParser(Schema schema, Predicate<String> isKnownName) implements PayloadParser {
+record AvroParser(Schema schema, Function<String, @Nullable String> findMatchedName)
+    implements PayloadParser {
   /** A null takes no byte, so the payload's size does not limit the values. */
   private static final int MAX_VALUE_COUNT = 1_000_000;
 
@@ -44,8 +42,8 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
                 null);
     try {
       Object value =
-          new ValueReader(decoder, payload.remaining(), heapCounter, isKnownName)
-              .readValue(schema, "", 0);
+          new ValueReader(decoder, payload.remaining(), heapCounter, findMatchedName)
+              .readValue(schema, null, "", 0);
       if (!decoder.isEnd()) {
         throw new InvalidInputException("invalid Avro: bytes follow the record's last field");
       }
@@ -64,21 +62,22 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
     private final BinaryDecoder decoder;
     private final int payloadBytes;
     private final LongConsumer heapCounter;
-    private final Predicate<String> isKnownName;
+    private final Function<String, @Nullable String> findMatchedName;
     private int valueCount;
 
     ValueReader(
         BinaryDecoder decoder,
         int payloadBytes,
         LongConsumer heapCounter,
-        Predicate<String> isKnownName) {
+        Function<String, @Nullable String> findMatchedName) {
       this.decoder = decoder;
       this.payloadBytes = payloadBytes;
       this.heapCounter = heapCounter;
-      this.isKnownName = isKnownName;
+      this.findMatchedName = findMatchedName;
     }
 
-    @Nullable Object readValue(Schema type, String path, int depth) throws IOException {
+    @Nullable Object readValue(Schema type, Schema.@Nullable Field field, String path, int depth)
+        throws IOException {
       if (depth > MAX_DEPTH || ++valueCount > MAX_VALUE_COUNT) {
         throw new InvalidInputException(
             "the Avro record exceeds the limit of %d levels or %d values"
@@ -87,19 +86,22 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
       return switch (type.getType()) {
         case NULL -> null;
         case BOOLEAN -> decoder.readBoolean();
-        case INT -> convertInteger(decoder.readInt(), type.getLogicalType());
-        case LONG -> convertInteger(decoder.readLong(), type.getLogicalType());
+        case INT -> AvroValues.convertInteger(decoder.readInt(), type);
+        case LONG -> AvroValues.convertInteger(decoder.readLong(), type);
         case FLOAT -> decoder.readFloat();
         case DOUBLE -> decoder.readDouble();
         case STRING -> readText();
         case BYTES ->
             type.getLogicalType() instanceof LogicalTypes.BigDecimal
                 ? readBigDecimal()
-                : convertBytes(readBytes(decoder.readLong()), type.getLogicalType());
-        case FIXED -> convertBytes(readBytes(type.getFixedSize()), type.getLogicalType());
+                : AvroValues.convertBytes(readBytes(decoder.readLong()), type, field);
+        case FIXED -> AvroValues.convertBytes(readBytes(type.getFixedSize()), type, field);
         case ENUM -> readChoice(type.getEnumSymbols());
-        case UNION -> readValue(readChoice(type.getTypes()), path, depth);
-        case RECORD -> readRecord(type, path, depth + 1);
+        case UNION -> readValue(readChoice(type.getTypes()), field, path, depth);
+        case RECORD ->
+            AvroValues.isVariableScaleDecimal(type)
+                ? readVariableScaleDecimal()
+                : readRecord(type, path, depth + 1);
         case MAP -> readMap(type.getValueType(), path, depth + 1);
         case ARRAY -> skipArray(type.getElementType(), path, depth + 1);
       };
@@ -110,29 +112,45 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
       heapCounter.accept((long) MEMBER_BYTES * type.getFields().size());
       Map<String, @Nullable Object> members = HashMap.newHashMap(type.getFields().size());
       for (Schema.Field field : type.getFields()) {
-        String name = selectName(type, field, path);
-        Object value = readValue(field.schema(), joinPath(path, name), depth);
-        members.put(name, value);
-        if (!field.aliases().isEmpty() && !isKnownName.test(joinPath(path, name))) {
-          // A newer catalog encodes the event again, and may have any of the names.
-          field.aliases().stream()
-              .filter(alias -> type.getField(alias) == null)
-              .forEach(alias -> members.put(alias, value));
-        }
+        List<String> names = selectNames(type, field, path);
+        Object value = readValue(field.schema(), field, joinPath(path, names.getFirst()), depth);
+        names.forEach(name -> members.put(name, value));
       }
       return members;
     }
 
-    /** A renamed field still fills the stream's field that has its former name. */
-    private String selectName(Schema record, Schema.Field field, String path) {
-      if (field.aliases().isEmpty() || isKnownName.test(joinPath(path, field.name()))) {
-        return field.name();
+    /** A renamed field fills each of the stream's fields that has its name or a former one. */
+    private List<String> selectNames(Schema record, Schema.Field field, String path) {
+      if (field.aliases().isEmpty()) {
+        return List.of(field.name());
       }
-      return field.aliases().stream()
-          .filter(
-              alias -> record.getField(alias) == null && isKnownName.test(joinPath(path, alias)))
-          .findFirst()
-          .orElse(field.name());
+      List<String> candidates = new ArrayList<>(List.of(field.name()));
+      field.aliases().stream()
+          .filter(alias -> record.getField(alias) == null)
+          .forEach(candidates::add);
+      Map<String, String> namesByMatch = new LinkedHashMap<>();
+      for (String name : candidates) {
+        String match = findMatchedName.apply(joinPath(path, name));
+        if (match != null && (name.equals(field.name()) || !hasFieldFor(match, record, path))) {
+          namesByMatch.putIfAbsent(match, name);
+        }
+      }
+      // A newer catalog encodes the event again, and may have any of the names.
+      return namesByMatch.isEmpty()
+          ? candidates.stream()
+              .filter(name -> findMatchedName.apply(joinPath(path, name)) == null)
+              .toList()
+          : List.copyOf(namesByMatch.values());
+    }
+
+    private boolean hasFieldFor(String match, Schema record, String path) {
+      return record.getFields().stream()
+          .anyMatch(field -> match.equals(findMatchedName.apply(joinPath(path, field.name()))));
+    }
+
+    private BigDecimal readVariableScaleDecimal() throws IOException {
+      int scale = decoder.readInt();
+      return PayloadParser.decodeDecimal(readBytes(decoder.readLong()), scale);
     }
 
     private Map<String, @Nullable Object> readMap(Schema valueType, String path, int depth)
@@ -142,7 +160,7 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
         for (long i = 0; i < count; i++) {
           heapCounter.accept(MEMBER_BYTES);
           String name = readText().toString();
-          members.put(name, readValue(valueType, joinPath(path, name), depth));
+          members.put(name, readValue(valueType, null, joinPath(path, name), depth));
         }
       }
       return members;
@@ -152,7 +170,7 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
     private List<?> skipArray(Schema elementType, String path, int depth) throws IOException {
       for (long count = decoder.readArrayStart(); count > 0; count = decoder.arrayNext()) {
         for (long i = 0; i < count; i++) {
-          readValue(elementType, path, depth);
+          readValue(elementType, null, path, depth);
         }
       }
       return List.of();
@@ -173,7 +191,7 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
       byte[] bytes = readBytes(decoder.readLong());
       BinaryDecoder content = DecoderFactory.get().binaryDecoder(bytes, null);
       byte[] unscaledValue =
-          new ValueReader(content, bytes.length, heapCounter, isKnownName)
+          new ValueReader(content, bytes.length, heapCounter, findMatchedName)
               .readBytes(content.readLong());
       return PayloadParser.decodeDecimal(unscaledValue, content.readInt());
     }
@@ -199,29 +217,5 @@ record AvroParser(Schema schema, Predicate<String> isKnownName) implements Paylo
   private static String joinPath(String path, String name) {
     int maxLength = 1024;
     return path.isEmpty() ? name : path.length() > maxLength ? path : path + "." + name;
-  }
-
-  private static Object convertInteger(long value, @Nullable LogicalType type) {
-    return switch (type == null ? "" : type.getName()) {
-      case "date" -> LocalDate.ofEpochDay(value).toString();
-      case "timestamp-millis" -> Instant.ofEpochMilli(value);
-      case "timestamp-micros" -> Instant.EPOCH.plus(value, ChronoUnit.MICROS);
-      case "timestamp-nanos" -> Instant.EPOCH.plusNanos(value);
-      case "local-timestamp-millis" ->
-          LocalDate.EPOCH.atStartOfDay().plus(value, ChronoUnit.MILLIS);
-      case "local-timestamp-micros" ->
-          LocalDate.EPOCH.atStartOfDay().plus(value, ChronoUnit.MICROS);
-      case "local-timestamp-nanos" -> LocalDate.EPOCH.atStartOfDay().plusNanos(value);
-      default -> value;
-    };
-  }
-
-  private static Object convertBytes(byte[] bytes, @Nullable LogicalType type) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    return switch (type) {
-      case LogicalTypes.Decimal decimal -> PayloadParser.decodeDecimal(bytes, decimal.getScale());
-      case LogicalTypes.Uuid _ -> new UUID(buffer.getLong(), buffer.getLong()).toString();
-      case null, default -> PayloadParser.decodeText(buffer);
-    };
   }
 }

@@ -19,10 +19,10 @@ interface PayloadParser {
   int MEMBER_BYTES = 256;
 
   /** Bytes that are not text. No field accepts them. */
-  record BinaryValue() {
+  record BinaryValue(String description) {
     @Override
     public String toString() {
-      return "binary data that is not UTF-8";
+      return description;
     }
   }
 
@@ -38,7 +38,7 @@ interface PayloadParser {
     try {
       return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
     } catch (CharacterCodingException e) {
-      return new BinaryValue();
+      return new BinaryValue("binary data that is not UTF-8");
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.ExtensionRegistry;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.freshpipe.client.InvalidInputException;
@@ -15,39 +16,108 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Parses a list of message indexes, and then the Protobuf message of {@code file} that they select.
  */
-record ProtobufParser(FileDescriptor file) implements PayloadParser {
+final class ProtobufParser implements PayloadParser {
   /** A {@link DynamicMessage} has objects for a field of two bytes. */
   private static final long HEAP_BYTES_PER_BYTE = 32;
 
   private static final long HEAP_BYTES_PER_TEXT_BYTE = 4;
 
+  /**
+   * The nested types that a message index may count. The first is what the schema's text declares,
+   * as in Confluent's Java serializer. Other serializers count all map entries, and normalization
+   * removes them.
+   */
+  private static final List<Predicate<Descriptor>> INDEXED_TYPE_FILTERS =
+      List.of(
+          type -> !type.getName().endsWith(ProtobufText.MAP_ENTRY_SUFFIX),
+          _ -> true,
+          type -> !type.getOptions().getMapEntry());
+
+  private final FileDescriptor file;
+  private final ExtensionRegistry extensions = ExtensionRegistry.newInstance();
+  private final Map<Descriptor, List<FieldDescriptor>> extensionsByType = new HashMap<>();
+
+  ProtobufParser(FileDescriptor file) {
+    this.file = file;
+    addExtensions(file, new HashSet<>());
+  }
+
   @Override
   public Map<String, @Nullable Object> parsePayload(ByteBuffer payload, LongConsumer heapCounter) {
-
-    CodedInputStream input = CodedInputStream.newInstance(payload);
-    input.setRecursionLimit(MAX_DEPTH);
     try {
-      heapCounter.accept(estimateHeapBytes(payload));
-      return convertMessage(DynamicMessage.parseFrom(readMessageType(input), input), heapCounter);
+      CodedInputStream input = CodedInputStream.newInstance(payload);
+      List<Descriptor> types = readMessageTypes(input);
+      ByteBuffer body = payload.slice().position(input.getTotalBytesRead());
+      for (Descriptor type : types.size() > 1 ? types : List.<Descriptor>of()) {
+        Message message = tryParseKnownFields(type, body, heapCounter);
+        if (message != null) {
+          return convertMessage(message, heapCounter);
+        }
+      }
+      return convertMessage(parseMessage(types.getFirst(), body, heapCounter), heapCounter);
     } catch (IOException e) {
       throw new InvalidInputException("invalid Protobuf: " + e.getMessage());
     }
   }
 
+  private void addExtensions(FileDescriptor declaringFile, Set<FileDescriptor> visitedFiles) {
+    if (visitedFiles.add(declaringFile)) {
+      addExtensions(declaringFile.getExtensions(), declaringFile.getMessageTypes());
+      declaringFile.getDependencies().forEach(imported -> addExtensions(imported, visitedFiles));
+    }
+  }
+
+  private void addExtensions(List<FieldDescriptor> fields, List<Descriptor> scopes) {
+    for (FieldDescriptor field : fields) {
+      if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+        extensions.add(field, DynamicMessage.getDefaultInstance(field.getMessageType()));
+      } else {
+        extensions.add(field);
+      }
+      extensionsByType
+          .computeIfAbsent(field.getContainingType(), _ -> new ArrayList<>())
+          .add(field);
+    }
+    scopes.forEach(scope -> addExtensions(scope.getExtensions(), scope.getNestedTypes()));
+  }
+
+  /** Returns null unless {@code type} declares every field of {@code body}. */
+  private @Nullable Message tryParseKnownFields(
+      Descriptor type, ByteBuffer body, LongConsumer heapCounter) {
+    try {
+      Message message = parseMessage(type, body, heapCounter);
+      return message.getUnknownFields().isEmpty() ? message : null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private Message parseMessage(Descriptor type, ByteBuffer body, LongConsumer heapCounter)
+      throws IOException {
+    heapCounter.accept(estimateHeapBytes(type, body));
+    CodedInputStream input = CodedInputStream.newInstance(body);
+    input.setRecursionLimit(MAX_DEPTH);
+    return DynamicMessage.parseFrom(type, input, extensions);
+  }
+
   /** Top-level text takes little more than its own size. */
-  private long estimateHeapBytes(ByteBuffer payload) throws IOException {
-    CodedInputStream input = CodedInputStream.newInstance(payload);
-    Descriptor type = readMessageType(input);
+  private static long estimateHeapBytes(Descriptor type, ByteBuffer body) throws IOException {
+    CodedInputStream input = CodedInputStream.newInstance(body);
     long byteCount = 0;
     while (!input.isAtEnd()) {
       int start = input.getTotalBytesRead();
@@ -67,37 +137,69 @@ record ProtobufParser(FileDescriptor file) implements PayloadParser {
     return byteCount;
   }
 
-  private Descriptor readMessageType(CodedInputStream input) throws IOException {
-    // An empty list means the first message.
+  /** Returns the messages that the indexes may select, the likeliest first. */
+  private List<Descriptor> readMessageTypes(CodedInputStream input) throws IOException {
     int indexCount = input.readSInt32();
-    Descriptor type =
-        selectMessage(file.getMessageTypes(), indexCount > 0 ? input.readSInt32() : indexCount);
-    for (int i = 1; i < indexCount; i++) {
-      type = selectMessage(type.getNestedTypes(), input.readSInt32());
-    }
-    return type;
-  }
-
-  private static Descriptor selectMessage(List<Descriptor> types, int index) {
-    if (index < 0 || index >= types.size()) {
+    if (indexCount < 0 || indexCount > MAX_DEPTH) {
       throw new InvalidInputException(
-          "invalid Protobuf: the message index is %d, but the schema has %d messages"
-              .formatted(index, types.size()));
+          "invalid Protobuf: the count of message indexes is " + indexCount);
     }
-    return types.get(index);
+    List<Integer> indexes = new ArrayList<>();
+    // An empty list means the first message.
+    indexes.add(indexCount == 0 ? 0 : input.readSInt32());
+    while (indexes.size() < indexCount) {
+      indexes.add(input.readSInt32());
+    }
+    List<Descriptor> types = new ArrayList<>();
+    for (Predicate<Descriptor> isIndexed : INDEXED_TYPE_FILTERS) {
+      Descriptor type = findMessage(file.getMessageTypes(), indexes.getFirst());
+      for (int i = 1; i < indexes.size() && type != null; i++) {
+        type =
+            findMessage(type.getNestedTypes().stream().filter(isIndexed).toList(), indexes.get(i));
+      }
+      if (type != null && !type.getOptions().getMapEntry() && !types.contains(type)) {
+        types.add(type);
+      }
+    }
+    if (types.isEmpty()) {
+      throw new InvalidInputException(
+          "invalid Protobuf: the schema has no message at the indexes " + indexes);
+    }
+    return types;
   }
 
-  private static Map<String, @Nullable Object> convertMessage(
-      Message message, LongConsumer heapCounter) {
+  private static @Nullable Descriptor findMessage(List<Descriptor> types, int index) {
+    return index < 0 || index >= types.size() ? null : types.get(index);
+  }
+
+  private Map<String, @Nullable Object> convertMessage(Message message, LongConsumer heapCounter) {
     List<FieldDescriptor> fields = message.getDescriptorForType().getFields();
     heapCounter.accept((long) MEMBER_BYTES * fields.size());
     Map<String, @Nullable Object> members = HashMap.newHashMap(fields.size());
     fields.forEach(
         field -> members.put(field.getName(), convertField(message, field, heapCounter)));
+    for (FieldDescriptor extension :
+        extensionsByType.getOrDefault(message.getDescriptorForType(), List.of())) {
+      Object value = extension.isRepeated() ? null : convertField(message, extension, heapCounter);
+      if (value != null) {
+        heapCounter.accept(MEMBER_BYTES);
+        members.put(
+            hasUniqueName(extension) ? extension.getName() : extension.getFullName(), value);
+      }
+    }
     return members;
   }
 
-  private static @Nullable Object convertField(
+  private boolean hasUniqueName(FieldDescriptor extension) {
+    Descriptor type = extension.getContainingType();
+    return Stream.concat(
+                type.getFields().stream(), extensionsByType.getOrDefault(type, List.of()).stream())
+            .filter(field -> field.getName().equals(extension.getName()))
+            .count()
+        == 1;
+  }
+
+  private @Nullable Object convertField(
       Message message, FieldDescriptor field, LongConsumer heapCounter) {
     if (field.isMapField()) {
       Map<String, @Nullable Object> members = new HashMap<>();
@@ -129,7 +231,7 @@ record ProtobufParser(FileDescriptor file) implements PayloadParser {
         : value.getName();
   }
 
-  private static @Nullable Object convertNestedMessage(Message message, LongConsumer heapCounter) {
+  private @Nullable Object convertNestedMessage(Message message, LongConsumer heapCounter) {
     Descriptor type = message.getDescriptorForType();
     if (!ProtobufSchemas.isBuiltIn(type.getFile())) {
       return convertMessage(message, heapCounter);
@@ -139,6 +241,7 @@ record ProtobufParser(FileDescriptor file) implements PayloadParser {
       return switch (type.getFile().getName()) {
         case "google/protobuf/wrappers.proto" ->
             convertField(message, type.findFieldByNumber(1), heapCounter);
+        case "google/protobuf/struct.proto" -> convertJsonMessage(message, heapCounter);
         case "google/protobuf/timestamp.proto" ->
             Instant.ofEpochSecond((Long) getField.apply(1), (Integer) getField.apply(2));
         case "google/type/decimal.proto" -> getField.apply(1);
@@ -150,5 +253,27 @@ record ProtobufParser(FileDescriptor file) implements PayloadParser {
     } catch (DateTimeException | ArithmeticException e) {
       throw new InvalidInputException("invalid Protobuf timestamp: " + e.getMessage());
     }
+  }
+
+  /**
+   * Converts a {@code Struct}, {@code ListValue} or {@code Value} to the JSON that it stands for.
+   */
+  private @Nullable Object convertJsonMessage(Message message, LongConsumer heapCounter) {
+    Descriptor type = message.getDescriptorForType();
+    FieldDescriptor field =
+        type.getOneofs().isEmpty()
+            ? type.findFieldByNumber(1)
+            : message.getOneofFieldDescriptor(type.getOneofs().getFirst());
+    if (field == null || field.getType() == FieldDescriptor.Type.ENUM) {
+      return null;
+    }
+    Object value = convertField(message, field, heapCounter);
+    // A Value has no integers, and a string field accepts only those.
+    if (value instanceof Double number
+        && number == Math.rint(number)
+        && Math.abs(number) < 0x1p53) {
+      return number.longValue();
+    }
+    return value;
   }
 }

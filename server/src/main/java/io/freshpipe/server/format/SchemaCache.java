@@ -12,14 +12,15 @@ import java.util.function.Function;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** The compiled schemas of one registry and format. Thread-safe; no call blocks. */
+/**
+ * The compiled schemas of one registry and format. Thread-safe; no call blocks.
+ *
+ * <p>Only an id that the registry cannot have assigned makes a record invalid. After any other
+ * failure, the record waits.
+ */
 final class SchemaCache<T> {
   private static final int MAX_ENTRY_COUNT = 1024;
   private static final long RETRY_DELAY_MILLIS = 200;
-
-  /** A registry's replica may lack a new schema for this many attempts. */
-  private static final int MISSING_ATTEMPT_COUNT = 5;
-
   private static final long INVALID_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final RegistryClient registry;
@@ -28,13 +29,23 @@ final class SchemaCache<T> {
   // In access order.
   private final LinkedHashMap<Integer, Entry<T>> entries = new LinkedHashMap<>(16, 0.75f, true);
 
+  private enum Cause {
+    NO_ANSWER,
+    UNUSABLE_SCHEMA,
+    INVALID_ID
+  }
+
+  private record Failure(Cause cause, String message, long timeNanos) {
+    Failure(Cause cause, @Nullable String message) {
+      this(cause, String.valueOf(message), System.nanoTime());
+    }
+  }
+
   private static final class Entry<T> {
     CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
-    @Nullable T schema;
-    String error = "the schema registry has not yet answered";
-    boolean isInvalid;
-    long fetchedNanos;
-    int missingCount;
+    volatile @Nullable T schema;
+    volatile Failure failure =
+        new Failure(Cause.NO_ANSWER, "the schema registry has not yet answered");
   }
 
   SchemaCache(
@@ -49,27 +60,32 @@ final class SchemaCache<T> {
   /**
    * Returns a schema.
    *
-   * @throws SchemaPendingException until the registry has answered
-   * @throws InvalidInputException if the registry lacks it, or it cannot be compiled
+   * @throws SchemaPendingException until the registry has returned a usable one
+   * @throws InvalidInputException if {@code id} is not from the registry's sequence
    */
   synchronized T getSchema(int id) {
+    if (id < 0) {
+      throw new InvalidInputException("the schema id " + id + " is negative");
+    }
     Entry<T> entry = entries.computeIfAbsent(id, _ -> new Entry<>());
     if (entries.size() > MAX_ENTRY_COUNT) {
       entries.pollFirstEntry();
     }
-    // The fetching thread owns the entry until it is done.
+    T schema = entry.schema;
+    if (schema != null) {
+      return schema;
+    }
+    Failure failure = entry.failure;
+    if (failure.cause() == Cause.INVALID_ID
+        && System.nanoTime() - failure.timeNanos() < INVALID_LIFETIME_NANOS) {
+      throw new InvalidInputException(failure.message());
+    }
     if (entry.fetch.isDone()) {
-      if (entry.schema != null) {
-        return entry.schema;
-      }
-      if (entry.isInvalid && System.nanoTime() - entry.fetchedNanos < INVALID_LIFETIME_NANOS) {
-        throw new InvalidInputException(entry.error);
-      }
       entry.fetch =
           CompletableFuture.runAsync(() -> fetchSchema(id, entry), Thread::startVirtualThread);
     }
     throw new SchemaPendingException(
-        "a record waits for schema " + id + ": " + entry.error, entry.fetch);
+        failure.message(), entry.fetch, failure.cause() == Cause.UNUSABLE_SCHEMA ? id : null);
   }
 
   private void fetchSchema(int id, Entry<T> entry) {
@@ -81,21 +97,21 @@ final class SchemaCache<T> {
       }
       entry.schema = compiler.apply(schemas);
       return;
+    } catch (RegistryClient.InvalidIdException e) {
+      entry.failure = new Failure(Cause.INVALID_ID, e.getMessage());
+      return;
+    } catch (RegistryClient.MissingSchemaException e) {
+      entry.failure = new Failure(Cause.UNUSABLE_SCHEMA, e.getMessage());
     } catch (IOException e) {
-      entry.isInvalid =
-          e instanceof RegistryClient.MissingSchemaException
-              && ++entry.missingCount >= MISSING_ATTEMPT_COUNT;
-      entry.error = String.valueOf(e.getMessage());
+      entry.failure = new Failure(Cause.NO_ANSWER, e.getMessage());
     } catch (RuntimeException | StackOverflowError e) {
       // The parsers are recursive, and declare no exception types.
-      entry.isInvalid = true;
-      entry.error =
-          "schema %d is unusable with the format %s: %s"
-              .formatted(id, format.name().toLowerCase(Locale.ROOT), e.getMessage());
+      entry.failure =
+          new Failure(
+              Cause.UNUSABLE_SCHEMA,
+              "schema %d is unusable with the format %s: %s"
+                  .formatted(id, format.name().toLowerCase(Locale.ROOT), e.getMessage()));
     }
-    entry.fetchedNanos = System.nanoTime();
-    if (!entry.isInvalid) {
-      Utils.sleep(RETRY_DELAY_MILLIS);
-    }
+    Utils.sleep(RETRY_DELAY_MILLIS);
   }
 }

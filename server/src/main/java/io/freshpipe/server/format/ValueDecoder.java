@@ -1,6 +1,5 @@
 package io.freshpipe.server.format;
 
-import com.google.protobuf.Descriptors.FileDescriptor;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InvalidInputException;
@@ -36,7 +35,8 @@ public final class ValueDecoder {
   private final Map<String, Registry> registriesByCluster = new HashMap<>();
   private final Map<String, InputMapping> mappingsByStream = new ConcurrentHashMap<>();
 
-  private record Registry(SchemaCache<Schema> avro, SchemaCache<FileDescriptor> protobuf) {}
+  private record Registry(
+      SchemaCache<Boolean> json, SchemaCache<Schema> avro, SchemaCache<ProtobufParser> protobuf) {}
 
   public ValueDecoder(Map<String, KafkaClusterConfig> clusters) {
     clusters.forEach(
@@ -47,15 +47,19 @@ public final class ValueDecoder {
             registriesByCluster.put(
                 name,
                 new Registry(
+                    new SchemaCache<>(client, Format.JSON, ValueDecoder::checkJsonSchema),
                     new SchemaCache<>(client, Format.AVRO, ValueDecoder::parseAvroSchema),
-                    new SchemaCache<>(client, Format.PROTOBUF, ProtobufSchemas::buildFile)));
+                    new SchemaCache<>(
+                        client,
+                        Format.PROTOBUF,
+                        schemas -> new ProtobufParser(ProtobufSchemas.buildFile(schemas)))));
           }
         });
   }
 
   /**
-   * Parses {@code value} in the format of {@code stream}, and passes its properties to {@code
-   * encoder}. An invalid value gives an event with an error.
+   * Parses {@code value} as JSON or, after a schema id, in the format of {@code stream}, and passes
+   * its properties to {@code encoder}. An invalid value gives an event with an error.
    *
    * @param heapCounter receives the changes in the parser's heap, and may throw to end the parsing
    * @throws SchemaPendingException if the call must be repeated
@@ -65,9 +69,9 @@ public final class ValueDecoder {
       ByteBuffer value,
       LongConsumer heapCounter,
       Function<Map<String, @Nullable Object>, EncodedEvent> encoder) {
-    boolean hasPrefix = value.remaining() >= PREFIX_BYTES && value.get(value.position()) == 0;
+    boolean hasPrefix = hasPrefix(value);
     ByteBuffer payload = hasPrefix ? value.slice().position(PREFIX_BYTES) : value;
-    if (stream.getTopic().format() == Format.JSON) {
+    if (stream.getTopic().format() == Format.JSON || !hasPrefix) {
       return EventParser.convertValue(
           payload,
           heapCounter,
@@ -75,17 +79,8 @@ public final class ValueDecoder {
               switch (parsed) {
                 case ParsedEvent.Valid valid -> encoder.apply(valid.properties());
                 case ParsedEvent.Invalid invalid ->
-                    EncodedEvent.createInvalid(
-                        invalid.error()
-                            + (hasPrefix
-                                ? "; the value has a schema id, so check the format of the stream's topic"
-                                : ""));
+                    EncodedEvent.createInvalid(invalid.error() + explainInvalidJson(stream, value));
               });
-    }
-    if (!hasPrefix) {
-      return EncodedEvent.createInvalid(
-          "the value does not start with a zero byte and a schema id, as the format %s requires"
-              .formatted(stream.getTopic().format().name().toLowerCase(Locale.ROOT)));
     }
     AtomicLong countedBytes = new AtomicLong();
     try {
@@ -102,6 +97,57 @@ public final class ValueDecoder {
     }
   }
 
+  /** Starts to fetch the schema of {@code value}, if {@link #decodeValue} would wait for it. */
+  public void prefetchSchema(StreamSchema stream, ByteBuffer value) {
+    try {
+      if (hasPrefix(value) && stream.getTopic().format() == Format.JSON) {
+        checkJsonFormat(stream, value);
+      } else if (hasPrefix(value)) {
+        getParser(stream, value.getInt(value.position() + 1));
+      }
+    } catch (SchemaPendingException | InvalidInputException _) {
+      // The decoding reports it.
+    }
+  }
+
+  private static boolean hasPrefix(ByteBuffer value) {
+    return value.remaining() >= PREFIX_BYTES && value.get(value.position()) == 0;
+  }
+
+  /** Returns the end of the reason for a value that is no JSON event. */
+  private String explainInvalidJson(StreamSchema stream, ByteBuffer value) {
+    if (!hasPrefix(value)) {
+      return stream.getTopic().format() == Format.JSON
+          ? ""
+          : "; nor does the value start with a zero byte and a schema id, as the format %s requires"
+              .formatted(stream.getTopic().format().name().toLowerCase(Locale.ROOT));
+    }
+    try {
+      checkJsonFormat(stream, value);
+    } catch (InvalidInputException e) {
+      return "; " + e.getMessage();
+    }
+    return "; the value has a schema id, so check the format of the stream's topic";
+  }
+
+  /** A binary value with a schema of another type waits until the stream's format is corrected. */
+  private void checkJsonFormat(StreamSchema stream, ByteBuffer value) {
+    Registry registry = registriesByCluster.get(stream.getTopic().cluster());
+    if (registry != null
+        && value.remaining() > PREFIX_BYTES
+        && value.get(value.position() + PREFIX_BYTES) != '{') {
+      registry.json().getSchema(value.getInt(value.position() + 1));
+    }
+  }
+
+  private static boolean checkJsonSchema(List<RegisteredSchema> schemas) {
+    // Confluent's registry omits the type of an Avro schema, and names the others.
+    if (schemas.getLast().type().isEmpty()) {
+      throw new IllegalArgumentException("its type is not JSON");
+    }
+    return true;
+  }
+
   private PayloadParser getParser(StreamSchema stream, int schemaId) {
     Registry registry = registriesByCluster.get(stream.getTopic().cluster());
     if (registry == null) {
@@ -111,8 +157,8 @@ public final class ValueDecoder {
     }
     return stream.getTopic().format() == Format.AVRO
         ? new AvroParser(
-            registry.avro().getSchema(schemaId), name -> getMapping(stream).isKnownName(name))
-        : new ProtobufParser(registry.protobuf().getSchema(schemaId));
+            registry.avro().getSchema(schemaId), name -> getMapping(stream).findMatchedName(name))
+        : registry.protobuf().getSchema(schemaId);
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing all fields would cost more than decoding.

@@ -2,6 +2,8 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.core.pipeline.TopicCompiler;
 import io.freshpipe.core.topic.TopicCommand;
@@ -12,11 +14,13 @@ import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The steps of {@code apply} that concern topics, and the route that accepts a topic's loss. */
 final class TopicRoutes {
@@ -118,10 +122,35 @@ final class TopicRoutes {
                             submitCommand(new TopicCommand.AcceptLoss(key, loss))
                                 .thenApply(_ -> "accepted that " + loss))
                     .orElseGet(
-                        () -> CompletableFuture.completedFuture("the topic has no recorded loss")))
+                        () ->
+                            node.getClusterStatus(ClusterStatus.Detail.CONDENSED)
+                                .thenCompose(status -> acceptSchemaLoss(stream, status))))
         .thenApply(
             message ->
                 ApiResponse.createJson(json -> json.writeStringProperty("message", message)));
+  }
+
+  /** Ends the waits of the stream's readers for schemas that are missing or unusable. */
+  private CompletableFuture<String> acceptSchemaLoss(StreamSchema stream, ClusterStatus status) {
+    List<Integer> schemaIds =
+        TopicSummary.listReaders(status).stream()
+            .filter(reader -> reader.stream().equals(stream.name()))
+            .flatMap(reader -> Stream.ofNullable(reader.unusableSchemaId()))
+            .distinct()
+            .toList();
+    if (schemaIds.isEmpty()) {
+      return CompletableFuture.completedFuture("the topic has no recorded loss");
+    } else if (status.featureLevel() < FeatureLevels.FOURTH) {
+      throw new ApiException(
+          HttpResponseStatus.CONFLICT,
+          "accepting the loss of a schema needs 'freshpipe finalize-upgrade' first");
+    }
+    return submitCommand(new TopicCommand.AcceptSchemaLoss(TopicKey.of(stream), schemaIds))
+        .thenApply(
+            _ ->
+                "accepted that the records with the schema ids "
+                    + schemaIds
+                    + " are stored as invalid");
   }
 
   private CompletableFuture<Optional<TopicState>> submitCommand(TopicCommand command) {

@@ -14,14 +14,17 @@ import tools.jackson.core.JsonGenerator;
 /** The readers of one stream's topic, one for each part that has a running reader. */
 record TopicSummary(String stream, String topic, List<TopicReaderStatus> readers) {
   static List<TopicSummary> listSummaries(ClusterStatus status) {
-    return listSummaries(
-        status.nodes().stream()
-            .flatMap(
-                node ->
-                    Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY)
-                        .topicReaders()
-                        .stream())
-            .toList());
+    return listSummaries(listReaders(status));
+  }
+
+  static List<TopicReaderStatus> listReaders(ClusterStatus status) {
+    return status.nodes().stream()
+        .flatMap(
+            node ->
+                Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY)
+                    .topicReaders()
+                    .stream())
+        .toList();
   }
 
   static List<TopicSummary> listSummaries(List<TopicReaderStatus> readers) {

@@ -6,8 +6,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -23,18 +21,13 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -47,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
   private static final int TIMEOUT_MILLIS = 1500;
   private static final int MAX_IN_FLIGHT_COUNT = 4;
-  private static final int MAX_FETCH_BYTES = 1 << 20;
-  private static final int CONNECT_POLL_MILLIS = 50;
 
   private final String topic;
   private final Metrics metrics = new Metrics();
@@ -57,9 +48,6 @@ final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
   private final List<Call> unsentCalls = new ArrayList<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private int bootstrapIndex;
-
-  /** A batch with the offsets from {@code start} to before {@code end}, or some of them. */
-  record StoredBatch(int partition, long start, long end, boolean isComplete) {}
 
   private record Call(
       Node broker,
@@ -128,35 +116,6 @@ final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
             ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
                 .setTargetTimes(List.of(request)))
         .thenApply(response -> readOffsets(broker, (ListOffsetsResponse) response));
-  }
-
-  /** Returns batches that end after the given offsets, with markers and aborted records. */
-  CompletableFuture<List<StoredBatch>> fetchBatches(
-      Node broker, String topicId, Map<Integer, Long> offsetsByPartition) {
-    Map<TopicPartition, FetchRequest.PartitionData> partitions = new HashMap<>();
-    offsetsByPartition.forEach(
-        (partition, offset) ->
-            partitions.put(
-                new TopicPartition(topic, partition),
-                new FetchRequest.PartitionData(
-                    Uuid.fromString(topicId),
-                    offset,
-                    FetchRequest.INVALID_LOG_START_OFFSET,
-                    MAX_FETCH_BYTES / 4,
-                    Optional.empty())));
-    return sendRequest(
-            broker,
-            FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 0, partitions)
-                .setMaxBytes(MAX_FETCH_BYTES))
-        .thenApply(response -> readBatches(broker, (FetchResponse) response, offsetsByPartition));
-  }
-
-  /** Polls the network until {@code response} is complete. */
-  <T> T awaitResult(CompletableFuture<T> response) {
-    while (!response.isDone()) {
-      pollOnce(CONNECT_POLL_MILLIS);
-    }
-    return response.join();
   }
 
   /** Sends requests and completes futures, until it has run a task or the timeout has passed. */
@@ -263,28 +222,6 @@ final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
       offsets.put(partition.partitionIndex(), partition.offset());
     }
     return offsets;
-  }
-
-  private static List<StoredBatch> readBatches(
-      Node broker, FetchResponse response, Map<Integer, Long> offsetsByPartition) {
-    checkErrorCode(broker, response.data().errorCode());
-    List<StoredBatch> batches = new ArrayList<>();
-    for (var partition : response.data().responses().getFirst().partitions()) {
-      checkErrorCode(broker, partition.errorCode());
-      long offset = Objects.requireNonNull(offsetsByPartition.get(partition.partitionIndex()));
-      for (var batch : FetchResponse.recordsOrFail(partition).batches()) {
-        if (batch.nextOffset() > offset) {
-          int offsetCount = (int) (batch.nextOffset() - batch.baseOffset());
-          batches.add(
-              new StoredBatch(
-                  partition.partitionIndex(),
-                  batch.baseOffset(),
-                  batch.nextOffset(),
-                  Objects.equals(batch.countOrNull(), offsetCount)));
-        }
-      }
-    }
-    return batches;
   }
 
   private static void checkErrorCode(Node broker, short code) {

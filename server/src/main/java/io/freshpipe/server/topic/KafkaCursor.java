@@ -3,7 +3,6 @@ package io.freshpipe.server.topic;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.server.config.KafkaClusterConfig;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,29 +11,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.consumer.internals.Fetch;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads with Kafka's consumer, which it opens at the first call. */
+/** Reads with a {@link BoundedConsumer}, which it opens at the first call. */
 final class KafkaCursor implements TopicCursor, AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
-
   private final Map<String, Object> properties;
   private final String topic;
   // By assigned partition, where the consumer continues.
   private final Map<Integer, Long> offsets = new HashMap<>();
-  private @Nullable KafkaConsumer<ByteBuffer, byte[]> openConsumer;
-  private @Nullable CompactionDetector detector;
+  private final FetchedBatches batches = new FetchedBatches();
+  private @Nullable BoundedConsumer openConsumer;
 
   KafkaCursor(Map<String, Object> properties, String topic) {
     this.properties = properties;
@@ -62,7 +55,7 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
     properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    properties.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteBufferDeserializer.class);
+    properties.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
     properties.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
     return properties;
   }
@@ -74,44 +67,45 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
       return List.of();
     }
     seekTo(positions);
-    ConsumerRecords<ByteBuffer, byte[]> records;
+    batches.startPoll(offsets);
+    Fetch<byte[], byte[]> fetch;
     try {
-      records = getConsumer().poll(timeout);
+      fetch = getConsumer().pollRecords(timeout);
     } catch (OffsetOutOfRangeException e) {
       throw new MissingPositionException(findNewOffsets(e));
     }
-    List<Entry> entries = new ArrayList<>(records.count());
-    for (ConsumerRecord<ByteBuffer, byte[]> record : records) {
-      int epoch = record.leaderEpoch().orElse(TopicPosition.NO_EPOCH);
-      entries.add(new Entry(record.partition(), record.offset() + 1, epoch, record.value(), false));
+    List<Entry> entries = new ArrayList<>(fetch.numRecords());
+    for (List<ConsumerRecord<byte[], byte[]>> records : fetch.records().values()) {
+      for (ConsumerRecord<byte[], byte[]> record : records) {
+        entries.add(
+            new Entry(
+                record.partition(),
+                record.offset() + 1,
+                record.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
+                record.value(),
+                /* isOversized= */ record.key() != null,
+                advanceOffset(record.partition(), record.offset(), record.offset() + 1)));
+      }
     }
-    records
+    fetch
         .nextOffsets()
         .forEach(
-            (partition, next) -> {
-              int epoch = next.leaderEpoch().orElse(TopicPosition.NO_EPOCH);
-              entries.add(new Entry(partition.partition(), next.offset(), epoch, null, false));
-            });
-    List<CompactionDetector.SkippedRange> skippedRanges = new ArrayList<>();
-    for (int index = 0; index < entries.size(); index++) {
-      Entry entry = entries.get(index);
-      long start = Objects.requireNonNull(offsets.put(entry.partition(), entry.nextOffset()));
-      long end = entry.nextOffset() - (index < records.count() ? 1 : 0);
-      if (start < end) {
-        skippedRanges.add(
-            new CompactionDetector.SkippedRange(index, entry.partition(), start, end));
-      }
-    }
-    if (!skippedRanges.isEmpty()) {
-      for (int index : getDetector().findCompactedRanges(skippedRanges)) {
-        Entry entry = entries.get(index);
-        entries.set(
-            index,
-            new Entry(
-                entry.partition(), entry.nextOffset(), entry.leaderEpoch(), entry.value(), true));
-      }
-    }
+            (partition, next) ->
+                entries.add(
+                    new Entry(
+                        partition.partition(),
+                        next.offset(),
+                        next.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
+                        null,
+                        /* isOversized= */ false,
+                        advanceOffset(partition.partition(), next.offset(), next.offset()))));
     return entries;
+  }
+
+  /** Returns whether an offset that was skipped before {@code skippedEnd} is a compacted one. */
+  private boolean advanceOffset(int partition, long skippedEnd, long nextOffset) {
+    long skippedStart = Objects.requireNonNull(offsets.put(partition, nextOffset));
+    return batches.hasCompactedOffset(partition, skippedStart, skippedEnd);
   }
 
   @Override
@@ -120,10 +114,10 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
         IntStream.range(0, partitionCount)
             .mapToObj(index -> new TopicPartition(topic, index))
             .toList();
-    Map<TopicPartition, Long> starts = getConsumer().beginningOffsets(partitions, TIMEOUT);
+    Map<TopicPartition, Long> starts = getConsumer().fetchStartOffsets(partitions);
     Map<Integer, TopicState.LoadRange> ranges = new HashMap<>();
     getConsumer()
-        .endOffsets(partitions, TIMEOUT)
+        .fetchEndOffsets(partitions)
         .forEach(
             (partition, end) ->
                 ranges.put(
@@ -134,33 +128,23 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
 
   @Override
   public void close() {
-    if (detector != null) {
-      detector.close();
-    }
     if (openConsumer != null) {
-      openConsumer.close(CloseOptions.timeout(Duration.ZERO));
+      openConsumer.close();
     }
   }
 
-  private KafkaConsumer<ByteBuffer, byte[]> getConsumer() {
+  private BoundedConsumer getConsumer() {
     if (openConsumer == null) {
-      openConsumer = new KafkaConsumer<>(properties);
+      openConsumer = new BoundedConsumer(new ConsumerConfig(properties), batches);
     }
     return openConsumer;
-  }
-
-  private CompactionDetector getDetector() {
-    if (detector == null) {
-      detector = new CompactionDetector(new KafkaBrokers(new ConsumerConfig(properties), topic));
-    }
-    return detector;
   }
 
   private void seekTo(Map<Integer, TopicPosition> positions) {
     if (!offsets.keySet().equals(positions.keySet())) {
       offsets.keySet().retainAll(positions.keySet());
       getConsumer()
-          .assign(
+          .assignPartitions(
               positions.keySet().stream().map(index -> new TopicPartition(topic, index)).toList());
     }
     positions.forEach(
@@ -169,10 +153,7 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
             Optional<Integer> epoch =
                 Optional.of(position.leaderEpoch())
                     .filter(value -> value != TopicPosition.NO_EPOCH);
-            getConsumer()
-                .seek(
-                    new TopicPartition(topic, partition),
-                    new OffsetAndMetadata(position.offset(), epoch, ""));
+            getConsumer().seekTo(new TopicPartition(topic, partition), position.offset(), epoch);
           }
         });
   }
@@ -180,7 +161,7 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
   private Map<Integer, Long> findNewOffsets(OffsetOutOfRangeException failure) {
     Map<Integer, Long> newOffsets = new HashMap<>();
     getConsumer()
-        .beginningOffsets(failure.partitions(), TIMEOUT)
+        .fetchStartOffsets(failure.partitions())
         .forEach((partition, start) -> newOffsets.put(partition.partition(), start));
     if (failure instanceof LogTruncationException truncation) {
       truncation

@@ -88,8 +88,6 @@ final class NodeReaderHost implements ReaderHost {
 
   @Override
   public EncodedEvent decodeValue(byte[] value) {
-    StreamSchema current =
-        Objects.requireNonNull(services.backend().getMetadata()).catalog().findStream(stream.id());
     parserBytes = 0;
     unpaidNanos += value.length * DECODING_NANOS_PER_BYTE;
     try {
@@ -97,15 +95,18 @@ final class NodeReaderHost implements ReaderHost {
           .backend()
           .getDecoder()
           .decodeValue(
-              current != null && current.sources().contains(stream.getTopic().getSourceName())
-                  ? current
-                  : stream,
+              getCurrentStream(),
               ByteBuffer.wrap(value),
               this::countParserBytes,
               this::encodeEvent);
     } catch (InvalidInputException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }
+  }
+
+  @Override
+  public void prefetchSchema(byte[] value) {
+    services.backend().getDecoder().prefetchSchema(getCurrentStream(), ByteBuffer.wrap(value));
   }
 
   @Override
@@ -163,8 +164,12 @@ final class NodeReaderHost implements ReaderHost {
   public void confirmCatalog() {
     if (services.backend().confirmCatalog().join().isEmpty()) {
       throw new SchemaPendingException(
-          "an invalid record waits, since the node cannot confirm that its catalog is current",
+          "the node cannot confirm that its catalog is current",
           CompletableFuture.completedFuture(null));
+    }
+    if (findCurrentStream() == null) {
+      throw new SchemaPendingException(
+          "the stream no longer reads this topic", new CompletableFuture<>());
     }
   }
 
@@ -187,6 +192,19 @@ final class NodeReaderHost implements ReaderHost {
   @Override
   public boolean takeProgressFlag(int partition) {
     return progressingPartitions.remove(partition);
+  }
+
+  private StreamSchema getCurrentStream() {
+    return Objects.requireNonNullElse(findCurrentStream(), stream);
+  }
+
+  /** Returns the stream in the node's catalog, or null unless it still reads this topic. */
+  private @Nullable StreamSchema findCurrentStream() {
+    StreamSchema current =
+        Objects.requireNonNull(services.backend().getMetadata()).catalog().findStream(stream.id());
+    return current != null && current.sources().contains(stream.getTopic().getSourceName())
+        ? current
+        : null;
   }
 
   private EncodedEvent encodeEvent(Map<String, @Nullable Object> properties) {

@@ -21,9 +21,12 @@ interface ReaderHost {
   /** Throws {@link SchemaPendingException} if the call must be repeated. */
   EncodedEvent decodeValue(byte[] value);
 
+  /** Starts to fetch the schema that {@link #decodeValue} will need. */
+  void prefetchSchema(byte[] value);
+
   /**
    * Blocks until {@link #decodeValue} follows every command that has succeeded, or throws {@link
-   * SchemaPendingException}.
+   * SchemaPendingException}. It also throws if such a command has replaced the topic.
    */
   void confirmCatalog();
 

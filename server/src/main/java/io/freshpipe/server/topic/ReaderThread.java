@@ -48,7 +48,16 @@ final class ReaderThread {
     this.bufferBytes = bufferBytes;
     status =
         new TopicReaderStatus(
-            stream.name(), stream.getTopic().name(), part.index(), part.count(), 0, 0, 0, 0, null);
+            stream.name(),
+            stream.getTopic().name(),
+            part.index(),
+            part.count(),
+            0,
+            0,
+            0,
+            0,
+            null,
+            null);
     FatalErrors.startThread(
         "topic-" + stream.id() + "-" + part.index(), FatalErrors::haltProcess, this::runReaders);
   }
@@ -68,6 +77,11 @@ final class ReaderThread {
               "node.yaml has no kafka_clusters." + stream.getTopic().cluster() + ".properties"));
       return;
     }
+    String jaasProblem = cluster.findJaasProblem();
+    if (jaasProblem != null) {
+      publishStatus(status.withProblem(jaasProblem));
+      return;
+    }
     Map<String, Object> properties =
         KafkaCursor.createProperties(cluster, "freshpipe-" + stream.name() + "-" + part.index());
     String topic = stream.getTopic().name();
@@ -79,7 +93,6 @@ final class ReaderThread {
         runReader(brokers, cursor, gapCursor);
       } catch (RuntimeException e) {
         // Whatever Kafka's client throws, the node must go on serving.
-        LOGGER.debug("The reader of topic {} failed", topic, e);
         publishStatus(status.withProblem(describeFailure(e)));
         LockSupport.parkNanos(RETRY_DELAY_NANOS);
       }
@@ -124,7 +137,13 @@ final class ReaderThread {
     }
   }
 
-  private void publishStatus(TopicReaderStatus newStatus) {
+  private void publishStatus(TopicReaderStatus readerStatus) {
+    String problem = readerStatus.problem();
+    TopicReaderStatus newStatus =
+        problem == null || cluster == null
+            ? readerStatus
+            : readerStatus.withProblem(
+                cluster.redactSecrets(problem), readerStatus.unusableSchemaId());
     if (newStatus.problem() != null && status.problem() == null) {
       LOGGER.warn(
           "Topic {} of stream {}: {}", newStatus.topic(), newStatus.stream(), newStatus.problem());

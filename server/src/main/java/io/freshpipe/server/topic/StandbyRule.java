@@ -6,13 +6,18 @@ import java.util.concurrent.TimeUnit;
  * Decides when a node also reads the part after its own: when only that part's claims have stopped,
  * as they do if its node leads but cannot reach Kafka. A standby's own claims hide whether the
  * other reader has recovered, so it ends after a lease, and starts again within the budget if need
- * be.
+ * be. A part makes no claim before its initial load has ended, so there its stored positions show
+ * whether it is read, and the standby stays until the first claim.
  */
 final class StandbyRule {
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
   private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A reader stores its positions once a second, and may first have to connect. */
+  private static final long LOAD_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private long lastOwnClaim;
+  private long lastNextOffsetSum;
   private long lastNextClaim;
   private long ownClaimNanos;
   private long silenceStartNanos;
@@ -27,17 +32,26 @@ final class StandbyRule {
   /**
    * Takes each part's newest claim, which is 0 during its initial load, and returns whether the
    * standby runs.
+   *
+   * @param nextOffsetSum the sum of the next part's stored offsets; used only before its first
+   *     claim
    */
-  boolean updateClaims(long ownClaim, long nextClaim, long nowNanos) {
+  boolean updateClaims(long ownClaim, long nextClaim, long nextOffsetSum, long nowNanos) {
     boolean isOwnPartSilent = nowNanos - ownClaimNanos > SILENCE_NANOS / 2;
-    if (nextClaim == 0 || nextClaim != lastNextClaim || isOwnPartSilent) {
+    boolean isLoading = nextClaim == 0;
+    if (isLoading && leaseEndNanos - nowNanos > 0) {
+      leaseEndNanos = nowNanos + LEASE_NANOS;
+    } else if (nextClaim != lastNextClaim
+        || (isLoading && nextOffsetSum != lastNextOffsetSum)
+        || isOwnPartSilent) {
       silenceStartNanos = nowNanos;
-    } else if (nowNanos - silenceStartNanos > SILENCE_NANOS) {
+    } else if (nowNanos - silenceStartNanos > (isLoading ? LOAD_SILENCE_NANOS : SILENCE_NANOS)) {
       leaseEndNanos = nowNanos + LEASE_NANOS;
     }
     ownClaimNanos = ownClaim == lastOwnClaim ? ownClaimNanos : nowNanos;
     lastOwnClaim = ownClaim;
     lastNextClaim = nextClaim;
+    lastNextOffsetSum = nextOffsetSum;
     return leaseEndNanos - nowNanos > 0;
   }
 }

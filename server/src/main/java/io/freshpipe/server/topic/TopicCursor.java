@@ -12,6 +12,8 @@ interface TopicCursor {
   /**
    * A record, or the offsets of markers and aborted or compacted records. It ends before {@code
    * nextOffset}.
+   *
+   * @param isOversized whether {@code value} is the prefix of one beyond the size limit
    */
   @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
   record Entry(
@@ -19,6 +21,7 @@ interface TopicCursor {
       long nextOffset,
       int leaderEpoch,
       byte @Nullable [] value,
+      boolean isOversized,
       boolean followsCompactedRecord) {}
 
   /** Kafka no longer has the requested positions of some partitions. */

@@ -15,13 +15,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +52,7 @@ final class TopicReader {
   private @Nullable String unstoredLoss;
   private final Map<Integer, Long> gapEndOffsets = new TreeMap<>();
   private @Nullable SchemaPendingException pendingSchema;
+  private List<Integer> acceptedSchemaIds;
   private CompletableFuture<?> positionUpdate = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<?> termination;
   private ReceivedBarrier reportedMinimum = ReceivedBarrier.NONE;
@@ -65,6 +66,7 @@ final class TopicReader {
     this.startState = startState;
     host = context.host();
     loss = startState.loss();
+    acceptedSchemaIds = startState.acceptedSchemaIds();
     barriers = new BarrierTracker(host, prober, context.thread(), nowNanos);
     writer = new TopicWriter(host, () -> context.thread().execute(() -> {}));
     pollNanos = nowNanos;
@@ -116,7 +118,8 @@ final class TopicReader {
         sumPartitions(
             (partition, _) -> startState.getLoadRange(partition).countOffsetsBelow(Long.MAX_VALUE)),
         sumPartitions((_, position) -> position.expiredCount()),
-        findProblem(stream, nowNanos));
+        findProblem(stream, nowNanos),
+        loss == null ? findUnusableSchemaId() : null);
   }
 
   private void pollEndOffsets(long nowNanos) {
@@ -166,12 +169,11 @@ final class TopicReader {
           .getGaps()
           .forEach((partition, gap) -> gapPositions.merge(partition, gap, TopicPosition::min));
     }
-    Set<PartitionQueue> selectedQueues = Set.copyOf(queues);
     boolean hasRead =
         pollCursor(
             context.gapCursor(),
             gapPositions,
-            record -> queue -> selectedQueues.contains(queue) && queue.isInGap(record),
+            record -> writer.selectRefilledQueues(queues, record),
             nowNanos);
     queues.forEach(queue -> queue.raiseGaps(gapPositions, positions));
     return hasRead;
@@ -186,11 +188,15 @@ final class TopicReader {
       Map<Integer, TopicPosition> cursorPositions,
       Function<QueuedRecord, Predicate<PartitionQueue>> selectQueues,
       long nowNanos) {
+    List<TopicCursor.Entry> entries = List.of();
     try {
-      List<TopicCursor.Entry> entries =
+      entries =
           cursor.pollEntries(
               cursorPositions, barriers.hasUnreadInput() ? FETCH_TIMEOUT : Duration.ZERO);
-      boolean isCatalogConfirmed = false;
+      if (entries.stream().anyMatch(entry -> entry.value() != null)) {
+        // The records may follow an apply that changed the stream's fields, format or topic.
+        host.confirmCatalog();
+      }
       for (TopicCursor.Entry entry : entries) {
         TopicPosition position = Objects.requireNonNull(cursorPositions.get(entry.partition()));
         if (entry.followsCompactedRecord()) {
@@ -202,13 +208,7 @@ final class TopicReader {
         }
         long expiredCount = position.expiredCount();
         if (entry.value() != null) {
-          EncodedEvent event = host.decodeValue(entry.value());
-          if (event.getError() != null && !event.isExpired() && !isCatalogConfirmed) {
-            // The record may follow an apply that this node has yet to learn of.
-            host.confirmCatalog();
-            isCatalogConfirmed = true;
-            event = host.decodeValue(entry.value());
-          }
+          EncodedEvent event = decodeValue(entry, entry.value());
           pendingSchema = null;
           if (event.isExpired()) {
             expiredCount++;
@@ -232,6 +232,10 @@ final class TopicReader {
       return !entries.isEmpty();
     } catch (SchemaPendingException e) {
       pendingSchema = e;
+      // Many unknown schema ids then cost one wait.
+      entries.stream()
+          .flatMap(entry -> Stream.ofNullable(entry.value()))
+          .forEach(host::prefetchSchema);
     } catch (TopicCursor.MissingPositionException e) {
       Map<Integer, TopicPosition> failedPositions = new HashMap<>(cursorPositions);
       failedPositions.keySet().retainAll(e.newOffsets.keySet());
@@ -241,6 +245,26 @@ final class TopicReader {
                   context.key(), startState.topicId(), failedPositions, e.newOffsets));
     }
     return false;
+  }
+
+  private EncodedEvent decodeValue(TopicCursor.Entry entry, byte[] value) {
+    if (entry.isOversized()) {
+      return EncodedEvent.createInvalid(
+          "the value exceeds the limit of " + RecordStream.MAX_VALUE_BYTES + " bytes");
+    }
+    try {
+      return host.decodeValue(value);
+    } catch (SchemaPendingException e) {
+      Integer schemaId = e.getUnusableSchemaId();
+      if (schemaId != null && acceptedSchemaIds.contains(schemaId)) {
+        return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
+      }
+      throw e;
+    }
+  }
+
+  private @Nullable Integer findUnusableSchemaId() {
+    return pendingSchema == null ? null : pendingSchema.getUnusableSchemaId();
   }
 
   /**
@@ -279,7 +303,7 @@ final class TopicReader {
     }
     storeNanos = nowNanos;
     Map<Integer, TopicPosition> newPositions = writer.computeStoredPositions(positions);
-    if (loss != null || !newPositions.equals(storedPositions)) {
+    if (loss != null || findUnusableSchemaId() != null || !newPositions.equals(storedPositions)) {
       String sentLoss = unstoredLoss;
       positionUpdate =
           context
@@ -291,6 +315,7 @@ final class TopicReader {
                       state.ifPresent(
                           stored -> {
                             storedPositions = newPositions;
+                            acceptedSchemaIds = stored.acceptedSchemaIds();
                             unstoredLoss =
                                 Objects.equals(unstoredLoss, sentLoss)
                                         && areStoredPositionsPastGaps()
@@ -328,7 +353,13 @@ final class TopicReader {
           + "'";
     }
     if (pendingSchema != null) {
-      return pendingSchema.getMessage();
+      return "a record waits, since "
+          + pendingSchema.getMessage()
+          + (findUnusableSchemaId() == null
+              ? ""
+              : "; correct the registry or the topic's format, or store such records as invalid with 'freshpipe accept-loss "
+                  + stream
+                  + "'");
     }
     String probeProblem = barriers.findProbeProblem(nowNanos);
     if (probeProblem != null) {

@@ -4,12 +4,15 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Node;
+import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import io.freshpipe.server.http.NodeGateway;
 import io.freshpipe.server.kafka.KafkaBackend;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts and stops a node's readers as its {@link ReaderAssignment}s change. The node's event loop
@@ -28,7 +32,10 @@ public final class TopicReaders {
   /** A reader outlasts its assignment by this long, so that its successor starts without a gap. */
   private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long POSITIONS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Services services;
+  private final Map<TopicKey, StoredPositions> positionsByTopic = new HashMap<>();
   private final Map<String, KafkaClusterConfig> clusters;
   private final Map<ReaderId, RunningReader> readers = new ConcurrentHashMap<>();
   private List<ReaderAssignment> assignments = List.of();
@@ -54,6 +61,11 @@ public final class TopicReaders {
   private record ReaderId(TopicKey key, SourcePart part) {}
 
   private record RunningReader(ReaderThread thread, StandbyRule standby, long assignedNanos) {}
+
+  private static final class StoredPositions {
+    long requestNanos = System.nanoTime();
+    volatile @Nullable TopicState state;
+  }
 
   public TopicReaders(Services services, Map<String, KafkaClusterConfig> clusters) {
     this.services = services;
@@ -93,6 +105,7 @@ public final class TopicReaders {
               || updateNanos - reader.assignedNanos() > HANDOVER_NANOS) {
             reader.thread().stopReading();
             readers.remove(id);
+            positionsByTopic.remove(id.key());
           }
         });
     services
@@ -106,14 +119,35 @@ public final class TopicReaders {
     SourceWatermarks claims = services.node().getSourceWatermarks();
     SourceWatermarks.SourceId id =
         new SourceWatermarks.SourceId(stream.id(), stream.getTopic().getSourceName());
+    long nextClaim = claims.getClaimedMillis(id, nextPart);
+    long nextOffsetSum = nextClaim == 0 ? sumStoredOffsets(stream, nextPart) : 0;
     if (renewReader(stream, part)
         .standby()
-        .updateClaims(
-            claims.getClaimedMillis(id, part),
-            claims.getClaimedMillis(id, nextPart),
-            updateNanos)) {
+        .updateClaims(claims.getClaimedMillis(id, part), nextClaim, nextOffsetSum, updateNanos)) {
       renewReader(stream, nextPart);
     }
+  }
+
+  /** Returns the last known sum, and asks for the stored positions at an interval. */
+  private long sumStoredOffsets(StreamSchema stream, SourcePart part) {
+    StoredPositions stored =
+        positionsByTopic.computeIfAbsent(TopicKey.of(stream), _ -> new StoredPositions());
+    if (updateNanos - stored.requestNanos > POSITIONS_INTERVAL_NANOS) {
+      stored.requestNanos = updateNanos;
+      var _ =
+          services
+              .gateway()
+              .submitTopicCommand(new TopicCommand.Load(TopicKey.of(stream)))
+              .thenAccept(
+                  result -> stored.state = result.isCommitted() ? result.state() : stored.state);
+    }
+    TopicState state = stored.state;
+    return state == null
+        ? 0
+        : state.positions().entrySet().stream()
+            .filter(entry -> entry.getKey() % part.count() == part.index())
+            .mapToLong(entry -> entry.getValue().offset())
+            .sum();
   }
 
   private RunningReader renewReader(StreamSchema stream, SourcePart part) {

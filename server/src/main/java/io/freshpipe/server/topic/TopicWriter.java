@@ -94,6 +94,22 @@ final class TopicWriter {
         .toList();
   }
 
+  /**
+   * Selects the queues for a record that is read again for {@code recoveringQueues}. Since it was
+   * dropped, a new catalog or the time may have made it invalid, or valid. It then belongs to a
+   * queue that has no gap for it.
+   */
+  Predicate<PartitionQueue> selectRefilledQueues(
+      List<PartitionQueue> recoveringQueues, QueuedRecord record) {
+    boolean isInvalid = record.event().getError() != null;
+    PartitionQueue invalidQueue = queues.get(INVALID_QUEUE);
+    boolean mayHaveChangedValidity =
+        recoveringQueues.stream()
+            .anyMatch(queue -> queue.isInGap(record) && queue.equals(invalidQueue) != isInvalid);
+    return queue ->
+        queue.isInGap(record) ? recoveringQueues.contains(queue) : mayHaveChangedValidity;
+  }
+
   void startWrites(long nowNanos) {
     List<Integer> queueIds = new ArrayList<>();
     List<List<QueuedRecord>> batches = new ArrayList<>();

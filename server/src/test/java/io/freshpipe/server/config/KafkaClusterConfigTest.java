@@ -1,8 +1,11 @@
 package io.freshpipe.server.config;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -18,16 +21,54 @@ class KafkaClusterConfigTest {
         "{properties: {bootstrap.servers: k, ssl.key.password: [secret]}} | must be a single value",
         "{schema_registry_url: registry:8081} | one http or https URL",
         "{schema_registry_url: http://user:secret@registry} | basic.auth.user.info",
-        "{schema_registry_url: http://registry, schema_registry_properties: {password: secret}} | unknown key"
+        "{schema_registry_url: http://registry, schema_registry_properties: {password: secret}} | unknown key",
+        "{schema_registry_url: http://registry, schema_registry_properties: {basic.auth.user.info:user:secret: x}} | schema_registry_properties",
+        "{schema_registry_url: http://registry, schema_registry_properties: {bearer.auth.token: a secret}} | printable ASCII"
       })
   void namesAnInvalidSettingWithoutQuotingSecrets(String cluster, String expectedError) {
-    ConfigSection file =
-        new ConfigSection(
-            YAMLMapper.shared().readTree("kafka_clusters: {main: " + cluster + "}"),
-            "",
-            List.of("kafka_clusters"));
-    assertThatThrownBy(() -> KafkaClusterConfig.parseClusters(file))
+    assertThatThrownBy(() -> parseCluster(cluster))
         .hasMessageContainingAll("kafka_clusters.main", expectedError)
         .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void removesTheLineBreakOfABlockScalar() {
+    assertThat(
+            parseCluster(
+                    "{schema_registry_url: http://registry, schema_registry_properties: {bearer.auth.token: \"t\\n\", basic.auth.user.info: \"u:p \\n\"}}")
+                .registryProperties())
+        .isEqualTo(Map.of("bearer.auth.token", "t", "basic.auth.user.info", "u:p "));
+  }
+
+  @Test
+  void quotesNoPartOfAnInvalidJaasConfig() {
+    assertThat(parseJaasConfig("Module required password=\"a\"secret\";").findJaasProblem())
+        .contains("sasl.jaas.config")
+        .doesNotContain("secret");
+    assertThat(parseJaasConfig("Module required password=\"a\";").findJaasProblem()).isNull();
+  }
+
+  @Test
+  void redactsSecretsFromAMessage() {
+    assertThat(
+            parseJaasConfig("Module required username=\"app\" password=\"my secret\";")
+                .redactSecrets("app failed with my secret at k:9092"))
+        .isEqualTo("app failed with [hidden] at k:9092");
+  }
+
+  private static KafkaClusterConfig parseJaasConfig(String config) {
+    return parseCluster(
+        "{properties: {bootstrap.servers: 'k:9092', security.protocol: SASL_SSL, sasl.jaas.config: '"
+            + config
+            + "'}}");
+  }
+
+  private static KafkaClusterConfig parseCluster(String cluster) {
+    return KafkaClusterConfig.parseClusters(
+            new ConfigSection(
+                YAMLMapper.shared().readTree("kafka_clusters: {main: " + cluster + "}"),
+                "",
+                List.of("kafka_clusters")))
+        .get("main");
   }
 }

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 import org.apache.avro.Conversions;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -24,6 +25,8 @@ import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.avro.io.EncoderFactory;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AvroParserTest {
   private static final Schema SCHEMA =
@@ -42,7 +45,7 @@ class AvroParserTest {
         {"name": "parent", "type": ["null", "Payment"]}]}
       """);
 
-  private final AvroParser parser = new AvroParser(SCHEMA, "amount"::equals);
+  private final AvroParser parser = new AvroParser(SCHEMA, matchNames("amount"));
 
   @Test
   void convertsLogicalTypesAliasesAndNestedValues() throws IOException {
@@ -99,9 +102,70 @@ class AvroParserTest {
             new Conversions.BigDecimalConversion()
                 .toBytes(new BigDecimal("1.25"), type, type.getLogicalType()));
     assertThat(
-            new AvroParser(new Schema.Parser().parse(schema.toString()), _ -> true)
+            new AvroParser(new Schema.Parser().parse(schema.toString()), name -> name)
                 .parsePayload(ByteBuffer.wrap(output.toByteArray()), _ -> {}))
         .containsEntry("price", new BigDecimal("1.25"));
+  }
+
+  @Test
+  void fillsTheNewNameAndTheAliasOfARenamedField() throws IOException {
+    assertThat(
+            new AvroParser(SCHEMA, matchNames("amount", "price"))
+                .parsePayload(ByteBuffer.wrap(encodePayment(1)), _ -> {}))
+        .containsEntry("amount", new BigDecimal("-1.25"))
+        .containsEntry("price", new BigDecimal("-1.25"));
+  }
+
+  @Test
+  void usesOneNameIfAnAliasMatchesTheSameField() {
+    assertThat(parseField("'aliases': ['V'], 'type': 'int'", new byte[] {2}))
+        .isEqualTo(Map.of("v", 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'type': {'type': 'bytes', 'logicalType': 'decimal', 'scale': 2}",
+        "'type': 'bytes', 'logicalType': 'decimal', 'precision': 9, 'scale': 2",
+        "'type': {'type': 'bytes', 'connect.name': 'org.apache.kafka.connect.data.Decimal', 'connect.parameters': {'scale': '2'}}"
+      })
+  void convertsADecimalThatAvroWouldIgnore(String attributes) {
+    assertThat(parseField(attributes, new byte[] {4, '0', '9'}))
+        .containsEntry("v", new BigDecimal("123.45"));
+  }
+
+  @Test
+  void readsNoTextFromBytesOfAnUnknownType() {
+    assertThat(
+            parseField(
+                    "'type': {'type': 'bytes', 'logicalType': 'money'}", new byte[] {4, '0', '9'})
+                .get("v"))
+        .hasToString("binary data of the type money");
+  }
+
+  @Test
+  void convertsDebeziumTypes() {
+    assertThat(
+            parseField(
+                "'type': {'type': 'long', 'connect.name': 'io.debezium.time.MicroTimestamp'}",
+                new byte[] {6}))
+        .containsEntry("v", Instant.ofEpochSecond(0, 3000));
+    assertThat(
+            parseField(
+                "'type': {'type': 'record', 'name': 'io.debezium.data.VariableScaleDecimal', 'fields': [{'name': 'scale', 'type': 'int'}, {'name': 'value', 'type': 'bytes'}]}",
+                new byte[] {4, 4, '0', '9'}))
+        .containsEntry("v", new BigDecimal("123.45"));
+  }
+
+  private static Map<String, Object> parseField(String attributes, byte[] payload) {
+    String schema =
+        "{'type': 'record', 'name': 'R', 'fields': [{'name': 'v', " + attributes + "}]}";
+    return new AvroParser(new Schema.Parser().parse(schema.replace('\'', '"')), matchNames("v"))
+        .parsePayload(ByteBuffer.wrap(payload), _ -> {});
+  }
+
+  private static Function<String, String> matchNames(String... names) {
+    return path -> Arrays.stream(names).filter(path::equalsIgnoreCase).findFirst().orElse(null);
   }
 
   private Map<String, Object> parseBytes(byte[] bytes) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.StringValue;
+import com.google.protobuf.Struct;
 import com.google.protobuf.Timestamp;
+import com.google.protobuf.Value;
 import com.google.type.Money;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +147,111 @@ class ProtobufParserTest {
         .containsEntry("implicit", 0)
         .containsEntry("preset", 7);
     assertThat(event.get("child")).isInstanceOf(Map.class);
+  }
+
+  @Test
+  void readsAMapInConfluentsForm() {
+    String schema =
+        """
+        syntax = "proto3";
+        message M {
+          repeated .M.LabelsEntry labels = 1;
+          message LabelsEntry { option map_entry = true; string key = 1; string value = 2; }
+        }
+        """;
+    assertThat(parseBytes(schema, 0, 0x0a, 6, 0x0a, 1, 'k', 0x12, 1, 'v'))
+        .isEqualTo(Map.of("labels", Map.of("k", "v")));
+  }
+
+  @Test
+  void readsGroupsAndExtensions() {
+    String schema =
+        """
+        message M {
+          optional group Shop = 1 { optional int32 id = 2; }
+          oneof method { group Card = 3 { optional int32 id = 2; } }
+          extensions 10 to max;
+          extend M { optional int32 tip = 11; }
+        }
+        extend M { optional int32 fee = 10; optional int32 absent = 12; }
+        """;
+    assertThat(parseBytes(schema, 0, 0x0b, 0x10, 4, 0x0c, 0x1b, 0x10, 5, 0x1c, 0x50, 6, 0x58, 7))
+        .isEqualTo(Map.of("shop", Map.of("id", 4), "card", Map.of("id", 5), "fee", 6, "tip", 7));
+    assertThatThrownBy(() -> createParser(schema + "extend M { optional group G = 13 {} }"))
+        .hasMessageContaining("group");
+  }
+
+  @Test
+  void unescapesDefaults() {
+    String schema =
+        """
+        message M { // optional group G = 9 {
+          optional string octal = 1 [default = "Z\\303\\274" 'rich'];
+          optional string plain = 2 [default = "Zürich $1 \\"€\\""];
+          optional bytes path = 3 [default = "a\\\\n\\u00fc"];
+          optional double limit = 4 [default = 1e+3];
+        }
+        """;
+    assertThat(parseBytes(schema, 0))
+        .isEqualTo(
+            Map.of(
+                "octal", "Zürich", "plain", "Zürich $1 \"€\"", "path", "a\\nü", "limit", 1000.0));
+  }
+
+  @Test
+  void convertsAStructToItsJson() throws IOException {
+    Struct struct =
+        Struct.newBuilder()
+            .putFields("id", Value.newBuilder().setNumberValue(7).build())
+            .putFields("city", Value.newBuilder().setStringValue("Bern").build())
+            .build();
+    ByteArrayOutputStream payload = new ByteArrayOutputStream();
+    payload.writeBytes(new byte[] {0, 0x0a});
+    struct.writeDelimitedTo(payload);
+    assertThat(
+            createParser(
+                    "import \"google/protobuf/struct.proto\"; message M { optional google.protobuf.Struct shop = 1; }")
+                .parsePayload(ByteBuffer.wrap(payload.toByteArray()), _ -> {}))
+        .isEqualTo(Map.of("shop", Map.of("id", 7L, "city", "Bern")));
+  }
+
+  @Test
+  void acceptsCustomOptionsAndTheSyntaxOfEditions() {
+    String schema =
+        """
+        edition = "2023";
+        import "google/protobuf/descriptor.proto";
+        option features = { field_presence: IMPLICIT };
+        option features.(pb.go).api_level = API_OPAQUE;
+        extend google.protobuf.FieldOptions { omitted.Rule rule = 50001; }
+        message M { reserved old, older; int32 id = 1; }
+        message Path { google.protobuf.FieldDescriptorProto.Type type = 1; }
+        """;
+    assertThat(parseBytes(schema, 0)).isEqualTo(Map.of("id", 0));
+  }
+
+  @Test
+  void selectsANestedMessageWhetherOrNotItsIndexCountsMapEntries() {
+    String schema =
+        """
+        syntax = "proto3";
+        message M {
+          map<string, string> labels = 1;
+          message First { int32 first = 1; }
+          message Second { int32 second = 2; }
+        }
+        """;
+    // Each index is doubled by its zigzag encoding.
+    assertThat(parseBytes(schema, 4, 0, 0, 0x08, 1)).isEqualTo(Map.of("first", 1));
+    assertThat(parseBytes(schema, 4, 0, 2, 0x08, 1)).isEqualTo(Map.of("first", 1));
+    assertThat(parseBytes(schema, 4, 0, 2, 0x10, 1)).isEqualTo(Map.of("second", 1));
+    assertThat(parseBytes(schema, 4, 0, 4, 0x10, 1)).isEqualTo(Map.of("second", 1));
+  }
+
+  private static Map<String, Object> parseBytes(String schema, int... bytes) {
+    ByteBuffer payload = ByteBuffer.allocate(bytes.length);
+    Arrays.stream(bytes).forEach(value -> payload.put((byte) value));
+    return createParser(schema).parsePayload(payload.flip(), _ -> {});
   }
 
   private static ProtobufParser createParser(String text) {

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +39,7 @@ import java.util.stream.IntStream;
 final class SimulatedHost implements ReaderHost {
   static final int PARTITION_COUNT = 4;
   static final TopicKey KEY = new TopicKey(1, 1);
+  static final int MISSING_SCHEMA_ID = 7;
   private static final long BASE_TIME = 1_800_000_000_000L;
   private static final RoutingTable TABLE =
       ClusterMetadata.createInitial(
@@ -68,6 +70,16 @@ final class SimulatedHost implements ReaderHost {
 
   final TopicStore store = new TopicStore(List.of());
   boolean hasSlack = true;
+
+  /** Kafka's record count when an apply removed the topic, which no reader is told. */
+  int removedRecordCount = Integer.MAX_VALUE;
+
+  /** Selects the records that the current catalog makes invalid, beside the malformed ones. */
+  IntPredicate isRejectedByCatalog = _ -> false;
+
+  /** Selects the records whose schema, with id {@link #MISSING_SCHEMA_ID}, the registry lacks. */
+  IntPredicate lacksSchema = _ -> false;
+
   private int confirmedRecordCount;
   private final VirtualTime time;
   private final SplittableRandom random;
@@ -119,6 +131,18 @@ final class SimulatedHost implements ReaderHost {
     }
   }
 
+  /** Returns the ids of the records that are neither applied nor stored as invalid. */
+  List<Integer> listUnstoredIds() {
+    return kafka.records.stream()
+        .filter(record -> !storedInvalidIds.contains(record.id))
+        .filter(
+            record ->
+                IntStream.range(0, PARTITION_COUNT)
+                    .anyMatch(partition -> !isStored(record, partition)))
+        .map(record -> record.id)
+        .toList();
+  }
+
   long countExpiredRecords() {
     return kafka.records.stream()
         .filter(record -> isRequired(record, time.getMillis()) && getEvent(record.id).isExpired())
@@ -163,13 +187,26 @@ final class SimulatedHost implements ReaderHost {
     if (id % 7 == 0 && isStalled(PARTITION_COUNT + 1)) {
       throw new SchemaPendingException("no schema", time.supplyAfter(50, () -> true));
     }
+    if (lacksSchema.test(id)) {
+      throw new SchemaPendingException(
+          "no schema", time.supplyAfter(50, () -> true), MISSING_SCHEMA_ID);
+    }
+    if (isRejectedByCatalog.test(id)) {
+      return EncodedEvent.createInvalid("a field has another type");
+    }
     return id % 29 == 0 && id >= confirmedRecordCount
         ? EncodedEvent.createInvalid("the record has a field of a newer catalog")
         : getEvent(id);
   }
 
   @Override
+  public void prefetchSchema(byte[] value) {}
+
+  @Override
   public void confirmCatalog() {
+    if (kafka.records.size() > removedRecordCount) {
+      throw new SchemaPendingException("the topic was removed", new CompletableFuture<>());
+    }
     confirmedRecordCount = kafka.records.size();
   }
 
@@ -227,6 +264,9 @@ final class SimulatedHost implements ReaderHost {
   private void appendEvent(EncodedEvent event) {
     LoggedRecord record = kafka.records.get((int) (BASE_TIME - event.getEventTime()));
     EncodedEvent.KeyRecord key = event.getRecords().getFirst();
+    if (record.id >= removedRecordCount) {
+      violations.add("record " + record.id + " was produced after the topic's removal");
+    }
     if (storedCopies.add(new Copy(record.id, key.entity()))
         && !record.isDeleted
         && lastIds.merge(List.of(record.partition, key.partition()), record.id, Math::max)

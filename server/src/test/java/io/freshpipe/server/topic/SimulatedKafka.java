@@ -191,7 +191,7 @@ final class SimulatedKafka implements Brokers {
                 record.commitMillis == Long.MAX_VALUE || record.isCompacted
                     ? null
                     : ByteBuffer.allocate(4).putInt(record.id).array();
-            entries.add(new Entry(index, offset + 1L, 0, value, record.isCompacted));
+            entries.add(new Entry(index, offset + 1L, 0, value, false, record.isCompacted));
           }
         }
         return entries;

@@ -26,12 +26,25 @@ class StandbyRuleTest {
     assertThat(listStandbyMillis(millis -> millis, _ -> 0)).isEmpty();
   }
 
+  @Test
+  void runsUntilTheFirstClaimOfAPartWhosePositionsStoodStill() {
+    assertThat(listStandbyMillis(millis -> millis, _ -> 0, millis -> millis < 7000 ? 0 : millis))
+        .startsWith(5100L)
+        .endsWith(19_900L)
+        .hasSize(149);
+  }
+
   private static long computeInterruptedClaim(long millis) {
     return millis > 2000 && millis < 5000 ? 2000 : millis;
   }
 
   private static List<Long> listStandbyMillis(
       LongUnaryOperator ownClaims, LongUnaryOperator nextClaims) {
+    return listStandbyMillis(ownClaims, nextClaims, millis -> millis / 1000);
+  }
+
+  private static List<Long> listStandbyMillis(
+      LongUnaryOperator ownClaims, LongUnaryOperator nextClaims, LongUnaryOperator nextOffsetSums) {
     StandbyRule rule = new StandbyRule(0);
     return LongStream.range(0, 200)
         .map(step -> 100 * step)
@@ -40,6 +53,7 @@ class StandbyRuleTest {
                 rule.updateClaims(
                     ownClaims.applyAsLong(millis),
                     nextClaims.applyAsLong(millis),
+                    nextOffsetSums.applyAsLong(millis),
                     TimeUnit.MILLISECONDS.toNanos(millis)))
         .boxed()
         .toList();

@@ -126,6 +126,66 @@ class TopicSimulationTest {
   }
 
   @Test
+  void storesADroppedRecordThatHasBecomeInvalid() {
+    startSimulation(1, true);
+    time.runFor(1000);
+    host.stallEndMillis[0] = time.getMillis() + 6000;
+    time.runFor(5000);
+    host.isRejectedByCatalog = _ -> true;
+    isProducing = false;
+    time.runFor(5000);
+    assertThat(host.listUnstoredIds()).isEmpty();
+  }
+
+  @Test
+  void appliesADroppedRecordThatHasBecomeValid() {
+    startSimulation(1, true);
+    time.runFor(1000);
+    host.isRejectedByCatalog = _ -> true;
+    host.stallEndMillis[SimulatedHost.PARTITION_COUNT] = time.getMillis() + 6000;
+    time.runFor(5000);
+    host.isRejectedByCatalog = _ -> false;
+    isProducing = false;
+    time.runFor(5000);
+    assertThat(host.listUnstoredIds()).isEmpty();
+  }
+
+  @Test
+  void writesNoRecordFromAfterTheRemovalOfItsTopic() {
+    startSimulation(1, true);
+    time.runFor(1000);
+    host.removedRecordCount = kafka.records.size();
+    time.runFor(2000);
+    assertThat(host.violations).isEmpty();
+  }
+
+  @Test
+  void waitsForAMissingSchemaUntilItsLossIsAccepted() {
+    startSimulation(1, true);
+    time.runFor(1000);
+    int firstId = kafka.records.size();
+    host.lacksSchema = id -> id >= firstId && id % 5 == 0;
+    time.runFor(5000);
+    assertThat(host.violations).isEmpty();
+    assertThat(computeAgeMillis(0)).isGreaterThan(4000);
+    assertThat(
+            processes
+                .getFirst()
+                .reader
+                .describeStatus("s", "t", time.getNanos())
+                .unusableSchemaId())
+        .isEqualTo(SimulatedHost.MISSING_SCHEMA_ID);
+
+    host.store.applyCommand(
+        new TopicCommand.AcceptSchemaLoss(
+            SimulatedHost.KEY, List.of(SimulatedHost.MISSING_SCHEMA_ID)));
+    isProducing = false;
+    time.runFor(4000);
+    assertThat(computeAgeMillis(0)).isLessThan(250);
+    assertThat(host.listUnstoredIds()).isEmpty();
+  }
+
+  @Test
   void needsSlackOnlyForTheInitialLoad() {
     startSimulation(1, false);
     time.runFor(2000);
