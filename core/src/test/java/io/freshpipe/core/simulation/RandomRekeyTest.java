@@ -1,5 +1,7 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.Erasure;
 import static io.freshpipe.core.simulation.RekeyFixture.STREAM;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
@@ -43,6 +45,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomRekeyTest {
   private static final int IP_COUNT = 7;
+  private static final String ERASED_IP = "ip-0";
+  private static final String ERASED_CARD = "c-0";
   private static final WriteOptions OPTIONS =
       WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
 
@@ -53,13 +57,14 @@ class RandomRekeyTest {
   private RandomGenerator random;
   private boolean isLoadStopped;
   private int tieCount;
+  private boolean hasErasures;
 
   private final class Payment {
     final long amount = payments.size();
     // The times are distinct, so that they alone define the order.
     final long time = (timeline.getWallMillis() / 10_000 - random.nextInt(1, 30)) * 10_000 + amount;
     final String card = random.nextInt(4) == 0 ? null : "c-" + random.nextInt(20);
-    final String device = card != null && random.nextInt(4) == 0 ? null : "d-" + random.nextInt(20);
+    final String device = card != null && random.nextInt(4) == 0 && !isErasedCard(card) ? null : "d-" + random.nextInt(20);
     final String ip =
         random.nextInt(8) == 0
             ? (random.nextBoolean() ? null : "")
@@ -76,11 +81,29 @@ class RandomRekeyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void everyEventCountsOnceUnderTheNewKey(long seed) {
+    runRekey(seed);
+  }
+
+  /** A card and an address are erased at any time, and events are resent without their card. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void erasuresAndResendsLeaveEveryOtherEventOnce(long seed) {
+    hasErasures = true;
+    runRekey(seed);
+  }
+
+  private void runRekey(long seed) {
     SimulatedCluster cluster = createCluster(seed);
     try (RekeyFixture opened =
         new RekeyFixture(new DirectedCluster(cluster), random.nextInt(10, 200))) {
       fixture = opened;
       timeline = fixture.timeline;
+      if (hasErasures) {
+        // With this stream, an address can be erased before the key is added.
+        fixture.test.applyPipeline(1, "streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}");
+        timeline.schedule(random.nextLong(8 * SECOND), () -> eraseKey("ip", ERASED_IP));
+        timeline.schedule(random.nextLong(8 * SECOND), () -> eraseKey("card", ERASED_CARD));
+      }
       List<SimulatedClient> clients =
           Stream.generate(fixture.test::connectClient).limit(3).toList();
       timeline.runFor(SECOND);
@@ -102,6 +125,11 @@ class RandomRekeyTest {
       waitUntil(
           "all events are acknowledged",
           () -> payments.stream().allMatch(payment -> payment.pendingWriteCount == 0));
+      if (hasErasures) {
+        waitUntil("both keys are erased", () -> findErasureTime("ip") > 0 && findErasureTime("card") > 0);
+        checkFinalAnswer(clients.getFirst(), ERASED_IP);
+        waitUntil("the erasures are complete", () -> getErasures().progress().purgedId() == getErasures().lastId());
+      }
 
       IntStream.range(0, IP_COUNT)
           .forEach(index -> checkFinalAnswer(clients.getFirst(), "ip-" + index));
@@ -204,6 +232,31 @@ class RandomRekeyTest {
     }
   }
 
+  /** An event that is erased under all of its keys can be missing, so this card's have a device. */
+  private boolean isErasedCard(String card) {
+    return hasErasures && card.equals(ERASED_CARD);
+  }
+
+  private void eraseKey(String entity, String key) {
+    if (findErasureTime(entity) == 0) {
+      fixture.cluster.sendAdminCommand(
+          fixture.cluster.pickMachine(), new AdminCommand.Erase(entity, key, true, 1, random.nextLong()), _ -> {});
+      timeline.schedule(SECOND, () -> eraseKey(entity, key));
+    }
+  }
+
+  private Erasures getErasures() {
+    return fixture.cluster.getNewestMetadata().catalog().getErasures();
+  }
+
+  private long findErasureTime(String entity) {
+    return getErasures().entries().stream()
+        .filter(erasure -> erasure.entity().equals(entity))
+        .mapToLong(Erasure::timeMillis)
+        .max()
+        .orElse(0);
+  }
+
   private void runLoad(List<SimulatedClient> clients) {
     if (!isLoadStopped) {
       writePayment(fixture.cluster.pickOne(clients));
@@ -221,14 +274,7 @@ class RandomRekeyTest {
   private void writePayment(SimulatedClient client) {
     Payment payment = new Payment();
     payments.add(payment);
-    EncodedEvent event =
-        (random.nextBoolean() ? outdatedBuilders.get(client) : createBuilder(client))
-            .begin("p-" + payment.amount, payment.time)
-            .setLong(0, payment.amount)
-            .setString(1, payment.card)
-            .setString(2, payment.device)
-            .setString(3, payment.ip)
-            .build();
+    EncodedEvent event = encodePayment(client, payment, payment.card);
     // A topic's reader writes each key apart.
     List<EncodedEvent> parts =
         random.nextInt(4) == 0
@@ -239,6 +285,16 @@ class RandomRekeyTest {
     boolean isBackfill = random.nextInt(3) == 0;
     payment.pendingWriteCount = parts.size();
     parts.forEach(part -> writeUntilAcknowledged(client, payment, part, isBackfill));
+  }
+
+  private EncodedEvent encodePayment(SimulatedClient client, Payment payment, String card) {
+    return (random.nextBoolean() ? outdatedBuilders.get(client) : createBuilder(client))
+        .begin("p-" + payment.amount, payment.time)
+        .setLong(0, payment.amount)
+        .setString(1, card)
+        .setString(2, payment.device)
+        .setString(3, payment.ip)
+        .build();
   }
 
   private void writeUntilAcknowledged(
@@ -252,7 +308,11 @@ class RandomRekeyTest {
             timeline.schedule(
                 SECOND, () -> writeUntilAcknowledged(client, payment, event, isBackfill));
           } else if (--payment.pendingWriteCount == 0) {
-            payment.acknowledgedNanos = timeline.getNowNanos();
+            payment.acknowledgedNanos = Math.min(payment.acknowledgedNanos, timeline.getNowNanos());
+            if (hasErasures && payment.device != null && random.nextInt(3) == 0) {
+              payment.pendingWriteCount = 1;
+              writeUntilAcknowledged(client, payment, encodePayment(client, payment, null), false);
+            }
           }
         };
     client.runOnLoop(
@@ -312,7 +372,8 @@ class RandomRekeyTest {
   }
 
   private Stream<Payment> selectPayments(String ip) {
-    return payments.stream().filter(payment -> ip.equals(payment.ip));
+    long erasureTime = ip.equals(ERASED_IP) ? findErasureTime("ip") : 0;
+    return payments.stream().filter(payment -> ip.equals(payment.ip) && payment.time > erasureTime);
   }
 
   private void waitUntil(String goal, BooleanSupplier condition) {
