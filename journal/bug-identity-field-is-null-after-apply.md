@@ -19,3 +19,6 @@ One replica of a partition may still lack a successful `apply`, for about a roun
 
 The cost: once a stream has such a field, an `apply` reports `UNAVAILABLE` while a partition with a silent replica has no leader that reaches the metadata leader.
 The expected failure wrote before the `apply` had returned, which nothing promises. Two tests with a mutation each replace it.
+
+A later review listed that earlier write as a suspected bug. It is none: an event that is concurrent with an `apply` may take effect before it, and every event from before it has null in a new field.
+The catalog check for any other new field also covers only commands that have succeeded.

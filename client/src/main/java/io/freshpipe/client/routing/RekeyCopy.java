@@ -40,6 +40,7 @@ final class RekeyCopy {
   private final Consumer<RekeyRange.Result> callback;
   private final Iterator<StreamSchema.KeyBinding> sourceKeys;
   private final BiFunction<RecordCursor, RecordOrigin, @Nullable EncodedEvent> encoder;
+  private final RekeyConflicts conflicts;
   private AliasFilters.Filter aliasFilter = new AliasFilters.Filter();
   private long eventCount;
 
@@ -63,6 +64,7 @@ final class RekeyCopy {
     StreamSchema.KeyBinding key = Objects.requireNonNull(stream.findKey(range.entityId()));
     sourceKeys = stream.keys().subList(0, stream.keys().indexOf(key)).iterator();
     encoder = core.getEncoder().createRekeyEncoder(stream, key);
+    conflicts = new RekeyConflicts(this, range, stream);
   }
 
   void scanNextKey() {
@@ -84,13 +86,10 @@ final class RekeyCopy {
       return;
     }
     aliasFilter = new AliasFilters.Filter();
-    scanRows(
+    scanRecords(
         range.partition(),
         createQuery(ScanQuery.Kind.ALIASES, entityId, 0, ScanQuery.LATEST_OFFSET),
-        (rows, next) -> {
-          rows.forEach(row -> aliasFilter.addEventId(RecordCursor.openRecord(row.record())));
-          next.run();
-        },
+        aliasFilter::addEventId,
         () -> {
           core.getAliasFilters().putFilter(id, aliasFilter);
           scanEvents(entityId);
@@ -121,7 +120,7 @@ final class RekeyCopy {
    * Passes each page to {@code handler}, with the action that continues after it. A failure ends
    * the copy.
    */
-  void scanRows(
+  private void scanRows(
       int partition, ScanQuery query, BiConsumer<List<ScanRow>, Runnable> handler, Runnable onEnd) {
     fetchPage(
         core.openScan(
@@ -129,6 +128,17 @@ final class RekeyCopy {
             query.encode(),
             new byte[0]),
         handler,
+        onEnd);
+  }
+
+  void scanRecords(int partition, ScanQuery query, Consumer<RecordCursor> action, Runnable onEnd) {
+    scanRows(
+        partition,
+        query,
+        (rows, next) -> {
+          rows.forEach(row -> action.accept(RecordCursor.openRecord(row.record())));
+          next.run();
+        },
         onEnd);
   }
 
@@ -201,6 +211,29 @@ final class RekeyCopy {
             .map(this::createEvent)
             .filter(Objects::nonNull)
             .toList();
+    conflicts.findChangedValues(
+        events,
+        changedOffsets ->
+            copyEvents(
+                events.stream()
+                    .map(
+                        event ->
+                            changedOffsets.contains(event.row().offset())
+                                ? convertToEvent(event)
+                                : event)
+                    .toList(),
+                onCopied));
+  }
+
+  private Event convertToEvent(Event alias) {
+    RecordOrigin origin =
+        new RecordOrigin(
+            RecordKind.EVENT, false, alias.origin().logAppendTime(), alias.origin().orderCap());
+    return new Event(
+        alias.row(), origin, Objects.requireNonNull(encoder.apply(alias.openSource(), origin)));
+  }
+
+  private void copyEvents(List<Event> events, Runnable onCopied) {
     eventCount += events.stream().filter(event -> !event.origin().kind().isAlias()).count();
     if (range.isHistory()) {
       runWhenAllowed(events.size(), scheduler.getNow(), () -> copyHistory(events, onCopied));

@@ -71,7 +71,7 @@ final class RekeyResends {
             events.stream().mapToLong(event -> event.row().offset()).min().orElseThrow(),
             ScanQuery.LATEST_OFFSET,
             0);
-    scanRecords(
+    copy.scanRecords(
         range.partition(),
         query,
         alias -> {
@@ -106,7 +106,7 @@ final class RekeyResends {
                     .mapToLong(time -> EventSelection.hashEvent(eventId, time))
                     .sorted()
                     .toArray());
-    scanRecords(
+    copy.scanRecords(
         target.partition(),
         new ScanQuery(
             ScanQuery.Kind.EVENTS,
@@ -120,17 +120,5 @@ final class RekeyResends {
           }
         },
         onSearched);
-  }
-
-  private void scanRecords(
-      int partition, ScanQuery query, Consumer<RecordCursor> action, Runnable onEnd) {
-    copy.scanRows(
-        partition,
-        query,
-        (rows, next) -> {
-          rows.forEach(row -> action.accept(RecordCursor.openRecord(row.record())));
-          next.run();
-        },
-        onEnd);
   }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     what the answering node knows
  * @param split null unless partitions are being split
  * @param controlProblem why the metadata leader cannot make some changes, or null
+ * @param erasureWaitReason why a batch of erasures does not advance, or null
  */
 public record ClusterStatus(
     String clusterId,
@@ -30,7 +31,8 @@ public record ClusterStatus(
     List<Partition> partitions,
     List<View> views,
     @Nullable Split split,
-    @Nullable String controlProblem) {
+    @Nullable String controlProblem,
+    @Nullable String erasureWaitReason) {
   /** The value of a quantity that no current report gives. */
   public static final long UNKNOWN = -1;
 
@@ -52,6 +54,7 @@ public record ClusterStatus(
         nodes,
         partitions,
         views,
+        null,
         null,
         null);
   }
@@ -114,7 +117,8 @@ public record ClusterStatus(
         topology.partitions(),
         views,
         split,
-        controlProblem);
+        controlProblem,
+        erasureWaitReason);
   }
 
   /**

@@ -54,7 +54,8 @@ final class StatusBuilder {
             .map(view -> builder.buildView(view, admittedIds, progress, metadataLeaderId))
             .toList(),
         new SplitPlanner(metadata, reports).describeSplit(),
-        controlProblem);
+        controlProblem,
+        new ErasureWaits(metadata, reports).findWaitReason());
   }
 
   /** Lists the nodes and partitions. Any thread may call it. */
@@ -104,7 +105,8 @@ final class StatusBuilder {
         status.partitions(),
         List.copyOf(views),
         status.split(),
-        status.controlProblem());
+        status.controlProblem(),
+        status.erasureWaitReason());
   }
 
   private ClusterStatus.Node buildNode(NodeEntry node) {

@@ -281,6 +281,7 @@ final class ChunkReader implements Closeable {
     // Any other alias matches its event by time, so only its resend window matters.
     long windowEndTime = record.getLogAppendTimeMillis() + RecordTimes.RESEND_WINDOW_MILLIS;
     return record.getKind().matchesOnlyItsTime()
+        || record.getKind().isConflict()
         || (record.isAlias()
             && stream.keys().stream()
                 .anyMatch(key -> key.isRekeying() && key.addedTime() <= windowEndTime));

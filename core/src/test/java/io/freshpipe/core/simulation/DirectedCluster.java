@@ -14,6 +14,7 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.Partitioner;
@@ -185,6 +186,14 @@ final class DirectedCluster implements AutoCloseable {
         awaitResult(
             reply -> client.runOnLoop(() -> client.getCore().read(List.of(read), options, reply)));
     return context.results().getFirst();
+  }
+
+  ClusterStatus readStatus(int nodeId) {
+    SimulatedProcess process = cluster.findProcess(nodeId);
+    return awaitResult(
+        reply ->
+            process.runOnLoop(
+                () -> process.getNode().getClusterStatus(ClusterStatus.Detail.VIEWS, reply)));
   }
 
   Response sendRequest(int nodeId, Request request) {

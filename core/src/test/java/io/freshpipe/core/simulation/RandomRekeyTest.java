@@ -1,7 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.protocol.catalog.Erasures;
-import io.freshpipe.protocol.catalog.Erasure;
 import static io.freshpipe.core.simulation.RekeyFixture.STREAM;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
@@ -20,6 +18,8 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,7 +64,10 @@ class RandomRekeyTest {
     // The times are distinct, so that they alone define the order.
     final long time = (timeline.getWallMillis() / 10_000 - random.nextInt(1, 30)) * 10_000 + amount;
     final String card = random.nextInt(4) == 0 ? null : "c-" + random.nextInt(20);
-    final String device = card != null && random.nextInt(4) == 0 && !isErasedCard(card) ? null : "d-" + random.nextInt(20);
+    final String device =
+        card != null && random.nextInt(4) == 0 && !isErasedCard(card)
+            ? null
+            : "d-" + random.nextInt(20);
     final String ip =
         random.nextInt(8) == 0
             ? (random.nextBoolean() ? null : "")
@@ -100,7 +103,8 @@ class RandomRekeyTest {
       timeline = fixture.timeline;
       if (hasErasures) {
         // With this stream, an address can be erased before the key is added.
-        fixture.test.applyPipeline(1, "streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}");
+        fixture.test.applyPipeline(
+            1, "streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}");
         timeline.schedule(random.nextLong(8 * SECOND), () -> eraseKey("ip", ERASED_IP));
         timeline.schedule(random.nextLong(8 * SECOND), () -> eraseKey("card", ERASED_CARD));
       }
@@ -126,9 +130,12 @@ class RandomRekeyTest {
           "all events are acknowledged",
           () -> payments.stream().allMatch(payment -> payment.pendingWriteCount == 0));
       if (hasErasures) {
-        waitUntil("both keys are erased", () -> findErasureTime("ip") > 0 && findErasureTime("card") > 0);
+        waitUntil(
+            "both keys are erased", () -> findErasureTime("ip") > 0 && findErasureTime("card") > 0);
         checkFinalAnswer(clients.getFirst(), ERASED_IP);
-        waitUntil("the erasures are complete", () -> getErasures().progress().purgedId() == getErasures().lastId());
+        waitUntil(
+            "the erasures are complete",
+            () -> getErasures().progress().purgedId() == getErasures().lastId());
       }
 
       IntStream.range(0, IP_COUNT)
@@ -240,7 +247,9 @@ class RandomRekeyTest {
   private void eraseKey(String entity, String key) {
     if (findErasureTime(entity) == 0) {
       fixture.cluster.sendAdminCommand(
-          fixture.cluster.pickMachine(), new AdminCommand.Erase(entity, key, true, 1, random.nextLong()), _ -> {});
+          fixture.cluster.pickMachine(),
+          new AdminCommand.Erase(entity, key, true, 1, random.nextLong()),
+          _ -> {});
       timeline.schedule(SECOND, () -> eraseKey(entity, key));
     }
   }

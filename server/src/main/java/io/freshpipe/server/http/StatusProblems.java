@@ -50,6 +50,9 @@ final class StatusProblems {
     if (status.controlProblem() != null) {
       collector.addProblem(Severity.CRITICAL, "Control plane: " + status.controlProblem());
     }
+    if (status.erasureWaitReason() != null) {
+      collector.addProblem(Severity.WARNING, "Erasures are waiting: " + status.erasureWaitReason());
+    }
     collector.addNodes(status.nodes());
     collector.addPartitions(status.partitions());
     status.views().forEach(collector::addView);

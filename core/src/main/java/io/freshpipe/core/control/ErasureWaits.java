@@ -1,0 +1,58 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ErasureProgress;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Tells why a batch of erasures does not advance. {@code reports} are sorted by node id. */
+record ErasureWaits(ClusterMetadata metadata, Map<Integer, IndexedReport> reports) {
+  /** Returns null if no batch is due or running, or if it waits for nothing. */
+  @Nullable String findWaitReason() {
+    Catalog catalog = metadata.catalog();
+    ErasureProgress progress = catalog.getErasureProgress();
+    if (progress.rebuiltId() < progress.rewrittenId()) {
+      return findRebuildReason(catalog);
+    }
+    if (progress.urgentId() > progress.batchId() || catalog.getErasures().isBatchRequested()) {
+      if (catalog.isRekeying()) {
+        return "a rekey is running";
+      }
+      PartitionSplit.Phase phase = metadata.getSplit().phase();
+      if (phase != PartitionSplit.Phase.IDLE && phase != PartitionSplit.Phase.PENDING) {
+        return "a split is running";
+      }
+    }
+    return metadata.nodes().stream()
+        .filter(
+            node -> node.state() == NodeState.DOWN && progress.purgedId() < progress.rebuiltId())
+        .map(node -> "node " + node.id() + " is down")
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable String findRebuildReason(Catalog catalog) {
+    if (catalog.regrouping() == null) {
+      return catalog.views().stream()
+          .filter(view -> view.state() == ViewState.PAUSED)
+          .map(view -> "the replay of view " + view.definition().name() + " is paused")
+          .findFirst()
+          .orElse(null);
+    }
+    if (catalog.views().stream().anyMatch(view -> view.state() == ViewState.REPLAYING)) {
+      return "a replay is running";
+    }
+    ViewDefinition group = catalog.regrouping().group();
+    for (Map.Entry<Integer, IndexedReport> entry : reports.entrySet()) {
+      NodeReport.View view = entry.getValue().findView(group.id());
+      if (view != null && view.throttleReason() != null) {
+        return "rebuilding view %s on node %d: %s"
+            .formatted(group.name(), entry.getKey(), view.throttleReason());
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,199 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.RekeyFixture.NEW_KEY;
+import static io.freshpipe.core.simulation.RekeyFixture.STREAM;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.node.Fault;
+import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
+import io.freshpipe.protocol.message.Stage;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** What a rekey delays, and where an added key differs from one that the stream always had. */
+class RekeyLimitsTest {
+  private RekeyFixture fixture;
+  private DirectedCluster test;
+  private SimulatedClient client;
+  private long startTime;
+
+  @AfterEach
+  void closeCluster() {
+    fixture.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader cannot know whether the rekey has ended, so only the metadata ends a hold",
+      withExceptions = TimeoutException.class)
+  void holdEndsWithoutAMetadataQuorum() throws TimeoutException {
+    int nodeCount = 6;
+    startCluster(nodeCount, nodeCount);
+    ClusterMetadata metadata = test.cluster.getNewestMetadata();
+    List<Integer> stoppedIds = metadata.metadataPlacement().hosts().subList(0, 2);
+    int partition =
+        IntStream.range(0, nodeCount)
+            .filter(
+                each ->
+                    metadata.getPlacement(each).hosts().stream().noneMatch(stoppedIds::contains))
+            .findFirst()
+            .orElseThrow();
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
+    assertThat(
+            test.timeline.runUntil(
+                () -> fixture.isInPhase(Phase.FINISHING), 30 * SECOND, Timeline.MILLISECOND))
+        .isTrue();
+    stoppedIds.forEach(id -> test.cluster.getMachines().get(id - 1).killProcess());
+    test.timeline.runFor(15 * SECOND);
+
+    String card = DirectedCluster.findKey(partition, nodeCount);
+    List<WriteResult> results =
+        test.startWrite(
+            client,
+            STREAM,
+            List.of(Map.of("event_id", "e", "event_time", startTime, "card", card)),
+            WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(10)));
+    test.waitUntil(() -> !results.isEmpty());
+
+    WriteResult result = results.getFirst();
+    if (!result.isAcknowledged()) {
+      assertThat(result.error()).contains("rekey");
+      throw new TimeoutException(result.error());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each first key's events are copied apart, and ties follow the copies' offsets",
+      withExceptions = AssertionFailedError.class)
+  void tiesOfTwoFirstKeysFollowTheOrderOfTheWrites() {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("device", "d"));
+    writeEvent(2, Map.of("card", "c"));
+
+    assertThat(addKeyAndReadAmounts()).isEqualTo(List.of(2L, 1L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither first key has both times, and a copy is a duplicate only by its time",
+      withExceptions = AssertionFailedError.class)
+  void retryWithANewTimeAndAnotherFirstKeyCountsOnce() {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("card", "c"));
+    writeEvent(1, Map.of("device", "d", "event_time", startTime + 500));
+
+    assertThat(addKeyAndReadAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void aliasWithAnotherValueCountsForThatValue(int delaySeconds) {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("card", "c", "ip", "other"));
+    writeEvent(2, Map.of("card", "c", "ip", ""));
+    writeEvent(3, Map.of("card", "c"));
+    test.timeline.runFor(delaySeconds * SECOND);
+    for (int round = 0; round < 2; round++) {
+      writeEvent(1, Map.of("card", "c", "event_time", startTime - 1));
+      writeEvent(2, Map.of("card", "c", "event_time", startTime - 1));
+      writeEvent(3, Map.of("card", "c", "event_time", startTime - 1, "amount", 30));
+    }
+    test.timeline.runFor(delaySeconds * SECOND);
+
+    assertThat(addKeyAndReadAmounts()).isEqualTo(List.of(3L, 2L, 1L));
+    assertThat(test.readKey(client, new KeyRead("ips", "other")).features().getValue("amounts"))
+        .isEqualTo(List.of(1L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No key has stored the resend",
+      withExceptions = AssertionFailedError.class)
+  void resendWithAnotherValueCountsForThatValue() {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("card", "c", "ip", "other"));
+    writeEvent(1, Map.of("card", "c"));
+
+    assertThat(addKeyAndReadAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void statusSaysThatAnUrgentErasureWaitsForARekey() {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("card", "c"));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    assertThat(test.readStatus(1).erasureWaitReason()).isNull();
+
+    test.runCommand(1, new AdminCommand.Erase("card", "c", true, 1, 2));
+
+    assertThat(test.readStatus(1).erasureWaitReason()).isEqualTo("a rekey is running");
+  }
+
+  @Test
+  void statusSaysWhyTheRebuildOfAnErasureIsSlow() {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("card", "c"));
+    addKeyAndReadAmounts();
+    test.runCommand(1, new AdminCommand.Erase("card", "c", true, 1, 2));
+    test.cluster
+        .getMachines()
+        .forEach(
+            machine ->
+                machine
+                    .getProcess()
+                    .getNode()
+                    .injectFault(new Fault.SlowStage(Stage.INDEX, null, 1500, 60_000)));
+    test.waitUntil(() -> test.cluster.getNewestMetadata().catalog().regrouping() != null);
+    test.timeline.runFor(3 * SECOND);
+
+    assertThat(test.readStatus(1).erasureWaitReason()).contains("rebuilding view ips", "no slack");
+  }
+
+  private void startCluster(int nodeCount, int partitionCount) {
+    test = new DirectedCluster(nodeCount, partitionCount);
+    fixture = new RekeyFixture(test, 10);
+    client = test.connectClient();
+    startTime = test.timeline.getWallMillis() / 1000 * 1000 - 999;
+  }
+
+  private void writeEvent(int amount, Map<String, ?> properties) {
+    Map<String, Object> event =
+        new HashMap<>(
+            Map.of(
+                "event_id",
+                "p-" + amount,
+                "event_time",
+                startTime,
+                "amount",
+                amount,
+                "ip",
+                "ip-1"));
+    event.putAll(properties);
+    assertThat(test.writeEvents(client, STREAM, List.of(event)))
+        .allMatch(WriteResult::isAcknowledged);
+  }
+
+  private Object addKeyAndReadAmounts() {
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+    return test.readKey(client, new KeyRead("ips", "ip-1")).features().getValue("amounts");
+  }
+}

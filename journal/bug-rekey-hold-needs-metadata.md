@@ -1,0 +1,28 @@
+# A rekey's hold lasts while the metadata has no quorum
+
+**Found by** an independent tester (a model). **Open:** the hold has no safe end without the metadata.
+
+Two metadata voters were paused during a hold. The stream's writes stayed `UNKNOWN`, also in a partition that had its quorum.
+
+## Why a leader cannot end it
+
+Take a leader that has reported its last copies, and whose replicas hear only each other and clients. These two runs look the same to it:
+
+- In one, the rekey has ended. Other nodes accept the new key, and serve its views as `FRESH`.
+- In the other, another partition has stopped with uncopied events, and the rekey has not ended.
+
+It has three choices for a write.
+
+| choice | what breaks |
+| --- | --- |
+| Accept it without the new key. | In the first run, nobody copies it, so fresh answers lack an acknowledged event. A later copy would be too late for their bounds. |
+| Let the client add the new key. | In the second run, it precedes the copies of earlier events. That is [the bug that the hold fixed](bug-rekey-copy-follows-live-event.md). |
+| Wait. | Availability. |
+
+A timeout or a lease does not tell the runs apart, since the end may have committed just before it. Nor does another phase, which has a last report too.
+This is the blocking of atomic commit. A leader that has not yet reported could veto the end, but that would only shorten the window.
+
+The argument assumes that the new key applies records in the order of arrival. If its leaders staged the producers' records until the copies were complete, no hold would be needed.
+That needs a new kind of record, a second append of each, and duplicate detection that changes its verdict. It was not attempted.
+
+**Test.** `RekeyLimitsTest.holdEndsWithoutAMetadataQuorum` is an expected failure.
