@@ -248,12 +248,13 @@ public final class BackupRepository {
 
   /**
    * Returns whether the cluster went on after a recovery, or another was restored from all of
-   * {@code history}.
+   * {@code history}, and started after its end.
    */
   private boolean isContinued(UploadHistory history, List<UploadHistory> histories)
       throws IOException {
     List<HistoryId> firstIds =
         histories.stream()
+            .filter(other -> other.getFirstTime() >= history.getLastTime())
             .map(other -> other.metadata().history().ids().getFirst())
             .filter(id -> id.metadataVersion() == history.metadata().version() + 1)
             .toList();

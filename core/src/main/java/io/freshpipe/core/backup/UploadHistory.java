@@ -124,6 +124,10 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
         && metadata.history().containsVersion(version, earlier.metadata.history().getCurrentId());
   }
 
+  long getFirstTime() {
+    return positionKeys.isEmpty() ? 0 : positionKeys.getFirst().number();
+  }
+
   long getLastTime() {
     return positionKeys.isEmpty() ? 0 : positionKeys.getLast().number();
   }

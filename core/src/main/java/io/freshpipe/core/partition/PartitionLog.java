@@ -609,9 +609,10 @@ public final class PartitionLog implements RaftListener {
     return id != 0
             && purger.hasPurgedErasure(id)
             && !history.hasUnerasedUnusedFiles()
-            && (storeMaintenance == null
-                || !group.isLeader()
-                || storeMaintenance.hasPurgedObjects(id))
+            && (!group.isLeader()
+                || (storeMaintenance == null
+                    ? !host.hasAdoptedStore()
+                    : storeMaintenance.hasPurgedObjects(id)))
         ? id
         : 0;
   }

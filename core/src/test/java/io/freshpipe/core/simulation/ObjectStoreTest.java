@@ -21,6 +21,7 @@ import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.catalog.Erasures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -256,6 +257,28 @@ class ObjectStoreTest {
     fixture.test.runCommand(1, new AdminCommand.DropStream("payments"));
     fixture.runSeconds(200);
     assertThat(store.tryBackup(fixture.test.cluster, List.of(), 2)).isNotNull();
+  }
+
+  @Test
+  void leaderWithoutTheStoreReportsThatAndCompletesNoErasure() {
+    fixture =
+        new StoreFixture(1, 3, new ObjectStorage(new MemoryObjectStore(), 900_000, true), null);
+    fixture.writeEvents(60);
+    for (SimulatedMachine machine : fixture.test.cluster.getMachines()) {
+      machine.killProcess();
+      machine.removeObjectStore();
+      machine.startProcess();
+    }
+    fixture.waitUntilHealthy();
+    fixture.test.runCommand(
+        1, new AdminCommand.Erase("card", StoreFixture.CARDS.getFirst(), true, 1, 2));
+    fixture.runSeconds(120);
+
+    ErasureProgress progress =
+        fixture.test.cluster.getNewestMetadata().catalog().getErasureProgress();
+    assertThat(progress.purgedId()).isLessThan(progress.rebuiltId());
+    assertThat(fixture.findLeader().getNode().collectMetrics().report().health().storeProblem())
+        .contains("no object_store");
   }
 
   @Test

@@ -17,6 +17,7 @@ final class SimulatedMachine {
   private boolean isCongested;
   private boolean runsNextRelease;
   private boolean isFileTransferBlocked;
+  private boolean lacksObjectStore;
 
   SimulatedMachine(SimulatedCluster cluster, int id) {
     this.cluster = cluster;
@@ -140,5 +141,14 @@ final class SimulatedMachine {
 
       process = null;
     }
+  }
+
+  /** Removes {@code object_store} from the configuration of later processes. */
+  void removeObjectStore() {
+    lacksObjectStore = true;
+  }
+
+  boolean lacksObjectStore() {
+    return lacksObjectStore;
   }
 }

@@ -85,7 +85,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
         files,
         this,
         _ -> scheduleWorker(0),
-        cluster.getObjectStorage());
+        machine.lacksObjectStore() ? null : cluster.getObjectStorage());
   }
 
   List<SimulatedLoop> getLoops() {

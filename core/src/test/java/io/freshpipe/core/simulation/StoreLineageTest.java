@@ -71,6 +71,21 @@ class StoreLineageTest {
   }
 
   @Test
+  void latestIsAmbiguousOnceAnIdleOriginalHasRunBesideItsRehearsal() throws IOException {
+    UploadHistory.writePositions(
+        store, getHistory(original), List.of(), original.test.timeline.getWallMillis());
+    StoreFixture rehearsal = restoreCluster();
+    long startMillis = rehearsal.test.timeline.getWallMillis();
+    UploadHistory.writePositions(store, getHistory(rehearsal), List.of(), startMillis);
+    assertThat(repository.readRestorePoint("latest").metadata().history())
+        .isEqualTo(getHistory(rehearsal));
+
+    UploadHistory.writePositions(store, getHistory(original), List.of(), startMillis + 1);
+    assertThatThrownBy(() -> repository.readRestorePoint("latest"))
+        .hasMessageContaining("needs exactly one cluster");
+  }
+
+  @Test
   void recoverySkipsTheErasureOfARehearsal() throws IOException {
     eraseFirstCard(restoreCluster());
     original.runSeconds(700);

@@ -40,6 +40,10 @@ final class ErasureRoutes {
   }
 
   private CompletableFuture<ApiResponse> eraseKey(ApiRequest request) {
+    if (backups == null && node.hasAdoptedStore()) {
+      throw ApiException.unavailable(
+          "the cluster has an object store, but this node's configuration has no object_store, so a restore would undo the erasure; add it, or use another node");
+    }
     JsonObjectReader body =
         JsonObjectReader.parseBody(request.body(), List.of("entity", "key", "urgent"));
     AdminCommand.Erase command =

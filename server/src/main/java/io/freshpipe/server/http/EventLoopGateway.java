@@ -162,6 +162,12 @@ public final class EventLoopGateway implements NodeGateway {
   }
 
   @Override
+  public boolean hasAdoptedStore() {
+    ClusterMetadata metadata = node.getMetadata();
+    return metadata != null && metadata.storeId() != null;
+  }
+
+  @Override
   public Catalog getCatalog() {
     ClusterMetadata metadata = node.getMetadata();
     return metadata == null ? Catalog.EMPTY : metadata.catalog();

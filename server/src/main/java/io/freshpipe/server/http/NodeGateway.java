@@ -65,6 +65,9 @@ public interface NodeGateway {
    */
   Catalog getCatalog();
 
+  /** Returns whether the metadata names an object store, which this node may lack. */
+  boolean hasAdoptedStore();
+
   Map<String, KafkaClusterConfig> getKafkaClusters();
 
   /** Returns whether the node is certain to have every command that has succeeded. */

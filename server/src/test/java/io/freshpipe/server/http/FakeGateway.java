@@ -33,6 +33,7 @@ final class FakeGateway implements NodeGateway {
   static final int PARTITION_COUNT = 2000;
 
   final List<Object> received = new CopyOnWriteArrayList<>();
+  volatile boolean hasAdoptedStore;
   volatile RejectedResult rejectedResult = new RejectedResult.Unavailable("no leader");
   volatile AdminResult adminResult = AdminResult.of(AdminResult.Status.OK, "done");
 
@@ -136,6 +137,11 @@ final class FakeGateway implements NodeGateway {
   @Override
   public CompletableFuture<Boolean> hasCurrentCatalog() {
     return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
+  public boolean hasAdoptedStore() {
+    return hasAdoptedStore;
   }
 
   @Override

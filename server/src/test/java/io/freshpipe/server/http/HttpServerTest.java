@@ -154,6 +154,15 @@ final class HttpServerTest {
   }
 
   @Test
+  void nodeWithoutTheClustersStoreRefusesAnErasure() throws IOException {
+    node.hasAdoptedStore = true;
+    Reply reply = sendRequest("POST /v1/erasures", "{\"entity\":\"card\",\"key\":\"c1\"}");
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.parseJson().toString()).contains("no object_store");
+    assertThat(node.received).isEmpty();
+  }
+
+  @Test
   void readWithoutClusterIsRefused() throws IOException {
     Reply reply =
         sendRequest(

@@ -1,0 +1,13 @@
+# A backup with a corrupt object stayed `COMPLETE`
+
+**Found by** an independent tester (a model).
+
+**Symptom.** Only `backup verify` found an object with the right size and other bytes. Corrupt metadata of `latest` was never replaced. A review added that a backup without its `tail_pins` object was not listed, and that `backup delete` could race a `create`.
+
+**Cause.** Nothing read an object that no replay needed, and the list took its ids from `tail_pins/` alone.
+
+**Fix.** `ObjectScrubber` makes each leader compare the checksums of its manifest's and the backups' segments, and of the backups' tails, once in a period. A hash of the key selects the time, so nothing is stored. A shard's check of the metadata reads the object. The list includes `backups/`, and `create` ends with a check of its pins.
+
+**Cost.** The store is read once a week, or once in four times `local_history`. Corruption shows only after that read, since a listing cannot reveal it. The tails that only `latest` needs are not read.
+
+**Tests.** `BackupRepairTest#leaderFindsACorruptObjectThatNoReplicaReads`, `#corruptMetadataIsUploadedAgain`, `#backupWithoutItsTailPinsIsListedAsDamaged` and `#backupFailsIfItIsDeletedMeanwhile`.
