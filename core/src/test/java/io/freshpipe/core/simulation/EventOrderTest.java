@@ -178,6 +178,28 @@ class EventOrderTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A row has no offsets, so it cannot put a capped value between two of equal time",
+      withExceptions = InconsistentOrderError.class)
+  void futureDatedEventKeepsItsOffsetOrderBetweenEqualTimes() {
+    startCluster(
+        PIPELINE.replace(
+            "features: {",
+            "features: {all: {stream: accounts, function: last_n, n: 5, window: 1h, value: status},"));
+    long nowMillis = nodes.timeline.getWallMillis();
+
+    nodes.writeEvents(
+        client,
+        "accounts",
+        List.of(createEvent("a", nowMillis + 90), createEvent("future", nowMillis + 60_000), createEvent("b", nowMillis + 90)));
+
+    Object statuses = nodes.readKey(client, new KeyRead("account", "c")).features().getValue("all");
+    if (!List.of("b", "future", "a").equals(statuses)) {
+      throw new InconsistentOrderError();
+    }
+  }
+
+  @Test
   void newerRowReplacesALiveValue() {
     startCluster();
     writeEvent("older", nodes.timeline.getWallMillis());
