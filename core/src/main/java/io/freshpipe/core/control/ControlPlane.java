@@ -21,6 +21,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.protocol.MalformedDataException;
@@ -67,6 +68,7 @@ public final class ControlPlane {
   private final MetadataStore store;
   private final LocalHistory localHistory;
   private final PeerGate peerGate;
+  private final ErasureCheck erasureCheck;
   private final AddressPublisher addresses;
   private final FirstMetadataRule firstMetadataRule;
   private final ControlChannel channel;
@@ -134,6 +136,9 @@ public final class ControlPlane {
     store.setStoredEpoch(storedEpoch);
     localHistory = host.getLocalHistory();
     peerGate = new PeerGate(self, storedEpoch);
+    erasureCheck = new ErasureCheck(executor);
+    localHistory.setErasureWaitReason(
+        host.findObjectStore() == null ? null : ErasureCheck.LISTING_REASON);
     addresses = new AddressPublisher(self.address(), runtime.transport(), cached);
     firstMetadataRule =
         new FirstMetadataRule(self.id(), seedIds, runtime.transport()::isSeedAddress);
@@ -321,6 +326,11 @@ public final class ControlPlane {
     updateController(nowNanos);
     ClusterMetadata metadata = store.getMetadata();
     if (metadata != null) {
+      ObjectStore objectStore = host.findObjectStore();
+      if (objectStore != null) {
+        localHistory.setErasureWaitReason(
+            erasureCheck.updateCheck(objectStore, metadata, nowNanos));
+      }
       cache.storeInBackground(metadata, nowNanos);
       localHistory.recordStoredVersion(cache.getStoredVersion());
       addresses.onTick(metadata, hasLeaderContact(), nowNanos);
@@ -446,6 +456,8 @@ public final class ControlPlane {
               store,
               localHistory,
               progress,
+              peerGate,
+              erasureCheck,
               downtimes,
               zoneOutages,
               addresses,

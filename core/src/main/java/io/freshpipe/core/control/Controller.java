@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,8 @@ final class Controller {
   private final ControlRelay relay;
   private final StatusService statuses;
   private final MetadataStore store;
+  private final PeerGate peerGate;
+  private final ErasureCheck erasureCheck;
   private final HistoryRecorder history;
   private final ReplayProgress progress;
   private final NodeTracker tracker;
@@ -74,6 +78,8 @@ final class Controller {
       MetadataStore store,
       LocalHistory localHistory,
       ReplayProgress progress,
+      PeerGate peerGate,
+      ErasureCheck erasureCheck,
       DowntimeTracker downtimes,
       ZoneOutageTracker zoneOutages,
       AddressPublisher addresses,
@@ -85,6 +91,8 @@ final class Controller {
     this.channel = channel;
     this.relay = relay;
     this.store = store;
+    this.peerGate = peerGate;
+    this.erasureCheck = erasureCheck;
     history = new HistoryRecorder(localHistory);
     this.progress = progress;
     startNanos = nowNanos;
@@ -205,8 +213,14 @@ final class Controller {
 
   /** Returns why the metadata does not change as it should, or null. */
   @Nullable String findProblem(ClusterMetadata metadata) {
-    String failure = guard.findFailure();
-    return failure == null ? erasureImporter.findWaitReason(metadata) : failure;
+    String problems =
+        Stream.of(
+                guard.findFailure(),
+                erasureImporter.findWaitReason(metadata),
+                peerGate.findDownNodeRefusal(metadata))
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining("; "));
+    return problems.isEmpty() ? null : problems;
   }
 
   private @Nullable MetadataDelta createDelta(
@@ -322,6 +336,9 @@ final class Controller {
   }
 
   private @Nullable MetadataDelta createReportDelta(ClusterMetadata metadata) {
+    if (erasureCheck.hasMissingErasures(metadata)) {
+      history.addMetadataLoss(metadata);
+    }
     MetadataDelta delta = history.createReportDelta(metadata);
     return delta == null ? null : erasureImporter.requireImportAfterLoss(metadata, delta);
   }

@@ -32,6 +32,16 @@ final class HistoryRecorder {
     reportedLossCounts.putAll(report.lossCounts());
   }
 
+  /**
+   * Makes the next report delta record a loss of the metadata group, if {@code metadata} is the
+   * newest.
+   */
+  void addMetadataLoss(ClusterMetadata metadata) {
+    reportedLossCounts.put(
+        ClusterMetadata.METADATA_GROUP,
+        metadata.getRecordedStart(ClusterMetadata.METADATA_GROUP).lossCount());
+  }
+
   /** Returns the delta that must precede all others after a full stop, or null. */
   @Nullable MetadataDelta createOpeningDelta(ClusterMetadata metadata) {
     return localHistory.isOpen()

@@ -7,6 +7,7 @@ import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,16 @@ public final class PeerGate {
   /** Returns why some peer's latest frame or connection was refused, or null. */
   @Nullable String findAnyRefusal() {
     return refusalsByPeer.values().stream().findFirst().orElse(null);
+  }
+
+  /** Returns why a node that the cluster counts as down is refused, or null. */
+  @Nullable String findDownNodeRefusal(ClusterMetadata metadata) {
+    return metadata.nodes().stream()
+        .filter(node -> node.state() == NodeState.DOWN)
+        .map(node -> refusalsByPeer.get(node.id()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private void recordRefusal(int peerId, String refusal) {

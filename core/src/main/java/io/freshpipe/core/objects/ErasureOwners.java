@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,6 +88,20 @@ public final class ErasureOwners {
           erasureKeys.size() - ownKeys.size());
     }
     return ownKeys;
+  }
+
+  /**
+   * Returns the {@code erasureKeys} that the cluster of {@code history} is known to have accepted.
+   */
+  public static List<String> selectAcceptedKeys(
+      ObjectStore store, ClusterHistory history, List<String> erasureKeys) throws IOException {
+    Set<String> acceptedNames =
+        store.listObjects(DIRECTORY).stream()
+            .map(object -> KEY_PATTERN.matcher(object.name()))
+            .filter(key -> key.matches() && history.containsId(ObjectKey.parseId(key.group(3))))
+            .map(key -> key.group(1))
+            .collect(Collectors.toSet());
+    return erasureKeys.stream().filter(key -> acceptedNames.contains(getName(key))).toList();
   }
 
   private static String getName(String erasureKey) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.objects;
 
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.catalog.ErasedEvents;
@@ -42,10 +43,16 @@ public final class StoredErasures {
 
   /** Returns the keys of the erasures that {@code known} neither has nor has had, oldest first. */
   public static List<String> listUnknownKeys(ObjectStore store, Erasures known) throws IOException {
+    return selectUnknownKeys(
+        store.listObjects(DIRECTORY).stream().map(FileStore.FileInfo::name).toList(), known);
+  }
+
+  /** Like {@link #listUnknownKeys}, among {@code keys}. */
+  public static List<String> selectUnknownKeys(List<String> keys, Erasures known) {
     Set<String> knownKeys =
         known.entries().stream().map(StoredErasures::formatKey).collect(Collectors.toSet());
-    return store.listObjects(DIRECTORY).stream()
-        .map(object -> KEY_PATTERN.matcher(object.name()))
+    return keys.stream()
+        .map(KEY_PATTERN::matcher)
         .filter(
             key ->
                 key.matches()
@@ -53,6 +60,15 @@ public final class StoredErasures {
                     && Long.parseLong(key.group(1)) > known.progress().expiredId())
         .map(Matcher::group)
         .sorted()
+        .toList();
+  }
+
+  /** Lists the erasures and their events. Each is an {@link Envelope}. */
+  public static List<String> listAllKeys(ObjectStore store) throws IOException {
+    return store.listObjects(DIRECTORY).stream()
+        .map(FileStore.FileInfo::name)
+        .filter(
+            key -> KEY_PATTERN.matcher(key).matches() || EVENTS_KEY_PATTERN.matcher(key).matches())
         .toList();
   }
 

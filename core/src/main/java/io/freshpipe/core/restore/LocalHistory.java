@@ -27,6 +27,7 @@ public final class LocalHistory {
   private boolean isStored;
   private boolean isSuperseded;
   private boolean isMarkedRestored;
+  private @Nullable String erasureWaitReason;
 
   /** {@code nonce} must be random. */
   public LocalHistory(long nonce) {
@@ -86,7 +87,8 @@ public final class LocalHistory {
   }
 
   public State getState() {
-    return new State(id, recordedStarts, isOpen, isStored, isSuperseded, isMarkedRestored);
+    return new State(
+        id, recordedStarts, isOpen, isStored, isSuperseded, isMarkedRestored, erasureWaitReason);
   }
 
   /** Updates a shard's copy, which keeps what its own peers have reported of the same id. */
@@ -97,6 +99,7 @@ public final class LocalHistory {
     isOpen |= state.isOpen();
     isStored = state.isStored();
     isMarkedRestored = state.isMarkedRestored();
+    erasureWaitReason = state.erasureWaitReason();
   }
 
   /** Notes the metadata version that a restart would load. */
@@ -110,12 +113,17 @@ public final class LocalHistory {
     isSuperseded |= peerId.followsVersion(id.metadataVersion());
   }
 
+  /** Sets why the node's catalog may lack erasures, or null. */
+  public void setErasureWaitReason(@Nullable String reason) {
+    erasureWaitReason = reason;
+  }
+
   /** Returns why an answer must not be given under the node's id, or null. */
   public @Nullable String findReadBlockedReason() {
     if (isMarkedRestored) {
       return "the node was restored, and waits for a metadata leader";
     }
-    return isSuperseded ? "the node is fetching the cluster's new history id" : null;
+    return isSuperseded ? "the node is fetching the cluster's new history id" : erasureWaitReason;
   }
 
   /** Returns whether writes may be acknowledged under the node's id. */
@@ -176,7 +184,8 @@ public final class LocalHistory {
       boolean isOpen,
       boolean isStored,
       boolean isSuperseded,
-      boolean isMarkedRestored) {}
+      boolean isMarkedRestored,
+      @Nullable String erasureWaitReason) {}
 
   /**
    * A node's requests to the metadata leader, by partition.

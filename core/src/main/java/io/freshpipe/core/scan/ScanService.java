@@ -133,6 +133,7 @@ public final class ScanService {
     if (log.getMark().watermark().proofNanos() <= sinceNanos
         || CatalogMigration.isPending(host.getCatalog())
         || host.getCatalog().getErasureProgress().isImportPending()
+        || host.getLocalHistory().findReadBlockedReason() != null
         || !log.getHistory().isLoaded()
         || !log.getHistory().covers(0, sealedOffset)) {
       return null;

@@ -191,7 +191,10 @@ class EventOrderTest {
     nodes.writeEvents(
         client,
         "accounts",
-        List.of(createEvent("a", nowMillis + 90), createEvent("future", nowMillis + 60_000), createEvent("b", nowMillis + 90)));
+        List.of(
+            createEvent("a", nowMillis + 90),
+            createEvent("future", nowMillis + 60_000),
+            createEvent("b", nowMillis + 90)));
 
     Object statuses = nodes.readKey(client, new KeyRead("account", "c")).features().getValue("all");
     if (!List.of("b", "future", "a").equals(statuses)) {

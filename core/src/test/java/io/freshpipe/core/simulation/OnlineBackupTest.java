@@ -321,7 +321,13 @@ class OnlineBackupTest {
     original.runSeconds(3);
     HistoryId formerId = original.test.getHistoryId();
     NodeInspector.reportLoss(original.findLeader().getNode(), 0);
-    original.test.waitUntil(() -> !original.test.getHistoryId().equals(formerId));
+    // A node that still has the former id would acknowledge the next write under it.
+    original.test.waitUntil(
+        () ->
+            original.test.cluster.getMachines().stream()
+                .noneMatch(
+                    machine ->
+                        machine.getProcess().getNode().getMetadata().history().isValid(formerId)));
     original.writeEvents(1);
     original.runSeconds(3);
 

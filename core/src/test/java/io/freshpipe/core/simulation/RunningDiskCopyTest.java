@@ -7,8 +7,10 @@ import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.protocol.message.HistoryId;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,25 @@ class RunningDiskCopyTest {
     continuePairFromBeforeRecover();
 
     requireAllEventsOrRefusal();
+  }
+
+  @Test
+  void statusNamesTheNodeThatHasTheEventsFromAfterRecover() {
+    continuePairFromBeforeRecover();
+
+    fixture.startNodes(List.of(3));
+    fixture.test.timeline.runFor(3 * SECOND);
+
+    assertThat(
+            NODE_IDS.stream()
+                .map(
+                    nodeId ->
+                        NodeInspector.findControlProblem(
+                            fixture.getMachine(nodeId).getProcess().getNode()))
+                .filter(Objects::nonNull))
+        .singleElement()
+        .asString()
+        .contains("nodes 3 and", "only copy", "delete neither");
   }
 
   private void loseEventsOnTwoCopies() {
