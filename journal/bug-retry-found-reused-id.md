@@ -4,8 +4,10 @@
 
 **Cause.** `PositionFinder` matched records without their time.
 
-**Fix.** It matches `event_time` too.
+**Fix.** The stored copy must have the retry's `event_time`, or be followed by the alias that a resend with that time leaves.
 
-**Cost.** A retry with another `event_time` gets a `latest` read.
+**Failed attempt.** Matching only equal times. A recorded history showed that retries with a new time then lost their positions.
 
-**Test.** `DecisionPositionTest.retryDoesNotGetThePositionOfALaterEventWithItsId`.
+**Cost.** A retry with another time and no alias waits for a proof, since the alias follows the acknowledged offset.
+
+**Test.** `DecisionPositionTest`: `retryDoesNotGetThePositionOfALaterEventWithItsId` and `retryWithAnotherEventTimeKeepsItsPosition`.

@@ -81,7 +81,7 @@ class Session:
             if write is None:
                 yield current
                 return
-            event_json = encode_json([write["stream"], write["event"]])
+            event_json = _identify_event(write)
             if write["retry"] and event_json in self._first_sends:
                 _, first_send = self._first_sends[event_json]
             self._first_sends[event_json] = current.taken_at, first_send
@@ -208,6 +208,12 @@ def _list_key_ids(properties: Mapping[str, Any]) -> list[_KeyId]:
     key = properties.get("key")
     entity_key = str(key[0] if isinstance(key, list) else key)
     return [(properties[name], entity_key) for name in ("view", "partition") if name in properties]
+
+
+def _identify_event(write: Mapping[str, Any]) -> str:
+    """A retry may have a new `event_time`."""
+    properties = {name: value for name, value in write["event"].items() if name != "event_time"}
+    return encode_json([write["stream"], properties])
 
 
 def _identify_read(request: Mapping[str, Any], index: int) -> str:

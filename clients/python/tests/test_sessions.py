@@ -13,8 +13,8 @@ from freshpipe import AsyncClient, Context, EventWrite, KeyRead, ReadStatus, Wri
 from .stub_node import Reply, StubNode
 
 READS = [KeyRead("card_risk", "c-1")]
-WRITE = EventWrite("payments", {"event_id": "p-1"})
-RETRY = EventWrite("payments", {"event_id": "p-1"}, retry=True)
+WRITE = EventWrite("payments", {"event_id": "p-1", "event_time": 1})
+RETRY = EventWrite("payments", {"event_id": "p-1", "event_time": 2}, retry=True)
 TIMEOUT_MS = 20_000
 
 

@@ -5,6 +5,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,11 @@ public final class Session {
   // Leaves room for the header and one more entry in the 1,535 bytes that 2,047 characters encode.
   private static final int MAX_TOKEN_ENTRY_BYTES = 1496;
 
+  // A token's entry from this partition number on is a first send. To a release that does not know
+  // them, it is a partition that no read uses.
+  private static final int FIRST_SEND_NUMBER = 1 << 30;
+  private static final int MAX_TOKEN_FIRST_SENDS = 16;
+
   private final Map<Integer, PartitionOffset> offsets = new HashMap<>();
   private long updateCount;
   // Lower limits for omitted partitions, such as writes that a read in flight may lack.
@@ -40,6 +47,8 @@ public final class Session {
   private final Map<EntityKey, KeyFloor> floors = new HashMap<>();
   // Ordered by their last use.
   private final Map<DecisionRecord, FirstSend> firstSends = new LinkedHashMap<>();
+  // Those of the session's token, by their numbers there.
+  private final Map<Integer, Long> importedFirstSends = new LinkedHashMap<>();
   private boolean hasOmittedPartitions;
   // The count under which the partitions are numbered, or 0.
   private int partitionCount;
@@ -66,8 +75,15 @@ public final class Session {
   public record EarlierOffsets(HistoryId historyId, Map<Integer, Long> offsets) {}
 
   /** Identifies a decision's event for one of its keys. For the routing core. */
-  public record DecisionRecord(
-      int streamId, int entityId, String key, String eventId, long eventTime) {}
+  public record DecisionRecord(int streamId, int entityId, String key, String eventId) {
+    private int computeTokenNumber() {
+      CRC32C checksum = new CRC32C();
+      checksum.update(
+          (streamId + " " + entityId + " " + key.length() + " " + key + eventId)
+              .getBytes(StandardCharsets.UTF_8));
+      return FIRST_SEND_NUMBER + (int) (checksum.getValue() % FIRST_SEND_NUMBER);
+    }
+  }
 
   /** The offset that the session had observed when a decision's event was first sent. */
   private record FirstSend(long observedOffset, long usedAtNanos) {}
@@ -158,6 +174,7 @@ public final class Session {
   /** Returns an opaque, URL-safe token. A read of a partition that it omits uses {@code latest}. */
   public synchronized String toToken() {
     ByteWriter body = new ByteWriter();
+    writeFirstSends(body);
     List<PartitionOffset> entries = new ArrayList<>(offsets.values());
     entries.sort(Comparator.comparingLong(entry -> entry.updateIndex));
     int entryCount = 0;
@@ -174,6 +191,24 @@ public final class Session {
     token.writeBoolean(hasUnreportedReset);
     token.writeVarLong(partitionCount);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
+  }
+
+  /** Writes the most recent ones, newest first. */
+  private void writeFirstSends(ByteWriter body) {
+    Map<Integer, Long> offsetsByNumber = new LinkedHashMap<>(importedFirstSends);
+    firstSends.entrySet().stream()
+        .skip(Math.max(0, firstSends.size() - MAX_TOKEN_FIRST_SENDS))
+        .forEach(
+            entry -> {
+              int number = entry.getKey().computeTokenNumber();
+              offsetsByNumber.remove(number);
+              offsetsByNumber.put(number, entry.getValue().observedOffset());
+            });
+    List<Map.Entry<Integer, Long>> entries = new ArrayList<>(offsetsByNumber.entrySet());
+    for (int count = 1; count <= Math.min(entries.size(), MAX_TOKEN_FIRST_SENDS); count++) {
+      body.writeVarLong(entries.get(entries.size() - count).getKey());
+      body.writeVarLong(entries.get(entries.size() - count).getValue());
+    }
   }
 
   /** Returns the offset that a read must reach, or empty if a token omitted the partition. */
@@ -197,7 +232,8 @@ public final class Session {
   /**
    * Returns the lowest offset of a {@code before_write} result for {@code record}: the highest one
    * that the session is known to have observed in {@code partition} before the event's first send.
-   * A retry continues a call that began or ended within the staleness budget. For the routing core.
+   * A retry continues a call that began or ended within the staleness budget, or that the session's
+   * token names. For the routing core.
    */
   public synchronized long beginDecision(
       DecisionRecord record, int partition, boolean isRetry, long nowNanos) {
@@ -206,11 +242,15 @@ public final class Session {
         && nowNanos - oldestSends.next().usedAtNanos() > Limits.STALENESS_BUDGET.toNanos()) {
       oldestSends.remove();
     }
-    FirstSend firstSend = isRetry ? firstSends.get(record) : null;
     long observedOffset =
-        firstSend == null
-            ? getOffset(partition).orElse(omittedWriteOffsets.getOrDefault(partition, 0L))
-            : firstSend.observedOffset();
+        getOffset(partition).orElse(omittedWriteOffsets.getOrDefault(partition, 0L));
+    if (isRetry) {
+      FirstSend firstSend = firstSends.get(record);
+      observedOffset =
+          firstSend == null
+              ? importedFirstSends.getOrDefault(record.computeTokenNumber(), observedOffset)
+              : firstSend.observedOffset();
+    }
     recordFirstSend(record, observedOffset, nowNanos);
     return observedOffset;
   }
@@ -294,6 +334,7 @@ public final class Session {
     offsets.clear();
     omittedWriteOffsets.clear();
     firstSends.clear();
+    importedFirstSends.clear();
     floors.values().forEach(floor -> floor.offset = 0);
   }
 
@@ -348,7 +389,11 @@ public final class Session {
       if (entry.getValue() < 0) {
         throw new MalformedDataException("partition " + entry.getKey() + " has a negative offset");
       }
-      session.raiseOffset(entry.getKey(), entry.getValue());
+      if (entry.getKey() >= FIRST_SEND_NUMBER) {
+        session.importedFirstSends.put(entry.getKey(), entry.getValue());
+      } else {
+        session.raiseOffset(entry.getKey(), entry.getValue());
+      }
     }
     return session;
   }

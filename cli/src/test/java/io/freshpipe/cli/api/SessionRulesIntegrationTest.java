@@ -131,9 +131,8 @@ final class SessionRulesIntegrationTest extends SharedClusterTest {
     }
   }
 
-  /** Passes the newest token, and with a retry that of the event's first send. */
+  /** Passes each answer's token to the next call. */
   private static final class HttpClient implements SessionClient {
-    private final Map<Map<String, Object>, String> tokensByEvent = new HashMap<>();
     private String token = "";
 
     @Override
@@ -144,9 +143,7 @@ final class SessionRulesIntegrationTest extends SharedClusterTest {
       body.put("timeout_ms", 20_000);
       body.put("session_token", token);
       if (event != null) {
-        String firstToken = tokensByEvent.computeIfAbsent(event, _ -> token);
         body.put("write", Map.of("stream", "payments", "event", event, "retry", isRetry));
-        body.put("session_token", isRetry ? firstToken : token);
       }
       JsonNode answer =
           fixture.callRoute(1, "POST", "/v1/context", JSON.writeValueAsString(body)).json();

@@ -207,11 +207,7 @@ final class DecisionWrite implements RecordListener {
                 StandardCharsets.UTF_8);
         Session.DecisionRecord identity =
             new Session.DecisionRecord(
-                cursor.getStreamId(),
-                cursor.getEntityId(),
-                storedKey,
-                eventId,
-                cursor.getTimeMillis());
+                cursor.getStreamId(), cursor.getEntityId(), storedKey, eventId);
         positionReads.add(
             new EntityRead(entity, read.createPositionRead(identity, isRetry, readDeadline)));
       }

@@ -36,21 +36,25 @@ final class PositionFinder {
   private final List<WaitingRead> searches = new ArrayList<>();
   private int waitingCount;
 
-  /** The time distinguishes the events that reuse an id after the resend window. */
-  private record RecordId(
-      int streamId, int entityId, ByteBuffer key, ByteBuffer eventId, long eventTime) {
+  private record RecordId(int streamId, int entityId, ByteBuffer key, ByteBuffer eventId) {
     static RecordId of(RecordCursor record) {
       return new RecordId(
           record.getStreamId(),
           record.getEntityId(),
           ByteBuffer.wrap(record.getArray(), record.getKeyStart(), record.getKeyLength()),
-          ByteBuffer.wrap(record.getArray(), record.getEventIdStart(), record.getEventIdLength()),
-          record.getTimeMillis());
+          ByteBuffer.wrap(record.getArray(), record.getEventIdStart(), record.getEventIdLength()));
     }
   }
 
   private record WaitingRead(
-      Request.Read request, Consumer<Response> reply, RecordId recordId, long arrivalNanos) {}
+      Request.Read request,
+      Consumer<Response> reply,
+      RecordId recordId,
+      long eventTime,
+      long arrivalNanos) {}
+
+  /** The reads of one id, and the event times of the aliases that follow its stored copy. */
+  private record Search(List<WaitingRead> reads, List<Long> aliasTimes) {}
 
   PositionFinder(PartitionHost host, PartitionLog log, ReadQueue reads, Runnable onPositionFound) {
     this.onPositionFound = onPositionFound;
@@ -61,8 +65,10 @@ final class PositionFinder {
 
   void submitRead(Request.Read request, Consumer<Response> reply) {
     ReadEvent event = Objects.requireNonNull(request.event());
+    RecordCursor record = event.openRecord();
     WaitingRead read =
-        new WaitingRead(request, reply, RecordId.of(event.openRecord()), host.getNowNanos());
+        new WaitingRead(
+            request, reply, RecordId.of(record), record.getTimeMillis(), host.getNowNanos());
     if (++waitingCount > ReadQueue.MAX_WAITING_READS) {
       fail(
           read,
@@ -101,21 +107,27 @@ final class PositionFinder {
     if (searches.isEmpty()) {
       return;
     }
-    Map<RecordId, List<WaitingRead>> dueReads = new LinkedHashMap<>();
+    Map<RecordId, Search> dueReads = new LinkedHashMap<>();
     searches.removeIf(
         read ->
             read.request().minOffset() <= log.getMark().getOffset()
-                && dueReads.computeIfAbsent(read.recordId(), _ -> new ArrayList<>()).add(read));
+                && dueReads
+                    .computeIfAbsent(
+                        read.recordId(), _ -> new Search(new ArrayList<>(), new ArrayList<>()))
+                    .reads()
+                    .add(read));
     log.getRecentEntries()
         .visitBatches(
             log.getMark().index(),
             (batch, proofNanos) -> {
-              if (!batch.backfill() && !batch.kind().isAlias()) {
+              if (batch.kind().isAlias()) {
+                collectAliasTimes(batch, dueReads);
+              } else if (!batch.backfill()) {
                 searchBatch(batch, proofNanos, dueReads, nowNanos);
               }
               return !dueReads.isEmpty();
             });
-    dueReads.values().forEach(missing -> missing.forEach(this::failExpiredRead));
+    dueReads.values().forEach(missing -> missing.reads().forEach(this::failExpiredRead));
   }
 
   void failOverdueReads(long nowNanos) {
@@ -178,20 +190,42 @@ final class PositionFinder {
     }
   }
 
+  private void collectAliasTimes(RecordBatch batch, Map<RecordId, Search> dueReads) {
+    batch.resetCursor(cursor);
+    while (cursor.next()) {
+      Search search = dueReads.get(RecordId.of(cursor));
+      if (search != null) {
+        search.aliasTimes().add(cursor.getTimeMillis());
+      }
+    }
+  }
+
+  /**
+   * A resend with another time than its copy has left an alias. An event that has neither is an
+   * older one, whose id was reused after the resend window.
+   */
   private void searchBatch(
-      RecordBatch batch,
-      long proofNanos,
-      Map<RecordId, List<WaitingRead>> dueReads,
-      long nowNanos) {
+      RecordBatch batch, long proofNanos, Map<RecordId, Search> dueReads, long nowNanos) {
     batch.resetCursor(cursor);
     for (long offset = batch.firstOffset(); cursor.next(); offset++) {
-      List<WaitingRead> foundReads = dueReads.remove(RecordId.of(cursor));
-      if (foundReads != null) {
-        Watermark position = new Watermark(offset - 1, batch.logAppendTime(), proofNanos);
-        foundReads.forEach(
-            position.computeBoundNanos(nowNanos) > FreshnessBudget.NANOS
-                ? this::failExpiredRead
-                : read -> passRead(read, position));
+      Search search = dueReads.remove(RecordId.of(cursor));
+      if (search == null) {
+        continue;
+      }
+      Watermark position = new Watermark(offset - 1, batch.logAppendTime(), proofNanos);
+      for (WaitingRead read : search.reads()) {
+        if (position.computeBoundNanos(nowNanos) > FreshnessBudget.NANOS) {
+          failExpiredRead(read);
+        } else if (read.eventTime() == cursor.getTimeMillis()
+            || search.aliasTimes().contains(read.eventTime())) {
+          passRead(read, position);
+        } else if (log.getMark().watermark().proofNanos() > read.arrivalNanos()) {
+          failExpiredRead(read);
+        } else {
+          // The alias follows the acknowledged offset, so the log may not have reached it.
+          searches.add(read);
+          log.getGroup().requestProof();
+        }
       }
     }
   }

@@ -90,10 +90,27 @@ class DecisionPositionTest {
   }
 
   @Test
-  void retryKeepsItsPositionAfterReadsThatFollowedItsFirstSend() {
+  void retryWithAnotherEventTimeKeepsItsPosition() {
+    sendDecision(createPayment("a"), false, CARD);
+
+    for (int retryCount = 0; retryCount < 10; retryCount++) {
+      nodes.timeline.runFor(7 * MILLISECOND);
+      ReadResult result = sendDecision(createPayment("a"), true, CARD).results().getFirst();
+
+      assertThat(result.beforeWrite()).isTrue();
+      assertThat(result.offset()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryKeepsItsPositionAfterReadsThatFollowedItsFirstSend(boolean usesToken) {
     Map<String, Object> payment = createPayment("a");
     sendDecision(payment, false, CARD);
     assertThat(readCard().offset()).isEqualTo(2);
+    if (usesToken) {
+      options = options.withSession(Session.fromToken(client.getCore().getSession().toToken()));
+    }
 
     ReadResult result = sendDecision(payment, true, CARD).results().getFirst();
 
@@ -126,10 +143,11 @@ class DecisionPositionTest {
         .isEqualTo(WriteStatus.ACCEPTED);
     options = options.withSession(new Session());
 
-    ReadResult result = sendDecision(payment, true, CARD).results().getFirst();
+    DecisionContext retry = sendDecision(payment, true, CARD);
 
-    assertThat(result.beforeWrite()).isFalse();
-    assertThat(result.offset()).isEqualTo(3);
+    assertThat(retry.results().getFirst().beforeWrite()).isFalse();
+    assertThat(retry.results().getFirst().offset()).isEqualTo(3);
+    assertThat(retry.waitedMillis()).isLessThan(100);
   }
 
   @Test
