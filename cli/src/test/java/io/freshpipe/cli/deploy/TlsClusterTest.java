@@ -38,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -148,9 +149,11 @@ class TlsClusterTest {
       assertThat(writer.forwardWrite(createAliasCopy(writer, key)).join())
           .asString()
           .contains("lacks the role 'admin'");
-      assertThat(writer.listRejectedRecords(0, RejectedQuery.createCount(stream.id(), 1)).join())
-          .asString()
-          .contains("lacks the role 'read'");
+      for (FreshpipeClient client : List.of(writer, reader)) {
+        assertThat(client.listRejectedRecords(0, RejectedQuery.createCount(stream.id(), 1)).join())
+            .asString()
+            .contains("lacks the role 'export'");
+      }
       assertThat(reader.write("payments", createEvent(key)).join().error())
           .contains("lacks the role 'write'");
       assertThat(
@@ -160,6 +163,42 @@ class TlsClusterTest {
           .isEqualTo(WriteStatus.ACCEPTED);
     }
     assertThat(readCount(key)).contains("\"count_1d\":1");
+    assertThat(readLogs())
+        .containsPattern("token=read .* request=Write outcome=forbidden")
+        .containsPattern("token=write .* request=Read outcome=forbidden");
+  }
+
+  @Test
+  void onlyTheExportRoleSeesStoredValues() throws Exception {
+    assertThat(runCommand("read", "rejected", "payments")).contains("lacks the role 'export'");
+    assertThat(runCommand("export", "rejected", "payments")).startsWith("0 ");
+
+    String key = PRIVATE_PREFIX + "busy";
+    try (FreshpipeClient writer = connectClient(secrets.readCredentials("write"))) {
+      await()
+          .atMost(Duration.ofSeconds(90))
+          .until(
+              () -> {
+                for (int index = 0; index < 200; index++) {
+                  var _ = writer.write("payments", createEvent(UUID.randomUUID().toString(), key));
+                }
+                assertThat(runCommand("read", "status", "--json")).doesNotContain(key);
+                return runCommand("admin", "status", "--json").contains(key);
+              });
+    }
+    assertThat(runCommand("read", "status", "--json")).startsWith("0 ").doesNotContain(key);
+  }
+
+  @Test
+  void auditLogHasRefusalsButNoKey() throws Exception {
+    String key = PRIVATE_PREFIX + "query";
+    assertThat(sendRequest("/v1/erasures?key=" + key, "{}")).contains("lacks the role 'admin'");
+    assertThat(sendRequest("/v1/streams/payments/events", "{}")).contains("lacks the role 'write'");
+
+    assertThat(readLogs())
+        .containsPattern("token=read .* uri=/v1/erasures outcome=forbidden")
+        .containsPattern("token=read .* uri=/v1/streams/.stream./events outcome=forbidden")
+        .doesNotContain(key);
   }
 
   @Test
@@ -231,7 +270,19 @@ class TlsClusterTest {
   }
 
   private static Map<String, Object> createEvent(String key) {
-    return Map.of("event_id", "e", "event_time", System.currentTimeMillis(), "card_id", key);
+    return createEvent("e", key);
+  }
+
+  private static Map<String, Object> createEvent(String eventId, String key) {
+    return Map.of("event_id", eventId, "event_time", System.currentTimeMillis(), "card_id", key);
+  }
+
+  private static String readLogs() throws IOException {
+    StringBuilder logs = new StringBuilder();
+    for (LocalNode node : cluster.getNodes()) {
+      logs.append(Files.readString(Path.of(node.logFile())));
+    }
+    return logs.toString();
   }
 
   private static FreshpipeClient connectClient(Credentials credentials) throws IOException {

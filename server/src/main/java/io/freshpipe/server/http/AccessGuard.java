@@ -8,18 +8,22 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Checks a request's bearer token before its body is read, and logs admin actions. */
+/** Checks a request's bearer token before its body is read, and writes the audit log. */
 final class AccessGuard {
   private static final Logger AUDIT_LOGGER = LoggerFactory.getLogger("audit");
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int MAX_LOGGED_URI_LENGTH = 300;
 
   private final Authenticator authenticator;
+  private final Map<String, Long> loggedSecondsByRefusal = new ConcurrentHashMap<>();
 
   AccessGuard(Authenticator authenticator) {
     this.authenticator = authenticator;
@@ -47,7 +51,9 @@ final class AccessGuard {
     if (template.endsWith("/barrier")) {
       return Role.WRITE;
     }
-    if (template.equals("/v1/explain") || template.equals("/v1/compare")) {
+    if (template.equals("/v1/explain")
+        || template.equals("/v1/compare")
+        || (isQuery(method) && template.endsWith("/rejected"))) {
       return Role.EXPORT;
     }
     if (isQuery(method) || template.equals("/v1/context")) {
@@ -75,33 +81,44 @@ final class AccessGuard {
     if (isPublicRoute(request.method(), match.template()) && !hasBody) {
       return match;
     }
-    Principal principal = authenticateRequest(request);
     Role role = findRequiredRole(request.method(), match.template());
-    String refusal = role == null ? null : principal.findRefusal(role);
-    String action =
-        role == Role.ADMIN || role == Role.EXPORT
-            ? describeAction(request, principal, remoteAddress)
-            : null;
-    if (refusal != null) {
-      if (action != null) {
-        AUDIT_LOGGER.info("{} outcome=forbidden", action);
-      }
-      throw new ApiException(HttpResponseStatus.FORBIDDEN, refusal);
+    Principal principal = checkRole(request, match, remoteAddress, role);
+    if (role != Role.ADMIN && role != Role.EXPORT) {
+      return match;
     }
-    return action == null
-        ? match
-        : new Router.Match(
-            match.template(),
-            apiRequest -> runLoggedAction(action, match.handler(), apiRequest),
-            match.parameters());
+    String action = describeAction(request, match, principal, remoteAddress);
+    return new Router.Match(
+        match.template(),
+        apiRequest -> runLoggedAction(action, match.handler(), apiRequest),
+        match.parameters());
   }
 
-  /** Throws {@link ApiException} unless the request's token has {@code role}. */
-  void checkRole(HttpRequest request, Role role) {
-    String reason = authenticateRequest(request).findRefusal(role);
-    if (reason != null) {
-      throw new ApiException(HttpResponseStatus.FORBIDDEN, reason);
+  /** Throws {@link ApiException} unless the request's token is valid, and has {@code role}. */
+  Principal checkRole(
+      HttpRequest request, Router.Match match, Object remoteAddress, @Nullable Role role) {
+    Principal principal = authenticateRequest(request);
+    String refusal = role == null ? null : principal.findRefusal(role);
+    if (refusal == null) {
+      return principal;
     }
+    if (role == Role.ADMIN || role == Role.EXPORT || recordRefusal(refusal)) {
+      AUDIT_LOGGER.info(
+          "{} outcome=forbidden", describeAction(request, match, principal, remoteAddress));
+    }
+    throw new ApiException(HttpResponseStatus.FORBIDDEN, refusal);
+  }
+
+  boolean hasRole(HttpRequest request, Role role) {
+    return authenticator.findRefusal(findToken(request), role) == null;
+  }
+
+  /**
+   * Returns whether {@code refusal}, which names a token and a role, is the first of this second. A
+   * misconfigured application repeats its reads and writes thousands of times a second.
+   */
+  private boolean recordRefusal(String refusal) {
+    Long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+    return !second.equals(loggedSecondsByRefusal.put(refusal, second));
   }
 
   private Principal authenticateRequest(HttpRequest request) {
@@ -131,12 +148,24 @@ final class AccessGuard {
   }
 
   private static String describeAction(
-      HttpRequest request, Principal principal, Object remoteAddress) {
-    String uri =
-        request.uri().substring(0, Math.min(request.uri().length(), MAX_LOGGED_URI_LENGTH));
+      HttpRequest request, Router.Match match, Principal principal, Object remoteAddress) {
+    String uri = formatUri(request, match);
     return "token=%s address=%s method=%s uri=%s"
         .formatted(
-            principal.name(), remoteAddress, request.method(), uri.replaceAll("[^!-~]", "?"));
+            principal.name(),
+            remoteAddress,
+            request.method(),
+            uri.substring(0, Math.min(uri.length(), MAX_LOGGED_URI_LENGTH))
+                .replaceAll("[^!-~]", "?"));
+  }
+
+  /** Omits what can hold an entity's key: a read's parameters, and a query that no route takes. */
+  private static String formatUri(HttpRequest request, Router.Match match) {
+    Role role = findRequiredRole(request.method(), match.template());
+    // A match that refuses its query has no parameters.
+    return (role == Role.ADMIN || role == Role.EXPORT) && !match.parameters().isEmpty()
+        ? request.uri()
+        : match.template();
   }
 
   private static @Nullable String findToken(HttpRequest request) {

@@ -4,6 +4,7 @@ import io.freshpipe.server.security.Role;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     worker for a large request
  * @param receivedNanos the {@link System#nanoTime} at which the node had read the request
  * @param roleCheck throws {@link ApiException} unless the token has a role that the body requires
+ * @param roleTest tells whether the token has a role that a part of the response requires
  */
 @SuppressWarnings("ArrayRecordComponent") // The body is handed over, not copied or compared.
 record ApiRequest(
@@ -22,7 +24,8 @@ record ApiRequest(
     byte[] body,
     Executor executor,
     long receivedNanos,
-    Consumer<Role> roleCheck) {
+    Consumer<Role> roleCheck,
+    Predicate<Role> roleTest) {
   @Nullable String findString(String name) {
     return parameters.get(name);
   }

@@ -216,11 +216,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private void serveRequest(ChannelHandlerContext context, Exchange current) {
     // The token may have been removed while the body arrived.
+    AccessGuard guard = shared.accessGuard();
+    Object address = context.channel().remoteAddress();
     Router.Match authorizedMatch =
-        shared
-            .accessGuard()
-            .authorizeRequest(
-                current.request(), current.match(), context.channel().remoteAddress());
+        guard.authorizeRequest(current.request(), current.match(), address);
     cancelRequestTimer();
     state = State.SERVING;
     exchange = null;
@@ -237,7 +236,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                             current.body().decodeBytes(),
                             executor,
                             receivedNanos,
-                            role -> shared.accessGuard().checkRole(current.request(), role))),
+                            role ->
+                                guard.checkRole(current.request(), current.match(), address, role),
+                            role -> guard.hasRole(current.request(), role))),
             executor)
         .exceptionally(ConnectionHandler::describeHandlerFailure)
         .thenAcceptAsync(

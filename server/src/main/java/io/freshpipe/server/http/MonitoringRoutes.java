@@ -5,6 +5,7 @@ import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.server.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -51,7 +52,10 @@ final class MonitoringRoutes {
                 .thenCombineAsync(
                     node.listSources(),
                     (status, sources) ->
-                        ApiResponse.createJson(json -> writeStatus(json, status, sources)),
+                        ApiResponse.createJson(
+                            json ->
+                                writeStatus(
+                                    json, status, sources, request.roleTest().test(Role.EXPORT))),
                     workers),
         "condensed");
     router.addRoute(
@@ -83,8 +87,11 @@ final class MonitoringRoutes {
   }
 
   private void writeStatus(
-      JsonGenerator json, ClusterStatus status, List<SourceWatermarks.Status> sources) {
-    StatusEncoder.writeStatus(json, status, sources);
+      JsonGenerator json,
+      ClusterStatus status,
+      List<SourceWatermarks.Status> sources,
+      boolean includesKeys) {
+    StatusEncoder.writeStatus(json, status, sources, includesKeys);
     StatusEncoder.writeRekeys(json, node.getCatalog());
     RoutingTable table = ClusterRouting.findCachedTable(client);
     json.writeNumberProperty(

@@ -28,7 +28,10 @@ final class StatusEncoder {
   private StatusEncoder() {}
 
   static void writeStatus(
-      JsonGenerator json, ClusterStatus status, List<SourceWatermarks.Status> sources) {
+      JsonGenerator json,
+      ClusterStatus status,
+      List<SourceWatermarks.Status> sources,
+      boolean includesKeys) {
     json.writeArrayPropertyStart("problems");
     for (StatusProblems.Problem problem : StatusProblems.listProblems(status, sources)) {
       json.writeStartObject();
@@ -57,11 +60,12 @@ final class StatusEncoder {
     json.writeArrayPropertyStart("topics");
     TopicSummary.listSummaries(status).forEach(topic -> topic.writeTo(json));
     json.writeEndArray();
-    writeActivity(json, status.nodes());
+    writeActivity(json, status.nodes(), includesKeys);
     writeViews(json, status);
   }
 
-  private static void writeActivity(JsonGenerator json, List<ClusterStatus.Node> nodes) {
+  private static void writeActivity(
+      JsonGenerator json, List<ClusterStatus.Node> nodes, boolean includesKeys) {
     NodeActivity activity =
         NodeActivity.merge(
             nodes.stream()
@@ -71,7 +75,7 @@ final class StatusEncoder {
                 .toList());
     json.writeNumberProperty("events_per_second", Math.round(activity.eventsPerSecond()));
     writeLoads(json, "busiest_partitions", activity.busiestPartitions());
-    writeLoads(json, "busiest_keys", activity.busiestKeys());
+    writeLoads(json, "busiest_keys", includesKeys ? activity.busiestKeys() : List.of());
     json.writePOJOProperty("scans", activity.scanCounts());
   }
 

@@ -62,7 +62,7 @@ final class ClientConnection extends FrameHandler {
   // Null until the handshake has succeeded.
   private @Nullable Principal principal;
   private int authenticatorVersion;
-  private boolean hasLoggedScan;
+  private final ConnectionAuditLog auditLog = new ConnectionAuditLog();
   private boolean flushScheduled;
   private int outstandingCount;
   private int unsentFrameCount;
@@ -163,15 +163,7 @@ final class ClientConnection extends FrameHandler {
   private void serveRequest(
       Principal sender, Request request, int byteCount, List<Runnable> queuedRequests) {
     String refusal = findRefusal(sender, request);
-    if (request instanceof Request.Scan && !hasLoggedScan) {
-      hasLoggedScan = true;
-      LoggerFactory.getLogger("audit")
-          .info(
-              "token={} address={} request=scan outcome={}",
-              sender.name(),
-              channel.remoteAddress(),
-              refusal == null ? "started" : "forbidden");
-    }
+    auditLog.logRequest(sender, channel.remoteAddress(), request, refusal != null);
     if (refusal != null) {
       refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
       return;
@@ -222,8 +214,7 @@ final class ClientConnection extends FrameHandler {
   private static @Nullable String findRefusal(Principal sender, Request request) {
     return switch (request) {
       case Request.Write write -> sender.findRefusal(selectRole(sender, write));
-      case Request.Scan _ -> sender.findRefusal(Role.EXPORT);
-      case Request.ListRejected _ -> sender.findRefusal(Role.READ);
+      case Request.Scan _, Request.ListRejected _ -> sender.findRefusal(Role.EXPORT);
       case Request.ReportSource _, Request.AdvanceSequence _ -> sender.findRefusal(Role.WRITE);
       case Request.Read _, Request.ReadClock _ -> sender.findRefusal(Role.READ);
       case Request.CheckOffsets _ ->

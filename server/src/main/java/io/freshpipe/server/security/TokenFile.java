@@ -73,12 +73,19 @@ public record TokenFile(
   }
 
   public static TokenFile readFile(Path file) throws IOException {
+    return parseBytes(file, readBytes(file));
+  }
+
+  static byte[] readBytes(Path file) throws IOException {
     if (Files.size(file) > MAX_FILE_BYTES) {
       throw new ConfigException(file + " exceeds " + MAX_FILE_BYTES + " bytes");
     }
+    return Files.readAllBytes(file);
+  }
+
+  static TokenFile parseBytes(Path file, byte[] bytes) {
     try {
-      return Objects.requireNonNullElse(
-          YAML.readValue(Files.readAllBytes(file), TokenFile.class), EMPTY);
+      return Objects.requireNonNullElse(YAML.readValue(bytes, TokenFile.class), EMPTY);
     } catch (JacksonException exception) {
       // The parser's message quotes the file, which may be a secret that was given by mistake.
       throw new ConfigException(
@@ -111,6 +118,16 @@ public record TokenFile(
         FORMAT_VERSION,
         tokens.stream().filter(entry -> !entry.name().equals(name)).toList(),
         revokedNodeIds);
+  }
+
+  /**
+   * Returns this file without the tokens whose hashes an invalid edit of it has only in comments,
+   * or not at all. Bytes that have none of the hashes are no edit of this file, and remove nothing.
+   */
+  TokenFile withoutTokensRemovedFrom(byte[] invalidBytes) {
+    String text = new String(invalidBytes, StandardCharsets.UTF_8).replaceAll("#.*", "");
+    List<Entry> remaining = tokens.stream().filter(entry -> text.contains(entry.sha256())).toList();
+    return remaining.isEmpty() ? this : new TokenFile(formatVersion, remaining, revokedNodeIds);
   }
 
   public TokenFile withRevokedNode(int nodeId) {

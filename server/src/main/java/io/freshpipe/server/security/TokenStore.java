@@ -68,22 +68,17 @@ public final class TokenStore implements Authenticator {
   }
 
   /**
-   * Reads the file again. An invalid file leaves the previous tokens in force. One thread calls
-   * this.
+   * Reads the file again. An invalid file adds no token, and leaves those in force that it has not
+   * removed. One thread calls this.
    */
   public void reloadTokens() {
     try {
-      TokenFile current = TokenFile.readFile(file);
-      revokedNodes.addNodes(current.revokedNodeIds());
-      if (!current.equals(contents)) {
-        contents = current;
-        grants = createGrants(current);
-        version.incrementAndGet();
-        LOGGER.info(
-            "Loaded {} tokens and the revoked nodes {} from {}",
-            grants.size(),
-            current.revokedNodeIds(),
-            file);
+      byte[] bytes = TokenFile.readBytes(file);
+      try {
+        applyContents(TokenFile.parseBytes(file, bytes));
+      } catch (ConfigException exception) {
+        applyContents(contents.withoutTokensRemovedFrom(bytes));
+        throw exception;
       }
       revokedNodes.storeNodes();
       lastFailure = null;
@@ -91,8 +86,24 @@ public final class TokenStore implements Authenticator {
       if (!exception.toString().equals(lastFailure)) {
         lastFailure = exception.toString();
         LOGGER.warn(
-            "Reloading the tokens failed; the last valid ones stay in force: {}", lastFailure);
+            "Reloading the tokens failed; {} earlier ones stay in force: {}",
+            grants.size(),
+            lastFailure);
       }
+    }
+  }
+
+  private void applyContents(TokenFile current) throws IOException {
+    revokedNodes.addNodes(current.revokedNodeIds());
+    if (!current.equals(contents)) {
+      contents = current;
+      grants = createGrants(current);
+      version.incrementAndGet();
+      LOGGER.info(
+          "Loaded {} tokens and the revoked nodes {} from {}",
+          grants.size(),
+          current.revokedNodeIds(),
+          file);
     }
   }
 

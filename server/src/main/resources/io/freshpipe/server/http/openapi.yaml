@@ -187,7 +187,7 @@ paths:
   /v1/streams/{stream}/rejected:
     get:
       operationId: listRejectedRecords
-      summary: Lists about 1 MiB of the stream's invalid Kafka records, oldest first.
+      summary: Lists about 1 MiB of the stream's invalid Kafka records, oldest first. It needs the export role.
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: after_id, in: query, description: The last id of the previous page., schema: {type: integer, format: int64}}
@@ -873,7 +873,7 @@ components:
         metadata_version: {type: integer, format: int64}
         events_per_second: {type: integer, description: The live events of a recent 10 s. This and the next two are sampled.}
         busiest_partitions: {type: array, items: {$ref: "#/components/schemas/Load"}}
-        busiest_keys: {type: array, items: {$ref: "#/components/schemas/Load"}}
+        busiest_keys: {type: array, description: Empty unless the token has the export role., items: {$ref: "#/components/schemas/Load"}}
         scans: {type: object, additionalProperties: {type: integer}, description: The open scans of history by job.}
         rekeys:
           description: The added keys whose history is being copied.

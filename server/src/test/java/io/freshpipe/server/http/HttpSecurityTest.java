@@ -82,7 +82,9 @@ final class HttpSecurityTest {
       assertThat(getStatus(request, "")).as(request).isEqualTo(401);
       assertThat(getStatus(request, "", "Authorization: Bearer other")).as(request).isEqualTo(401);
       boolean isWrite = request.startsWith("POST /v1/streams/") || request.endsWith("/barrier");
-      boolean isRead = (request.startsWith("GET") && !isWrite) || request.endsWith("/v1/context");
+      boolean isRead =
+          (request.startsWith("GET") && !isWrite && !request.endsWith("/rejected"))
+              || request.endsWith("/v1/context");
       if (!isRead) {
         assertThat(getStatus(request, "", "Authorization: Bearer read")).as(request).isEqualTo(403);
       }

@@ -150,7 +150,12 @@ class RejectedListingHeapTest {
         .handler()
         .handle(
             new ApiRequest(
-                match.parameters(), new byte[0], Runnable::run, System.nanoTime(), _ -> {}))
+                match.parameters(),
+                new byte[0],
+                Runnable::run,
+                System.nanoTime(),
+                _ -> {},
+                _ -> true))
         .exceptionally(ConnectionHandler::describeHandlerFailure);
   }
 

@@ -163,7 +163,12 @@ class RequestHeapTest {
         .handler()
         .handle(
             new ApiRequest(
-                match.parameters(), body.getBytes(UTF_8), Runnable::run, receivedNanos, _ -> {}))
+                match.parameters(),
+                body.getBytes(UTF_8),
+                Runnable::run,
+                receivedNanos,
+                _ -> {},
+                _ -> true))
         .exceptionally(ConnectionHandler::describeHandlerFailure)
         .join();
   }

@@ -82,6 +82,29 @@ class TokenStoreTest {
   }
 
   @Test
+  void invalidFileStillRemovesTokensButAddsNone() throws IOException {
+    TokenFile tokens = TOKENS.withToken("old", List.of(Role.READ), "third-secret");
+    Path file = Files.writeString(directory.resolve("tokens.yaml"), tokens.formatYaml());
+    TokenStore store = new TokenStore(file, files);
+
+    Files.writeString(
+        file,
+        TOKENS.withoutToken("app").withToken("new", List.of(Role.READ), "new-secret").formatYaml()
+            + "# sha256: %s\nmisspelled: true\n".formatted(tokens.tokens().getLast().sha256()));
+    store.reloadTokens();
+
+    assertThat(store.hasReloadFailed()).isTrue();
+    assertThat(store.findPrincipal("second-secret")).isNotNull();
+    assertThat(List.of("first-secret", "third-secret", "new-secret"))
+        .allMatch(token -> store.findPrincipal(token) == null);
+    assertThat(store.getVersion()).isOne();
+
+    Files.writeString(file, tokens.formatYaml());
+    store.reloadTokens();
+    assertThat(store.findPrincipal("first-secret")).isNotNull();
+  }
+
+  @Test
   void anErrorDoesNotQuoteTheFile() throws IOException {
     Path file = Files.writeString(directory.resolve("admin.token"), "fp_secret");
     assertThatThrownBy(() -> new TokenStore(file, files))
