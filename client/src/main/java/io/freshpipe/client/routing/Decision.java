@@ -308,7 +308,7 @@ final class Decision {
       deadline = write == null ? deadline : write.updateDeadline(deadline, now);
       isComplete =
           refusal != null
-              || (unsettledReads.isEmpty() && (write == null || write.isSettled()))
+              || (isStarted && unsettledReads.isEmpty() && (write == null || write.isSettled()))
               || now >= deadline
               || context.scheduler().isClosed();
       for (int i = 0; isComplete && i < reads.size(); i++) {
