@@ -1,6 +1,7 @@
 package io.freshpipe.client;
 
 import java.time.Duration;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param rejectsWholeBatch whether one invalid event rejects all events, before any is sent
  * @param producer identifies one of several producers that share the client. A key's order is kept
  *     only among calls with equal producers, so that none waits for another's backlog.
+ * @param sendTimes by event index, when a producer sent an event that was stored elsewhere since,
+ *     or 0 for now. A resend with another event time must be sent within 2 minutes of the first
+ *     copy.
  */
 public record WriteOptions(
     Duration timeout,
     @Nullable Session session,
     boolean rejectsWholeBatch,
     @Nullable KeyListener keyListener,
-    @Nullable Object producer) {
+    @Nullable Object producer,
+    @Nullable IntToLongFunction sendTimes) {
   /** The timeout leaves 10 s of the 2 minutes in which a resend may carry a new event time. */
   public static final WriteOptions DEFAULT = new WriteOptions(Duration.ofSeconds(110), null, false);
 
@@ -37,20 +42,37 @@ public record WriteOptions(
     this(timeout, session, rejectsWholeBatch, keyListener, null);
   }
 
+  public WriteOptions(
+      Duration timeout,
+      @Nullable Session session,
+      boolean rejectsWholeBatch,
+      @Nullable KeyListener keyListener,
+      @Nullable Object producer) {
+    this(timeout, session, rejectsWholeBatch, keyListener, producer, null);
+  }
+
+  public WriteOptions withSendTimes(IntToLongFunction newSendTimes) {
+    return new WriteOptions(
+        timeout, session, rejectsWholeBatch, keyListener, producer, newSendTimes);
+  }
+
   public WriteOptions withTimeout(Duration newTimeout) {
-    return new WriteOptions(newTimeout, session, rejectsWholeBatch, keyListener, producer);
+    return new WriteOptions(
+        newTimeout, session, rejectsWholeBatch, keyListener, producer, sendTimes);
   }
 
   public WriteOptions withSession(Session newSession) {
-    return new WriteOptions(timeout, newSession, rejectsWholeBatch, keyListener, producer);
+    return new WriteOptions(
+        timeout, newSession, rejectsWholeBatch, keyListener, producer, sendTimes);
   }
 
   public WriteOptions withWholeBatchRejection() {
-    return new WriteOptions(timeout, session, true, keyListener, producer);
+    return new WriteOptions(timeout, session, true, keyListener, producer, sendTimes);
   }
 
   public WriteOptions withProducer(Object newProducer) {
-    return new WriteOptions(timeout, session, rejectsWholeBatch, keyListener, newProducer);
+    return new WriteOptions(
+        timeout, session, rejectsWholeBatch, keyListener, newProducer, sendTimes);
   }
 
   /** Adds a listener, which runs after any earlier one. */
@@ -75,6 +97,7 @@ public record WriteOptions(
                 listener.onEventEncodedAgain(eventIndex, event);
               }
             },
-        producer);
+        producer,
+        sendTimes);
   }
 }

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,6 +116,7 @@ final class ClusterDirectory {
   /** Replaces the manifest atomically, so that a reader needs no lock. */
   void writeManifest(Manifest manifest) throws IOException {
     Path temporaryFile = root.resolve("cluster.json.tmp");
+    createPrivateFile(temporaryFile);
     Files.write(
         temporaryFile,
         JSON.writeValueAsBytes(manifest),
@@ -202,11 +204,19 @@ final class ClusterDirectory {
     }
     addNodeConfig(options.runtime().nodeConfig(), config);
     Files.createDirectories(getNodeDirectory(nodeId));
+    createPrivateFile(getConfigFile(nodeId));
     Files.writeString(
         getConfigFile(nodeId),
         "# Generated from cluster.json at each start of the node.\n"
             + YAML.writeValueAsString(config));
     return NodeConfigFile.readConfig(getConfigFile(nodeId));
+  }
+
+  /** The keys of {@code --node-config} can have credentials. */
+  private static void createPrivateFile(Path file) throws IOException {
+    Files.deleteIfExists(file);
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
   /** Returns the text of {@code file}, with a path that is relative to it made absolute. */

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Node processes that read a real broker's topics. Each test has a stream, a topic and a view of
@@ -387,6 +388,33 @@ class TopicIntegrationTest {
             () ->
                 assertThat(fixture.runSuccessfully("rejected", "packed").output())
                     .contains("packed-0@3", "exceeds the limit"));
+  }
+
+  @Test
+  void countsAndEvaluatesALoadedRecordAsIfItHadBeenReadLive() throws Exception {
+    kafka.createTopic("dated", 1);
+    long nowMillis = System.currentTimeMillis();
+    // Three events share an id, and the last one has a resend with a new time.
+    for (long ageMinutes : List.of(30 * 60L, 12 * 60L, 60L, 59L)) {
+      long timeMillis = nowMillis - TimeUnit.MINUTES.toMillis(ageMinutes);
+      String event =
+          "{\"event_id\": 1, \"event_time\": %d, \"card\": {\"id\": \"c\"}, \"amount\": %d}"
+              .formatted(timeMillis, ageMinutes > 60 ? ageMinutes : 1);
+      producer
+          .send(new ProducerRecord<>("dated", 0, timeMillis, null, event.getBytes(UTF_8)))
+          .get();
+    }
+    applyTopic("dated", "");
+    waitForTotal("dated", 12 * 60 + 1);
+
+    Path output = directory.resolve("dated.jsonl");
+    fixture.runSuccessfully(
+        "training-set", "dated", "--view", "dated", "--output", output.toString());
+    // At the time of the load, the first event would be outside the second one's window.
+    assertThat(Files.readAllLines(output))
+        .extracting(line -> JsonMapper.shared().readTree(line))
+        .extracting(row -> row.path("dated__total").asLong(0))
+        .containsExactly(0L, 30 * 60L, 12 * 60L);
   }
 
   private static void setTopicConfig(String topic, String name, String value) throws Exception {

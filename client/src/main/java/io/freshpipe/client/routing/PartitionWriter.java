@@ -112,6 +112,7 @@ final class PartitionWriter {
     final boolean dropsFields;
     final List<StreamFingerprint> streams;
     final List<RecordOrigin> origins = new ArrayList<>(0);
+    final List<Long> sendTimes;
     final NodeIdSet pendingForwarders = new NodeIdSet();
     final NodeIdSet pendingNodes = new NodeIdSet();
 
@@ -155,9 +156,11 @@ final class PartitionWriter {
       metadataVersion = table.metadataVersion();
       historyId = table.history().getCurrentId();
       boolean hasProvisionalRecord = false;
+      boolean hasSendTime = false;
       streams = new ArrayList<>(2);
       for (PendingRecord record : records) {
         hasProvisionalRecord |= record.isProvisional();
+        hasSendTime |= record.getSendTime() != 0;
         StreamFingerprint fingerprint = record.getEvent().getFingerprint();
         if (!streams.contains(fingerprint)) {
           streams.add(fingerprint);
@@ -168,6 +171,8 @@ final class PartitionWriter {
         }
       }
       dropsFields = hasProvisionalRecord;
+      sendTimes =
+          hasSendTime ? records.stream().map(PendingRecord::getSendTime).toList() : List.of();
     }
   }
 
@@ -435,7 +440,8 @@ final class PartitionWriter {
                     sentBatch.computeId(),
                     profile.isDecision(),
                     minBacklogCount,
-                    sentBatch.origins),
+                    sentBatch.origins,
+                    sentBatch.sendTimes),
             handler);
   }
 

@@ -103,6 +103,10 @@ final class WriteOperation {
       return record.origin();
     }
 
+    long getSendTime() {
+      return options.sendTimes() == null ? 0 : options.sendTimes().applyAsLong(eventIndex);
+    }
+
     @Nullable Object getProducer() {
       return options.producer();
     }

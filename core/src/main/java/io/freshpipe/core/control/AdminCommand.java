@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.freshpipe.core.topic.TopicKey;
 
 /** An operator's change to the cluster metadata. Any node accepts one. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
@@ -70,6 +71,11 @@ public sealed interface AdminCommand {
       return "Erase[entity=" + entity + "]";
     }
   }
+
+  /**
+   * Records the end of a topic's initial load. A reader's node sends it, from feature level 4 on.
+   */
+  record EndTopicLoad(TopicKey key, long endTime) implements AdminCommand {}
 
   /** Ends an upgrade by raising the feature level. Earlier releases can then no longer join. */
   record FinalizeUpgrade() implements AdminCommand {}

@@ -120,6 +120,7 @@ record CommandEffect(
       case AdminCommand.CancelSplit _ -> SplitPlanner.cancelSplit(metadata);
       case AdminCommand.Erase erase ->
           ErasureCommand.computeEffect(erase, metadata.catalog(), timeMillis);
+      case AdminCommand.EndTopicLoad end -> TopicLoads.endLoad(end, metadata.catalog());
       case Drain drain -> drainNode(drain.nodeId(), metadata);
     };
   }
@@ -164,7 +165,10 @@ record CommandEffect(
     } catch (PipelineException e) {
       return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
-    Catalog newCatalog = applied.catalog();
+    Catalog newCatalog =
+        metadata.featureLevel() < FeatureLevels.FOURTH
+            ? applied.catalog()
+            : TopicLoads.updateLoads(catalog, applied.catalog(), timeMillis);
     List<ViewVersion> views = new ArrayList<>();
     for (int viewId : applied.viewIds()) {
       ViewEntry entry = Objects.requireNonNull(applied.catalog().findView(viewId));

@@ -288,7 +288,7 @@ final class CommandQueue {
     return switch (command) {
       case AdminCommand.Apply apply -> !apply.dryRun();
       case AdminCommand.ViewCommand _, AdminCommand.DropView _, AdminCommand.DropStream _ -> true;
-      case AdminCommand.Erase _ -> true;
+      case AdminCommand.Erase _, AdminCommand.EndTopicLoad _ -> true;
       case AdminCommand.Drain _,
           AdminCommand.SplitPartitions _,
           AdminCommand.CancelSplit _,

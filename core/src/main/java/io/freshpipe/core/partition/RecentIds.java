@@ -47,6 +47,7 @@ final class RecentIds {
   private static final int MIN_SLOT_COUNT = 16;
   private static final int PREFETCH_COUNT = 32;
   private static final long[] NO_SLOTS = new long[0];
+  private static final int[] NO_SEND_SECONDS = new int[0];
   private static final char[] NO_TAGS = new char[0];
 
   // A shard evicts at FULL_LOAD, and is resized if the rest is outside MIN_LOAD to MAX_LOAD.
@@ -85,6 +86,9 @@ final class RecentIds {
   private final long[][] shards = new long[SHARD_COUNT][];
   private final int[][] fieldsHashes = new int[SHARD_COUNT][];
   private final char[][] batchTags = new char[SHARD_COUNT][];
+  // By slot, the unsigned epoch second of a send time, or 0. A shard allocates it on demand, and
+  // only the leader that appended the record has it.
+  private final int[][] sendSeconds = new int[SHARD_COUNT][];
   private final int[] usedSlotCounts = new int[SHARD_COUNT];
   private final ByteWriter identity = new ByteWriter();
   private final FutureEventTimes futureTimes = new FutureEventTimes();
@@ -105,6 +109,7 @@ final class RecentIds {
   private long slotHashLow;
   private long ignoredHashBits;
   private int fieldsHash;
+  private long sendTime;
   private long maxBackfillTime = Long.MIN_VALUE;
   // The range of the backfill rows that are not on a whole second.
   private long minFractionalRowTime = Long.MAX_VALUE;
@@ -152,6 +157,7 @@ final class RecentIds {
   RecentIds() {
     Arrays.fill(shards, NO_SLOTS);
     Arrays.fill(batchTags, NO_TAGS);
+    Arrays.fill(sendSeconds, NO_SEND_SECONDS);
   }
 
   /** Counts the live records that are added from now on, within a range of log append times. */
@@ -245,6 +251,14 @@ final class RecentIds {
   }
 
   /**
+   * Sets when the producer sent the next records to a topic, or 0 if they have just been sent. A
+   * resend window covers the same sends, however late a topic is read.
+   */
+  void selectSendTime(long timeMillis) {
+    sendTime = timeMillis;
+  }
+
+  /**
    * Returns the closest copy of the selected record, which arrives at {@code nowMillis}, or null.
    */
   @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
@@ -316,7 +330,8 @@ final class RecentIds {
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
       if (matchesIdentity(slots, slot)
-          && matchesTime(slots[slot + 1], eventTime, isLive, nowMillis)) {
+          && (matchesTime(slots[slot + 1], eventTime)
+              || (isLive && mayBeResend(shardIndex, slot, eventTime, nowMillis)))) {
         int storedHash = fieldsHashes[shardIndex][slot / SLOT_LONGS];
         boolean isConflict = ((storedHash ^ fieldsHash) & ~ALIAS_FLAG) != 0;
         int batchId = getBatchIdOrTag(shardIndex, slot);
@@ -369,11 +384,46 @@ final class RecentIds {
     for (int slot = getHomeSlot(slotHashHigh, slots);
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
-      if (matchesIdentity(slots, slot) && hasOpenWindow(slots[slot + 1], nowMillis)) {
+      if (matchesIdentity(slots, slot)
+          && hasOpenWindow(slots[slot + 1], nowMillis)
+          && hasNearSendTime(getShardIndex(slotHashLow), slot, nowMillis)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean mayBeResend(int shardIndex, int slot, long eventTime, long nowMillis) {
+    long fields = shards[shardIndex][slot + 1];
+    // If another leader had the slot's send time, the event times stand for the send times.
+    return hasOpenWindow(fields, nowMillis)
+        && (hasNearSendTime(shardIndex, slot, nowMillis)
+            || (getSendTime(shardIndex, slot) == 0
+                && decodeEventTime(fields, eventTime - RESEND_WINDOW_MILLIS)
+                    <= eventTime + RESEND_WINDOW_MILLIS));
+  }
+
+  private boolean hasNearSendTime(int shardIndex, int slot, long nowMillis) {
+    long storedTime = getSendTime(shardIndex, slot);
+    long firstTime = storedTime == 0 ? getTimeMillis(shards[shardIndex][slot + 1]) : storedTime;
+    return (storedTime == 0 && sendTime == 0)
+        || Math.abs((sendTime == 0 ? nowMillis : sendTime) - firstTime) <= RESEND_WINDOW_MILLIS;
+  }
+
+  private long getSendTime(int shardIndex, int slot) {
+    int[] seconds = sendSeconds[shardIndex];
+    return seconds.length == 0 ? 0 : 1000 * Integer.toUnsignedLong(seconds[slot / SLOT_LONGS]);
+  }
+
+  private void storeSendSecond(int shardIndex, int slot, int second) {
+    if (sendSeconds[shardIndex].length == 0) {
+      if (second == 0) {
+        return;
+      }
+      sendSeconds[shardIndex] = new int[shards[shardIndex].length / SLOT_LONGS];
+      memoryBytes.addAndGet((long) sendSeconds[shardIndex].length * Integer.BYTES);
+    }
+    sendSeconds[shardIndex][slot / SLOT_LONGS] = second;
   }
 
   private boolean hasOpenWindow(long fields, long nowMillis) {
@@ -476,6 +526,7 @@ final class RecentIds {
             | (seconds & SECONDS_MASK);
     fieldsHashes[shardIndex][slot / SLOT_LONGS] =
         (fieldsHash & ~ALIAS_FLAG) | (isAlias ? ALIAS_FLAG : 0);
+    storeSendSecond(shardIndex, slot, (int) (sendTime / 1000));
     storeLateTag(shardIndex, slot, isLive && !isPacked ? batchId : RecordBatch.NO_BATCH_ID);
     if (!isLive) {
       maxBackfillTime = Math.max(maxBackfillTime, eventTime);
@@ -559,7 +610,13 @@ final class RecentIds {
         slots[slot] = 0;
         usedSlotCounts[shardIndex]--;
         for (slot = getNextSlot(slot, slots); slots[slot] != 0; slot = getNextSlot(slot, slots)) {
-          reinsertSlot(slots, fieldsHashes[shardIndex], batchTags[shardIndex], slot, shardIndex);
+          reinsertSlot(
+              slots,
+              fieldsHashes[shardIndex],
+              batchTags[shardIndex],
+              sendSeconds[shardIndex],
+              slot,
+              shardIndex);
         }
         return true;
       }
@@ -642,16 +699,19 @@ final class RecentIds {
     }
     int[] oldHashes = fieldsHashes[shardIndex];
     char[] oldTags = batchTags[shardIndex];
+    int[] oldSeconds = sendSeconds[shardIndex];
     if (length != oldSlots.length) {
       shards[shardIndex] = new long[length];
       fieldsHashes[shardIndex] = new int[slotCount];
       batchTags[shardIndex] = NO_TAGS;
-      memoryBytes.addAndGet(-((long) oldTags.length * Character.BYTES));
+      sendSeconds[shardIndex] = NO_SEND_SECONDS;
+      memoryBytes.addAndGet(
+          -((long) oldTags.length * Character.BYTES + (long) oldSeconds.length * Integer.BYTES));
     }
     // No probe sequence crosses freeSlot, so from there each entry moves only into visited slots.
     for (int i = 0, slot = freeSlot; i < oldSlots.length; i += SLOT_LONGS) {
       if (oldSlots[slot] != 0) {
-        reinsertSlot(oldSlots, oldHashes, oldTags, slot, shardIndex);
+        reinsertSlot(oldSlots, oldHashes, oldTags, oldSeconds, slot, shardIndex);
       }
       slot = getNextSlot(slot, oldSlots);
     }
@@ -689,19 +749,26 @@ final class RecentIds {
     return (newestSeconds - ((newestSeconds - fields) & SECONDS_MASK)) * 1000 + 999;
   }
 
-  private boolean matchesTime(long fields, long eventTime, boolean isLive, long nowMillis) {
+  private boolean matchesTime(long fields, long eventTime) {
     return !isLive(fields)
-        || (isLive && hasOpenWindow(fields, nowMillis))
         || decodeEventTime(fields, eventTime) <= RecordTimes.computeMaxCopyTime(eventTime)
         || hasEventTime(fields, RecordTimes.computeMinCopyTime(eventTime));
   }
 
   private void reinsertSlot(
-      long[] source, int[] sourceHashes, char[] sourceTags, int slot, int shardIndex) {
+      long[] source,
+      int[] sourceHashes,
+      char[] sourceTags,
+      int[] sourceSeconds,
+      int slot,
+      int shardIndex) {
     long hash = source[slot];
     source[slot] = 0;
     int targetSlot = insertSlot(shards[shardIndex], hash, source[slot + 1]);
     fieldsHashes[shardIndex][targetSlot / SLOT_LONGS] = sourceHashes[slot / SLOT_LONGS];
+    if (sourceSeconds.length > 0) {
+      storeSendSecond(shardIndex, targetSlot, sourceSeconds[slot / SLOT_LONGS]);
+    }
     if (sourceTags.length > 0) {
       storeLateTag(shardIndex, targetSlot, sourceTags[slot / SLOT_LONGS]);
     }

@@ -71,6 +71,7 @@ final class WriteAppender {
     write.resetCursor(cursor);
     for (int i = 0; cursor.next(); i++) {
       recentIds.selectIdentity(identities, i);
+      recentIds.selectSendTime(write.request.getSendTime(i));
       if (write.deferred.get(i)) {
         continue;
       }
@@ -119,6 +120,7 @@ final class WriteAppender {
       }
       entry.addRecord(record, write);
     }
+    recentIds.selectSendTime(0);
     entry.addWrite(write);
   }
 

@@ -129,7 +129,10 @@ final class StreamCompiler {
   private StreamTopic mergeTopic() {
     StreamTopic previous = existing == null ? StreamTopic.NONE : existing.getTopic();
     YamlValue value = section.findValue("topic");
-    StreamTopic topic = value == null ? previous : TopicCompiler.compileTopic(value, previous);
+    StreamTopic topic =
+        value == null
+            ? previous
+            : TopicCompiler.compileTopic(value, previous).withLoads(previous.loads());
     if (!topic.getSourceName().equals(previous.getSourceName())) {
       sources.remove(previous.getSourceName());
     }

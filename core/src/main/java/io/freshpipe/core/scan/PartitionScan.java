@@ -114,6 +114,13 @@ public final class PartitionScan implements Closeable {
       position.tryStartImportPass();
     }
     startPass();
+    if (pass.getTopic().hasOpenLoad()) {
+      // Its end would change between two passes which events are imported. The client tries again.
+      throw new IOException(
+          "the initial load of topic "
+              + pass.getTopic().name()
+              + " has not ended; wait for it, or pass --order event_time");
+    }
     startKeyRange();
   }
 

@@ -6,6 +6,7 @@ import io.freshpipe.core.serving.EventArguments;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.KeyFields;
 import io.freshpipe.protocol.record.RecordTimes;
@@ -51,6 +52,7 @@ final class ScanPass {
   private final RecordEraser eraser;
   private final RecordEraser appliedEraser;
   private final long rekeyedTime;
+  private final StreamTopic topic;
   private @Nullable Set<Object> surrogates;
 
   ScanPass(ScanQuery query, ScanPosition position, Catalog catalog, List<ViewProgram> programs) {
@@ -62,6 +64,11 @@ final class ScanPass {
             : eraser;
     isImportPass = position.isImportPass();
     rekeyedTime = computeRekeyedTime(query, catalog);
+    StreamSchema selectedStream = catalog.findStream(query.events().streamId());
+    topic =
+        selectedStream == null || query.kind() != ScanQuery.Kind.ARRIVAL_CONTEXTS
+            ? StreamTopic.NONE
+            : selectedStream.getTopic();
     if (isImportPass) {
       endTime = position.getImportEndTime();
     } else {
@@ -107,6 +114,11 @@ final class ScanPass {
         stored.getLogAppendTimeMillis());
   }
 
+  /** Returns the topic whose initial loads count as imported. */
+  StreamTopic getTopic() {
+    return topic;
+  }
+
   ScanQuery getQuery() {
     return query;
   }
@@ -141,12 +153,14 @@ final class ScanPass {
 
   /**
    * A live record from 0.1.0 has no log append time to evaluate it at. Until a rekey has ended, the
-   * offsets of its key are in no order of arrival.
+   * offsets of its key are in no order of arrival. A topic's initial load arrives long after its
+   * events.
    */
   boolean isImported(boolean isBackfill, long logAppendTime) {
     return isBackfill
         || logAppendTime == RecordTimes.UNKNOWN_LOG_APPEND_TIME
-        || logAppendTime <= rekeyedTime;
+        || logAppendTime <= rekeyedTime
+        || topic.isInLoad(logAppendTime);
   }
 
   /** Returns whether a record yields a row. */

@@ -28,10 +28,24 @@ public sealed interface TopicCommand {
   /**
    * Raises positions, and records any {@code loss} below them. The result omits the partitions,
    * since every reader sends one each second.
+   *
+   * @param loadEndTime see {@link TopicState#loadEndTime}; 0 unless the catalog has an open load
    */
   record Advance(
-      TopicKey key, String topicId, Map<Integer, TopicPosition> positions, @Nullable String loss)
-      implements TopicCommand {}
+      TopicKey key,
+      String topicId,
+      Map<Integer, TopicPosition> positions,
+      @Nullable String loss,
+      long loadEndTime)
+      implements TopicCommand {
+    public Advance(
+        TopicKey key,
+        String topicId,
+        Map<Integer, TopicPosition> positions,
+        @Nullable String loss) {
+      this(key, topicId, positions, loss, 0);
+    }
+  }
 
   /**
    * Moves each partition that Kafka cannot serve at its {@code failedPositions} to its {@code

@@ -6,7 +6,8 @@ import java.util.Comparator;
  * How far a Kafka partition is stored: the events of all records below {@code offset} are
  * acknowledged.
  *
- * @param leaderEpoch that of the record before {@code offset}, or -1. It reveals a truncation.
+ * @param leaderEpoch that of the record before {@code offset}, or of a leader that had that offset;
+ *     or -1. It reveals a truncation.
  * @param resetCount how often the offset was moved because Kafka no longer had it
  * @param expiredCount the records below {@code offset} that were past the stream's retention
  */
@@ -19,6 +20,13 @@ public record TopicPosition(long offset, int leaderEpoch, int resetCount, long e
 
   public static TopicPosition min(TopicPosition first, TopicPosition second) {
     return first.compareTo(second) <= 0 ? first : second;
+  }
+
+  /** Returns this position with {@code epoch}, unless it has one. */
+  public TopicPosition withDefaultEpoch(int epoch) {
+    return leaderEpoch == NO_EPOCH
+        ? new TopicPosition(offset, epoch, resetCount, expiredCount)
+        : this;
   }
 
   @Override

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param loss which records Kafka deleted before they were stored, until an operator accepts that
  * @param acceptedSchemaIds an operator has accepted that records are invalid while these schemas
  *     are missing or unusable
+ * @param loadEndTime the latest cluster time at which a reader finished its share of the initial
+ *     load
  */
 public record TopicState(
     TopicKey key,
@@ -23,7 +25,8 @@ public record TopicState(
     Map<Integer, LoadRange> loadRanges,
     Map<Integer, TopicPosition> positions,
     @Nullable String loss,
-    List<Integer> acceptedSchemaIds) {
+    List<Integer> acceptedSchemaIds,
+    long loadEndTime) {
   // No Kafka topic has this id.
   private static final String UNKNOWN_START_ID = "unknown";
   private static final String UNKNOWN_START_LOSS =
@@ -42,7 +45,7 @@ public record TopicState(
       Map<Integer, LoadRange> loadRanges,
       Map<Integer, TopicPosition> positions,
       @Nullable String loss) {
-    this(key, topicId, loadRanges, positions, loss, List.of());
+    this(key, topicId, loadRanges, positions, loss, List.of(), 0);
   }
 
   /** Returns the state of a topic that may have started at offsets which a backup lacks. */
@@ -80,15 +83,16 @@ public record TopicState(
     newPositions.forEach(
         (partition, position) ->
             merged.put(partition, Collections.max(List.of(getPosition(partition), position))));
-    return new TopicState(key, topicId, loadRanges, merged, loss, acceptedSchemaIds);
+    return new TopicState(key, topicId, loadRanges, merged, loss, acceptedSchemaIds, loadEndTime);
   }
 
   TopicState withLoss(@Nullable String newLoss) {
-    return new TopicState(key, topicId, loadRanges, positions, newLoss, acceptedSchemaIds);
+    return new TopicState(
+        key, topicId, loadRanges, positions, newLoss, acceptedSchemaIds, loadEndTime);
   }
 
   TopicState withoutPartitions() {
-    return new TopicState(key, topicId, Map.of(), Map.of(), loss, acceptedSchemaIds);
+    return new TopicState(key, topicId, Map.of(), Map.of(), loss, acceptedSchemaIds, loadEndTime);
   }
 
   TopicState acceptSchemaIds(List<Integer> ids) {
@@ -98,6 +102,24 @@ public record TopicState(
         loadRanges,
         positions,
         loss,
-        Stream.concat(acceptedSchemaIds.stream(), ids.stream()).distinct().toList());
+        Stream.concat(acceptedSchemaIds.stream(), ids.stream()).distinct().toList(),
+        loadEndTime);
+  }
+
+  TopicState raiseLoadEndTime(long timeMillis) {
+    return new TopicState(
+        key,
+        topicId,
+        loadRanges,
+        positions,
+        loss,
+        acceptedSchemaIds,
+        Math.max(loadEndTime, timeMillis));
+  }
+
+  /** Returns whether every record of the initial load is stored. */
+  public boolean isLoaded() {
+    return loadRanges.entrySet().stream()
+        .allMatch(range -> getPosition(range.getKey()).offset() >= range.getValue().end());
   }
 }

@@ -41,6 +41,7 @@ public final class TopicStore {
       case TopicCommand.Advance advance when state.topicId().equals(advance.topicId()) ->
           state
               .mergePositions(advance.positions())
+              .raiseLoadEndTime(advance.loadEndTime())
               .withLoss(advance.loss() == null ? state.loss() : advance.loss());
       case TopicCommand.Reset reset when state.topicId().equals(reset.topicId()) ->
           resetPositions(state, reset);

@@ -23,6 +23,40 @@ class RecentIdsTest {
   }
 
   @Test
+  void measuresTheResendWindowBetweenSendTimes() {
+    long firstTime = NOW - 86_400_000;
+    ids.selectSendTime(firstTime);
+    // The later records resize the table.
+    for (int i = 0; i < 2000; i++) {
+      selectIdentity("c-1", "p-" + i);
+      ids.addRecord(firstTime, true, NOW);
+    }
+
+    selectIdentity("c-1", "p-0");
+    ids.selectSendTime(firstTime + 120_000);
+    assertThat(containsCopy(firstTime + 3_600_000, true, NOW)).isTrue();
+    assertThat(ids.isInResendWindow(NOW)).isTrue();
+    ids.selectSendTime(firstTime + 130_000);
+    assertThat(containsCopy(firstTime + 5000, true, NOW)).isFalse();
+    assertThat(ids.isInResendWindow(NOW)).isFalse();
+    assertThat(containsCopy(firstTime, true, NOW)).isTrue();
+    ids.selectSendTime(0);
+    assertThat(containsCopy(NOW, true, NOW)).isFalse();
+  }
+
+  @Test
+  void comparesEventTimesIfAnotherLeaderHadTheFirstSendTime() {
+    long firstTime = NOW - 86_400_000;
+    selectIdentity("c-1", "p-1");
+    ids.addRecord(firstTime, true, NOW);
+
+    ids.selectSendTime(firstTime + 5000);
+    assertThat(containsCopy(firstTime + 5000, true, NOW)).isTrue();
+    ids.selectSendTime(firstTime + 600_000);
+    assertThat(containsCopy(firstTime + 600_000, true, NOW)).isFalse();
+  }
+
+  @Test
   void matchesBackfillOnlyWithTheSameEventTime() {
     selectIdentity("c-1", "live");
     ids.addRecord(NOW, true, NOW);

@@ -191,6 +191,25 @@ public record StreamSchema(
         retentionGrowth);
   }
 
+  public StreamSchema withTopic(StreamTopic newTopic) {
+    return new StreamSchema(
+        id,
+        name,
+        retentionMillis,
+        fields,
+        keys,
+        eventIdField,
+        eventTimeField,
+        sources,
+        rejectsInvalidBatch,
+        retentionHorizon,
+        firstHorizon,
+        newTopic,
+        legacyOrder,
+        rejectsUnknownFields,
+        retentionGrowth);
+  }
+
   public StreamSchema withRejectsUnknownFields(boolean rejects) {
     return new StreamSchema(
         id,

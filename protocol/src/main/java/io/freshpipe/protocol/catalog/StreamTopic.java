@@ -1,5 +1,8 @@
 package io.freshpipe.protocol.catalog;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * A stream's Kafka settings.
  *
@@ -7,9 +10,20 @@ package io.freshpipe.protocol.catalog;
  * @param name the topic that the nodes read, or empty if they read none
  * @param format that of the topic's records, and of those sent to a node's Kafka port
  * @param generation counts the topics that the stream has read. Each has its own positions.
+ * @param loads the initial loads of all generations, from feature level 4 on
  */
-public record StreamTopic(String cluster, String name, Format format, Start start, int generation) {
+public record StreamTopic(
+    String cluster, String name, Format format, Start start, int generation, List<Load> loads) {
   public static final StreamTopic NONE = new StreamTopic("", "", Format.JSON, Start.EARLIEST, 0);
+
+  public StreamTopic(String cluster, String name, Format format, Start start, int generation) {
+    this(cluster, name, format, start, generation, List.of());
+  }
+
+  /** The log append times of an initial load, inclusive. Only the last load can be open. */
+  public record Load(long startTime, long endTime) {
+    private static final long OPEN_END_TIME = Long.MAX_VALUE;
+  }
 
   /** The encoding of a record's value. */
   public enum Format {
@@ -22,6 +36,43 @@ public record StreamTopic(String cluster, String name, Format format, Start star
   public enum Start {
     EARLIEST,
     LATEST
+  }
+
+  public boolean hasOpenLoad() {
+    return !loads.isEmpty() && loads.get(loads.size() - 1).endTime() == Load.OPEN_END_TIME;
+  }
+
+  /** Returns whether an event with {@code logAppendTime} was accepted during an initial load. */
+  public boolean isInLoad(long logAppendTime) {
+    for (Load load : loads) {
+      if (logAppendTime >= load.startTime() && logAppendTime <= load.endTime()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public StreamTopic withLoads(List<Load> newLoads) {
+    return new StreamTopic(cluster, name, format, start, generation, List.copyOf(newLoads));
+  }
+
+  public StreamTopic openLoad(long startTime) {
+    List<Load> newLoads = new ArrayList<>(loads);
+    newLoads.add(new Load(startTime, Load.OPEN_END_TIME));
+    return withLoads(newLoads);
+  }
+
+  /** Ends the open load, if any. One that ends before its start had no record, and is removed. */
+  public StreamTopic endLoad(long endTime) {
+    if (!hasOpenLoad()) {
+      return this;
+    }
+    List<Load> newLoads = new ArrayList<>(loads);
+    long startTime = newLoads.remove(loads.size() - 1).startTime();
+    if (startTime <= endTime) {
+      newLoads.add(new Load(startTime, endTime));
+    }
+    return withLoads(newLoads);
   }
 
   public boolean hasReader() {

@@ -46,6 +46,7 @@ public sealed interface Request {
    *     least this many within {@link #MAX_BACKLOG_WAIT_NANOS}, and defers the rest
    * @param origins one for each record if they are a rekey's copies, which are admitted as
    *     backfill; otherwise empty
+   * @param sendTimes empty, or for each record when its producer sent it to a topic, or 0 for now
    */
   record Write(
       long requestId,
@@ -61,9 +62,43 @@ public sealed interface Request {
       int batchId,
       boolean isDecision,
       int minBacklogCount,
-      List<RecordOrigin> origins)
+      List<RecordOrigin> origins,
+      List<Long> sendTimes)
       implements Request {
     public static final long MAX_BACKLOG_WAIT_NANOS = 100_000_000;
+
+    public Write(
+        long requestId,
+        int partition,
+        long metadataVersion,
+        HistoryId historyId,
+        boolean backfill,
+        byte[] records,
+        boolean dropsFields,
+        boolean allowsDeferral,
+        List<StreamFingerprint> streams,
+        int targetNodeId,
+        int batchId,
+        boolean isDecision,
+        int minBacklogCount,
+        List<RecordOrigin> origins) {
+      this(
+          requestId,
+          partition,
+          metadataVersion,
+          historyId,
+          backfill,
+          records,
+          dropsFields,
+          allowsDeferral,
+          streams,
+          targetNodeId,
+          batchId,
+          isDecision,
+          minBacklogCount,
+          origins,
+          List.of());
+    }
 
     public Write(
         long requestId,
@@ -136,6 +171,10 @@ public sealed interface Request {
       this(requestId, partition, metadataVersion, historyId, backfill, records, dropsFields, false);
     }
 
+    public long getSendTime(int recordIndex) {
+      return recordIndex < sendTimes.size() ? sendTimes.get(recordIndex) : 0;
+    }
+
     public boolean hasCopies() {
       return !origins.isEmpty();
     }
@@ -163,7 +202,8 @@ public sealed interface Request {
           batchId,
           isDecision,
           minBacklogCount,
-          origins);
+          origins,
+          sendTimes);
     }
   }
 

@@ -74,6 +74,7 @@ public final class WireCodec {
   private static final int WRITE_DECISION_TAG = 6;
   private static final int WRITE_BACKLOG_TAG = 7;
   private static final int WRITE_ORIGINS_TAG = 9;
+  private static final int WRITE_SEND_TIMES_TAG = 10;
   private static final int READ_EVENT_TAG = 4;
   private static final int READ_RANK_TAG = 5;
   private static final int CONTEXT_GROUP_TAG = 3;
@@ -154,6 +155,10 @@ public final class WireCodec {
         writer.writeField(
             WRITE_ORIGINS_TAG,
             () -> writer.writeList(write.origins(), origin -> origin.writeTo(writer)));
+      }
+      if (!write.sendTimes().isEmpty()) {
+        writer.writeField(
+            WRITE_SEND_TIMES_TAG, () -> writer.writeList(write.sendTimes(), writer::writeVarLong));
       }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
@@ -253,6 +258,9 @@ public final class WireCodec {
               seekField.test(WRITE_BACKLOG_TAG) ? reader.readVarInt() : 0,
               seekField.test(WRITE_ORIGINS_TAG)
                   ? reader.readList(() -> RecordOrigin.readFrom(reader))
+                  : List.of(),
+              seekField.test(WRITE_SEND_TIMES_TAG)
+                  ? reader.readList(reader::readVarLong)
                   : List.of());
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->

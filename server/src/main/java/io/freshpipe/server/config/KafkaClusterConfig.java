@@ -64,10 +64,19 @@ public record KafkaClusterConfig(
   }
 
   /**
+   * Returns a mistake in {@code properties} that Kafka's client would report with a secret, or
+   * null.
+   */
+  public @Nullable String findSettingProblem() {
+    String problem = findLocationProblem(properties);
+    return problem == null ? findJaasProblem() : problem;
+  }
+
+  /**
    * Returns why {@code sasl.jaas.config} is unusable, or null. Kafka's own message would quote a
    * part of the setting, such as the rest of a password that contains a quotation mark.
    */
-  public @Nullable String findJaasProblem() {
+  private @Nullable String findJaasProblem() {
     String config = properties.get(SaslConfigs.SASL_JAAS_CONFIG);
     if (config == null
         || !properties
@@ -125,6 +134,10 @@ public record KafkaClusterConfig(
                     path, name.replaceFirst("(?s)[:=].*", ""), BASIC_CREDENTIALS, BEARER_TOKEN));
       }
     }
+    String locationProblem = findLocationProblem(registryProperties);
+    if (locationProblem != null) {
+      throw new ConfigException(path + ".schema_registry_properties: " + locationProblem);
+    }
     // A YAML block scalar ends in a line break.
     registryProperties.computeIfPresent(
         BASIC_CREDENTIALS, (_, text) -> text.replaceFirst("\\R++$", ""));
@@ -135,6 +148,19 @@ public record KafkaClusterConfig(
               .formatted(path, BEARER_TOKEN));
     }
     return new KafkaClusterConfig(properties, registryUrl, registryProperties);
+  }
+
+  /** Kafka's client logs a path that it cannot open, and quotes it in its errors. */
+  private static @Nullable String findLocationProblem(Map<String, String> properties) {
+    for (Map.Entry<String, String> property : properties.entrySet()) {
+      String value = property.getValue().strip();
+      if (property.getKey().endsWith(".location")
+          && (value.contains("-----BEGIN") || value.contains("\n"))) {
+        return property.getKey()
+            + " in node.yaml must be the path of a file; PEM text belongs in ssl.keystore.key, ssl.keystore.certificate.chain or ssl.truststore.certificates";
+      }
+    }
+    return null;
   }
 
   private static void checkProperties(String path, Map<String, String> properties) {

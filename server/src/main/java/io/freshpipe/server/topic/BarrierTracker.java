@@ -27,6 +27,7 @@ final class BarrierTracker {
   private @Nullable CompletableFuture<Target> probe;
   private ReceivedBarrier readBarrier = ReceivedBarrier.NONE;
   private long probeCount;
+  private long probedMillis;
   private long probeNanos;
   private long successNanos;
   private String probeError = "the brokers have not yet answered";
@@ -97,6 +98,16 @@ final class BarrierTracker {
     return readBarrier;
   }
 
+  /** Returns the cluster time of the newest successful probe's barrier, or 0. */
+  long getProbedMillis() {
+    return probedMillis;
+  }
+
+  /** Forgets the end offsets that a truncation may have made unreachable. */
+  void clearTargets() {
+    targets.clear();
+  }
+
   boolean isProbeLate(long nowNanos) {
     return nowNanos - successNanos > 2 * PROBE_INTERVAL_NANOS;
   }
@@ -143,6 +154,7 @@ final class BarrierTracker {
       targets.removeLast();
     }
     targets.addLast(target);
+    probedMillis = target.barrier().barrier().clusterMillis();
     successNanos = nowNanos;
     probeError = "a broker has not yet answered";
   }

@@ -31,4 +31,8 @@ interface Brokers {
    */
   CompletableFuture<Map<Integer, Long>> fetchEndOffsets(
       Node broker, Map<Integer, Integer> epochsByPartition);
+
+  /** Returns the offset at which each partition's given leader epoch ends in its leader's log. */
+  CompletableFuture<Map<Integer, Long>> fetchEpochEndOffsets(
+      Node broker, Map<Integer, Integer> epochsByPartition);
 }

@@ -5,8 +5,10 @@ import io.freshpipe.server.topic.Brokers.Leader;
 import io.freshpipe.server.topic.Brokers.View;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -33,6 +35,8 @@ final class EndOffsetProber {
   private final SourcePart part;
   private final Map<Integer, Node> knownBrokers = new TreeMap<>();
   private final Map<Integer, Leader> leaders = new TreeMap<>();
+  private final Map<Integer, Long> truncatedEnds = new TreeMap<>();
+  private EndOffsets lastEnds = new EndOffsets("", 0, Map.of(), Map.of());
   private String topicId = "";
   private CompletableFuture<View> discovery = new CompletableFuture<>();
   private long discoveryNanos;
@@ -42,8 +46,13 @@ final class EndOffsetProber {
    *
    * @param topicId empty if the topic does not exist
    * @param partitionCount that of the whole topic
+   * @param leaderEpochs those of all partitions
    */
-  record EndOffsets(String topicId, int partitionCount, Map<Integer, Long> offsets) {}
+  record EndOffsets(
+      String topicId,
+      int partitionCount,
+      Map<Integer, Long> offsets,
+      Map<Integer, Integer> leaderEpochs) {}
 
   EndOffsetProber(Brokers brokers, SourcePart part) {
     this.brokers = brokers;
@@ -76,13 +85,56 @@ final class EndOffsetProber {
     return runRound();
   }
 
+  /**
+   * Returns the offsets from which Kafka partitions have lost records that an earlier result
+   * covered, since the previous call.
+   */
+  Map<Integer, Long> takeTruncations() {
+    Map<Integer, Long> truncations = Map.copyOf(truncatedEnds);
+    truncatedEnds.clear();
+    return truncations;
+  }
+
+  /** New records may already have the lost offsets, so only the former epoch's end shows a loss. */
+  private CompletableFuture<EndOffsets> checkElections(EndOffsets ends) {
+    List<CompletableFuture<?>> checks = new ArrayList<>();
+    EndOffsets earlier = lastEnds;
+    earlier
+        .offsets()
+        .forEach(
+            (partition, earlierEnd) -> {
+              int epoch = Objects.requireNonNull(earlier.leaderEpochs().get(partition));
+              Leader leader = leaders.get(partition);
+              if (ends.topicId().equals(earlier.topicId())
+                  && leader != null
+                  && leader.epoch() != epoch) {
+                checks.add(
+                    brokers
+                        .fetchEpochEndOffsets(
+                            Objects.requireNonNull(knownBrokers.get(leader.brokerId())),
+                            Map.of(partition, epoch))
+                        .thenAccept(
+                            epochEnds -> {
+                              // A leader that cannot tell answers -1.
+                              long end = Objects.requireNonNull(epochEnds.get(partition));
+                              if (end >= 0 && end < earlierEnd) {
+                                truncatedEnds.merge(partition, end, Math::min);
+                              }
+                            }));
+              }
+            });
+    return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> lastEnds = ends);
+  }
+
   private CompletableFuture<EndOffsets> runRound() {
     List<CompletableFuture<Map<Integer, Long>>> offsets = requestOffsets();
     List<CompletableFuture<View>> views =
         knownBrokers.values().stream().map(brokers::fetchView).toList();
     return CompletableFuture.allOf(
             Stream.concat(offsets.stream(), views.stream()).toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> finishRound(offsets, views));
+        .handle((_, _) -> finishRound(offsets, views))
+        .thenCompose(this::checkElections);
   }
 
   private List<CompletableFuture<Map<Integer, Long>>> requestOffsets() {
@@ -125,7 +177,9 @@ final class EndOffsetProber {
     }
     Map<Integer, Long> merged = new TreeMap<>();
     offsets.forEach(offset -> merged.putAll(offset.join()));
-    return new EndOffsets(topicId, leaders.size(), merged);
+    Map<Integer, Integer> epochs = new HashMap<>();
+    leaders.forEach((partition, leader) -> epochs.put(partition, leader.epoch()));
+    return new EndOffsets(topicId, leaders.size(), merged, epochs);
   }
 
   private boolean isNewer(View view) {

@@ -24,6 +24,9 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -32,6 +35,8 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +121,35 @@ final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
             ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
                 .setTargetTimes(List.of(request)))
         .thenApply(response -> readOffsets(broker, (ListOffsetsResponse) response));
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Long>> fetchEpochEndOffsets(
+      Node broker, Map<Integer, Integer> epochsByPartition) {
+    OffsetForLeaderTopic request = new OffsetForLeaderTopic().setTopic(topic);
+    epochsByPartition.forEach(
+        (partition, epoch) ->
+            request
+                .partitions()
+                .add(new OffsetForLeaderPartition().setPartition(partition).setLeaderEpoch(epoch)));
+    return sendRequest(
+            broker,
+            OffsetsForLeaderEpochRequest.Builder.forConsumer(
+                new OffsetForLeaderTopicCollection(List.of(request).iterator())))
+        .thenApply(
+            response -> {
+              Map<Integer, Long> offsets = new HashMap<>();
+              for (var partition :
+                  ((OffsetsForLeaderEpochResponse) response)
+                      .data()
+                      .topics()
+                      .find(topic)
+                      .partitions()) {
+                checkErrorCode(broker, partition.errorCode());
+                offsets.put(partition.partition(), partition.endOffset());
+              }
+              return offsets;
+            });
   }
 
   /** Sends requests and completes futures, until it has run a task or the timeout has passed. */

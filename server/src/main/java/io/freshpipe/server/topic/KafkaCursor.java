@@ -82,6 +82,7 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
                 record.partition(),
                 record.offset() + 1,
                 record.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
+                record.timestamp(),
                 record.value(),
                 /* isOversized= */ record.key() != null,
                 advanceOffset(record.partition(), record.offset(), record.offset() + 1)));
@@ -96,6 +97,7 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
                         partition.partition(),
                         next.offset(),
                         next.leaderEpoch().orElse(TopicPosition.NO_EPOCH),
+                        ConsumerRecord.NO_TIMESTAMP,
                         null,
                         /* isOversized= */ false,
                         advanceOffset(partition.partition(), next.offset(), next.offset()))));

@@ -39,6 +39,9 @@ final class NodeReaderHost implements ReaderHost {
 
   private static final long DECODING_NANOS_PER_BYTE = 30;
 
+  /** The resend window's margin covers a delay of this size, so live records need no send time. */
+  private static final long MAX_IGNORED_DELAY_MILLIS = 3000;
+
   private final StreamSchema stream;
   private final TopicReaders.Services services;
   private final FreshpipeClient client;
@@ -110,17 +113,20 @@ final class NodeReaderHost implements ReaderHost {
   }
 
   @Override
-  public List<CompletableFuture<List<WriteResult>>> writeEvents(List<List<EncodedEvent>> batches) {
+  public List<CompletableFuture<List<WriteResult>>> writeEvents(List<List<QueuedRecord>> batches) {
     // One task starts all writes, so that they share frames.
     CompletableFuture<Boolean> start = new CompletableFuture<>();
     List<CompletableFuture<List<WriteResult>>> results = new ArrayList<>();
-    for (List<EncodedEvent> events : batches) {
+    long nowMillis = System.currentTimeMillis();
+    for (List<QueuedRecord> records : batches) {
+      List<EncodedEvent> events = records.stream().map(QueuedRecord::event).toList();
       unpaidNanos += events.size() * RECORD_COST_NANOS;
       events.forEach(event -> unpaidBytes += event.getRecords().getFirst().bytes().length);
       Integer partition = events.getFirst().getRecords().getFirst().partition();
       WriteOptions options =
           WRITE_OPTIONS
               .withProducer(this)
+              .withSendTimes(index -> selectSendTime(records.get(index), nowMillis))
               .withKeyListener((_, _) -> progressingPartitions.add(partition));
       results.add(start.thenCompose(_ -> client.write(events, options)));
     }
@@ -174,6 +180,11 @@ final class NodeReaderHost implements ReaderHost {
   }
 
   @Override
+  public boolean hasOpenLoad() {
+    return getCurrentStream().getTopic().hasOpenLoad();
+  }
+
+  @Override
   public boolean tryTakePermit() {
     long costNanos = unpaidNanos;
     long byteCount = Placement.REPLICA_COUNT * unpaidBytes;
@@ -192,6 +203,13 @@ final class NodeReaderHost implements ReaderHost {
   @Override
   public boolean takeProgressFlag(int partition) {
     return progressingPartitions.remove(partition);
+  }
+
+  private static long selectSendTime(QueuedRecord record, long nowMillis) {
+    return record.timestamp() <= 0
+            || Math.abs(nowMillis - record.timestamp()) <= MAX_IGNORED_DELAY_MILLIS
+        ? 0
+        : record.timestamp();
   }
 
   private StreamSchema getCurrentStream() {

@@ -7,6 +7,7 @@ import io.freshpipe.core.topic.TopicPosition;
 /**
  * One key's copy of a Kafka record, or an invalid record.
  *
+ * @param timestamp Kafka's, or negative
  * @param position where a reader must start to read the record again
  * @param barrier all earlier input of the record's queue was queued before it
  */
@@ -14,6 +15,7 @@ import io.freshpipe.core.topic.TopicPosition;
 record QueuedRecord(
     int kafkaPartition,
     long offset,
+    long timestamp,
     TopicPosition position,
     ReceivedBarrier barrier,
     byte[] value,

@@ -34,10 +34,13 @@ interface ReaderHost {
    * Writes each list in one call of the client, in which no event overtakes a failed one of its
    * key.
    */
-  List<CompletableFuture<List<WriteResult>>> writeEvents(List<List<EncodedEvent>> batches);
+  List<CompletableFuture<List<WriteResult>>> writeEvents(List<List<QueuedRecord>> batches);
 
   /** The future fails unless all records are stored. */
   CompletableFuture<?> storeInvalidRecords(List<QueuedRecord> records);
+
+  /** Returns whether the catalog awaits the end time of the topic's initial load. */
+  boolean hasOpenLoad();
 
   /** Pays for the initial load's work since the last permit, and returns whether more may start. */
   boolean tryTakePermit();

@@ -1,6 +1,7 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicState.LoadRange;
 import io.freshpipe.protocol.catalog.StreamTopic;
@@ -40,11 +41,25 @@ final class ReaderStartup {
     } else if (context.start() == StreamTopic.Start.LATEST) {
       ranges.replaceAll((_, range) -> new LoadRange(range.end(), range.end()));
     }
+    // Without an epoch, no consumer would notice a truncation below the start.
+    Map<Integer, TopicPosition> positions = new HashMap<>();
+    ranges.forEach(
+        (partition, range) -> {
+          if (range.start() > 0) {
+            positions.put(
+                partition,
+                new TopicPosition(
+                    range.start(),
+                    ends.leaderEpochs().getOrDefault(partition, TopicPosition.NO_EPOCH),
+                    0,
+                    0));
+          }
+        });
     String loss = stored == null ? null : stored.describeReplacementLoss();
     return context
         .submitCommand(
             new TopicCommand.Start(
-                new TopicState(context.key(), ends.topicId(), ranges, Map.of(), loss),
+                new TopicState(context.key(), ends.topicId(), ranges, positions, loss),
                 stored == null ? null : stored.topicId()))
         .thenApply(
             state ->

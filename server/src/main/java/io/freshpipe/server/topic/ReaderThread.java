@@ -77,9 +77,9 @@ final class ReaderThread {
               "node.yaml has no kafka_clusters." + stream.getTopic().cluster() + ".properties"));
       return;
     }
-    String jaasProblem = cluster.findJaasProblem();
-    if (jaasProblem != null) {
-      publishStatus(status.withProblem(jaasProblem));
+    String settingProblem = cluster.findSettingProblem();
+    if (settingProblem != null) {
+      publishStatus(status.withProblem(settingProblem));
       return;
     }
     Map<String, Object> properties =

@@ -16,6 +16,7 @@ final class StandbyRule {
   /** A reader stores its positions once a second, and may first have to connect. */
   private static final long LOAD_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private boolean hasHadLease;
   private long lastOwnClaim;
   private long lastNextOffsetSum;
   private long lastNextClaim;
@@ -27,6 +28,11 @@ final class StandbyRule {
     ownClaimNanos = nowNanos;
     silenceStartNanos = nowNanos;
     leaseEndNanos = nowNanos;
+  }
+
+  /** Returns whether the standby runs, or may soon run again after its lease. */
+  boolean hasRecentLease(long nowNanos) {
+    return hasHadLease && nowNanos - leaseEndNanos < LEASE_NANOS;
   }
 
   /**
@@ -48,6 +54,7 @@ final class StandbyRule {
     } else if (nowNanos - silenceStartNanos > (isLoading ? LOAD_SILENCE_NANOS : SILENCE_NANOS)) {
       leaseEndNanos = nowNanos + LEASE_NANOS;
     }
+    hasHadLease |= leaseEndNanos - nowNanos > 0;
     ownClaimNanos = ownClaim == lastOwnClaim ? ownClaimNanos : nowNanos;
     lastOwnClaim = ownClaim;
     lastNextClaim = nextClaim;

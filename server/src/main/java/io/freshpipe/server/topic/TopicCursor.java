@@ -20,6 +20,7 @@ interface TopicCursor {
       int partition,
       long nextOffset,
       int leaderEpoch,
+      long timestamp,
       byte @Nullable [] value,
       boolean isOversized,
       boolean followsCompactedRecord) {}

@@ -44,6 +44,7 @@ final class TopicReader {
   private final ReaderHost host;
   private final TopicState startState;
   private final BarrierTracker barriers;
+  private final EndOffsetProber prober;
   private final TopicWriter writer;
   private final Map<Integer, TopicPosition> positions = new TreeMap<>();
   private Map<Integer, TopicPosition> storedPositions = Map.of();
@@ -60,12 +61,23 @@ final class TopicReader {
   private long reportNanos;
   private long storeNanos;
   private boolean hasSpace = true;
+  private boolean hasUnacknowledgedLoad;
+  private long loadEndTime;
 
   TopicReader(ReaderContext context, EndOffsetProber prober, TopicState startState, long nowNanos) {
     this.context = context;
     this.startState = startState;
+    this.prober = prober;
     host = context.host();
     loss = startState.loss();
+    hasUnacknowledgedLoad =
+        host.hasOpenLoad()
+            && startState.loadRanges().keySet().stream()
+                .anyMatch(
+                    partition ->
+                        partition % context.part().count() == context.part().index()
+                            && startState.getPosition(partition).offset()
+                                < startState.getLoadRange(partition).end());
     acceptedSchemaIds = startState.acceptedSchemaIds();
     barriers = new BarrierTracker(host, prober, context.thread(), nowNanos);
     writer = new TopicWriter(host, () -> context.thread().execute(() -> {}));
@@ -88,6 +100,7 @@ final class TopicReader {
       return BUSY_DELAY_NANOS;
     }
     writer.finishWrites(nowNanos);
+    recordLoadEnd(nowNanos);
     boolean hasRead = readRecords(nowNanos);
     barriers.recordPositions(positions);
     if (!barriers.isAboutToAdvance(LINGER_NANOS, nowNanos)) {
@@ -133,7 +146,28 @@ final class TopicReader {
     endOffsets = ends.offsets();
     endOffsets
         .keySet()
-        .forEach(partition -> positions.computeIfAbsent(partition, startState::getPosition));
+        .forEach(
+            partition ->
+                positions.computeIfAbsent(
+                    partition,
+                    _ ->
+                        startState
+                            .getPosition(partition)
+                            .withDefaultEpoch(
+                                ends.leaderEpochs()
+                                    .getOrDefault(partition, TopicPosition.NO_EPOCH))));
+    prober.takeTruncations().forEach(this::recordTruncation);
+  }
+
+  private void recordTruncation(int partition, long endOffset) {
+    barriers.clearTargets();
+    // The cursor reports a truncation below its position.
+    if (Objects.requireNonNull(positions.get(partition)).offset() <= endOffset) {
+      unstoredLoss =
+          "records from offset %d of Kafka partition %d were truncated unread"
+              .formatted(endOffset, partition);
+      loss = unstoredLoss;
+    }
   }
 
   /** Returns whether any record has arrived. */
@@ -217,6 +251,7 @@ final class TopicReader {
                 new QueuedRecord(
                     entry.partition(),
                     entry.nextOffset() - 1,
+                    entry.timestamp(),
                     position,
                     barriers.getReadBarrier(),
                     entry.value(),
@@ -301,15 +336,16 @@ final class TopicReader {
     if (!positionUpdate.isDone() || nowNanos - storeNanos < STORE_INTERVAL_NANOS) {
       return;
     }
-    storeNanos = nowNanos;
+    recordLoadEnd(nowNanos);
     Map<Integer, TopicPosition> newPositions = writer.computeStoredPositions(positions);
+    storeNanos = nowNanos;
     if (loss != null || findUnusableSchemaId() != null || !newPositions.equals(storedPositions)) {
       String sentLoss = unstoredLoss;
       positionUpdate =
           context
               .submitCommand(
                   new TopicCommand.Advance(
-                      context.key(), startState.topicId(), newPositions, sentLoss))
+                      context.key(), startState.topicId(), newPositions, sentLoss, loadEndTime))
               .thenAccept(
                   state ->
                       state.ifPresent(
@@ -336,8 +372,25 @@ final class TopicReader {
             });
   }
 
+  /** Notes when the part's initial load is acknowledged, and makes the positions due. */
+  private void recordLoadEnd(long nowNanos) {
+    if (hasUnacknowledgedLoad
+        && !positions.isEmpty()
+        && !isLoading()
+        && !isBeforeLoadEnd(writer.computeStoredPositions(positions))) {
+      hasUnacknowledgedLoad = false;
+      // A duplicate has no source time, but an earlier reader wrote it before the probe.
+      loadEndTime = Math.max(writer.getLastSourceTime(), barriers.getProbedMillis());
+      storeNanos = nowNanos - STORE_INTERVAL_NANOS;
+    }
+  }
+
   private boolean isLoading() {
-    return positions.entrySet().stream()
+    return isBeforeLoadEnd(positions);
+  }
+
+  private boolean isBeforeLoadEnd(Map<Integer, TopicPosition> checkedPositions) {
+    return checkedPositions.entrySet().stream()
         .anyMatch(
             entry -> entry.getValue().offset() < startState.getLoadRange(entry.getKey()).end());
   }

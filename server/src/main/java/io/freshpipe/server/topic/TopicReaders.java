@@ -1,6 +1,7 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Node;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +34,7 @@ public final class TopicReaders {
   /** A reader outlasts its assignment by this long, so that its successor starts without a gap. */
   private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long LOAD_END_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long POSITIONS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Services services;
@@ -60,10 +63,11 @@ public final class TopicReaders {
 
   private record ReaderId(TopicKey key, SourcePart part) {}
 
-  private record RunningReader(ReaderThread thread, StandbyRule standby, long assignedNanos) {}
+  private record RunningReader(ReaderThread thread, StandbyChain standbys, long assignedNanos) {}
 
   private static final class StoredPositions {
     long requestNanos = System.nanoTime();
+    CompletableFuture<?> endCommand = CompletableFuture.completedFuture(null);
     volatile @Nullable TopicState state;
   }
 
@@ -115,24 +119,39 @@ public final class TopicReaders {
   }
 
   private void runAssignment(StreamSchema stream, SourcePart part) {
-    SourcePart nextPart = new SourcePart((part.index() + 1) % part.count(), part.count());
     SourceWatermarks claims = services.node().getSourceWatermarks();
     SourceWatermarks.SourceId id =
         new SourceWatermarks.SourceId(stream.id(), stream.getTopic().getSourceName());
-    long nextClaim = claims.getClaimedMillis(id, nextPart);
-    long nextOffsetSum = nextClaim == 0 ? sumStoredOffsets(stream, nextPart) : 0;
-    if (renewReader(stream, part)
-        .standby()
-        .updateClaims(claims.getClaimedMillis(id, part), nextClaim, nextOffsetSum, updateNanos)) {
-      renewReader(stream, nextPart);
+    renewReader(stream, part)
+        .standbys()
+        .selectParts(
+            part,
+            other -> claims.getClaimedMillis(id, other),
+            other -> sumStoredOffsets(stream, other),
+            updateNanos)
+        .forEach(other -> renewReader(stream, other));
+    if (part.index() == 0 && stream.getTopic().hasOpenLoad()) {
+      endLoadIfStored(stream);
     }
   }
 
-  /** Returns the last known sum, and asks for the stored positions at an interval. */
-  private long sumStoredOffsets(StreamSchema stream, SourcePart part) {
+  private void endLoadIfStored(StreamSchema stream) {
+    StoredPositions stored = pollPositions(stream, LOAD_END_INTERVAL_NANOS);
+    TopicState state = stored.state;
+    if (state != null && state.isLoaded() && stored.endCommand.isDone()) {
+      stored.state = null;
+      stored.endCommand =
+          services
+              .gateway()
+              .submitCommand(new AdminCommand.EndTopicLoad(state.key(), state.loadEndTime()));
+    }
+  }
+
+  /** Returns the last known positions, and asks for them again at {@code intervalNanos}. */
+  private StoredPositions pollPositions(StreamSchema stream, long intervalNanos) {
     StoredPositions stored =
         positionsByTopic.computeIfAbsent(TopicKey.of(stream), _ -> new StoredPositions());
-    if (updateNanos - stored.requestNanos > POSITIONS_INTERVAL_NANOS) {
+    if (updateNanos - stored.requestNanos > intervalNanos) {
       stored.requestNanos = updateNanos;
       var _ =
           services
@@ -141,7 +160,11 @@ public final class TopicReaders {
               .thenAccept(
                   result -> stored.state = result.isCommitted() ? result.state() : stored.state);
     }
-    TopicState state = stored.state;
+    return stored;
+  }
+
+  private long sumStoredOffsets(StreamSchema stream, SourcePart part) {
+    TopicState state = pollPositions(stream, POSITIONS_INTERVAL_NANOS).state;
     return state == null
         ? 0
         : state.positions().entrySet().stream()
@@ -156,9 +179,8 @@ public final class TopicReaders {
             new ReaderId(TopicKey.of(stream), part),
             (_, running) ->
                 running == null
-                    ? new RunningReader(
-                        startReader(stream, part), new StandbyRule(updateNanos), updateNanos)
-                    : new RunningReader(running.thread(), running.standby(), updateNanos)));
+                    ? new RunningReader(startReader(stream, part), new StandbyChain(), updateNanos)
+                    : new RunningReader(running.thread(), running.standbys(), updateNanos)));
   }
 
   private ReaderThread startReader(StreamSchema stream, SourcePart part) {

@@ -37,6 +37,7 @@ final class TopicWriter {
   private final Map<Integer, Integer> keyCountsByQueue = new HashMap<>();
   private final List<Write> writes = new ArrayList<>();
   private @Nullable String invalidStoreError;
+  private long lastSourceTime;
   // A queue has one partition of this count. A split changes it only while no key has a queue.
   private int partitionCount;
 
@@ -128,11 +129,7 @@ final class TopicWriter {
     if (batches.isEmpty()) {
       return;
     }
-    List<CompletableFuture<List<WriteResult>>> results =
-        host.writeEvents(
-            batches.stream()
-                .map(records -> records.stream().map(QueuedRecord::event).toList())
-                .toList());
+    List<CompletableFuture<List<WriteResult>>> results = host.writeEvents(batches);
     for (int i = 0; i < batches.size(); i++) {
       writes.add(new Write(queueIds.get(i), batches.get(i), results.get(i)));
     }
@@ -185,6 +182,11 @@ final class TopicWriter {
     return positions;
   }
 
+  /** Returns the latest time at which a log has accepted one of the records. */
+  long getLastSourceTime() {
+    return lastSourceTime;
+  }
+
   @Nullable String findProblem() {
     return invalidStoreError == null
         ? null
@@ -203,6 +205,7 @@ final class TopicWriter {
     List<WriteResult> results = write.results().resultNow();
     List<QueuedRecord> failedRecords = new ArrayList<>();
     for (int i = 0; i < results.size(); i++) {
+      lastSourceTime = Math.max(lastSourceTime, results.get(i).sourceTime());
       if (results.get(i).status() == WriteStatus.REJECTED) {
         // A field that was added after the decoding has made the event invalid.
         EncodedEvent invalid = EncodedEvent.createInvalid(String.valueOf(results.get(i).error()));
@@ -226,6 +229,7 @@ final class TopicWriter {
           new QueuedRecord(
               record.kafkaPartition(),
               record.offset(),
+              record.timestamp(),
               record.position(),
               queue.getQueuedBarrier(record.barrier()),
               record.value(),

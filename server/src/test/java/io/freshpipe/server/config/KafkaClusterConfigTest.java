@@ -19,6 +19,7 @@ class KafkaClusterConfigTest {
         "{properties: {bootstrap.servers: k, isolation.level: read_uncommitted}} | must not set isolation.level",
         "{properties: {bootstrap.servers: k, security.protocol: TLS}} | security.protocol",
         "{properties: {bootstrap.servers: k, ssl.key.password: [secret]}} | must be a single value",
+        "{schema_registry_url: http://registry, schema_registry_properties: {ssl.keystore.location: -----BEGIN secret}} | must be the path of a file",
         "{schema_registry_url: registry:8081} | one http or https URL",
         "{schema_registry_url: http://user:secret@registry} | basic.auth.user.info",
         "{schema_registry_url: http://registry, schema_registry_properties: {password: secret}} | unknown key",
@@ -42,10 +43,26 @@ class KafkaClusterConfigTest {
 
   @Test
   void quotesNoPartOfAnInvalidJaasConfig() {
-    assertThat(parseJaasConfig("Module required password=\"a\"secret\";").findJaasProblem())
+    assertThat(parseJaasConfig("Module required password=\"a\"secret\";").findSettingProblem())
         .contains("sasl.jaas.config")
         .doesNotContain("secret");
-    assertThat(parseJaasConfig("Module required password=\"a\";").findJaasProblem()).isNull();
+    assertThat(parseJaasConfig("Module required password=\"a\";").findSettingProblem()).isNull();
+  }
+
+  @Test
+  void quotesNoPemTextInPlaceOfAPath() {
+    assertThat(
+            parseCluster(
+                    "{properties: {bootstrap.servers: k, ssl.keystore.location: -----BEGIN secret}}")
+                .findSettingProblem())
+        .contains("ssl.keystore.location")
+        .doesNotContain("secret");
+  }
+
+  @Test
+  void hasTheLibraryOfKafkasOauthLogin() {
+    assertThat(getClass().getResource("/org/jose4j/keys/resolvers/VerificationKeyResolver.class"))
+        .isNotNull();
   }
 
   @Test

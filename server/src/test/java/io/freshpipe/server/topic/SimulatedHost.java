@@ -211,8 +211,10 @@ final class SimulatedHost implements ReaderHost {
   }
 
   @Override
-  public List<CompletableFuture<List<WriteResult>>> writeEvents(List<List<EncodedEvent>> batches) {
-    return batches.stream().map(this::writeBatch).toList();
+  public List<CompletableFuture<List<WriteResult>>> writeEvents(List<List<QueuedRecord>> batches) {
+    return batches.stream()
+        .map(records -> writeBatch(records.stream().map(QueuedRecord::event).toList()))
+        .toList();
   }
 
   @Override
@@ -226,6 +228,11 @@ final class SimulatedHost implements ReaderHost {
           return storedInvalidIds.addAll(
               records.stream().map(record -> ByteBuffer.wrap(record.value()).getInt()).toList());
         });
+  }
+
+  @Override
+  public boolean hasOpenLoad() {
+    return true;
   }
 
   @Override
@@ -254,7 +261,7 @@ final class SimulatedHost implements ReaderHost {
                   index ->
                       new WriteResult(
                           index < acknowledgedCount ? WriteStatus.ACCEPTED : WriteStatus.UNKNOWN,
-                          0,
+                          index < acknowledgedCount ? time.getMillis() : 0,
                           Map.of(),
                           null))
               .toList();

@@ -42,6 +42,8 @@ final class SimulatedKafka implements Brokers {
   private static final class Partition {
     final List<LoggedRecord> log = new ArrayList<>();
     final List<LoggedRecord> transaction = new ArrayList<>();
+    // By leader epoch.
+    final Map<Integer, Integer> truncatedEnds = new HashMap<>();
     Leader leader;
     int startOffset;
 
@@ -169,6 +171,37 @@ final class SimulatedKafka implements Brokers {
         });
   }
 
+  @Override
+  public CompletableFuture<Map<Integer, Long>> fetchEpochEndOffsets(
+      Node broker, Map<Integer, Integer> epochsByPartition) {
+    return answerRequest(
+        broker,
+        () -> {
+          Map<Integer, Long> offsets = new HashMap<>();
+          epochsByPartition.forEach(
+              (index, epoch) ->
+                  offsets.put(
+                      index,
+                      (long)
+                          partitions
+                              .get(index)
+                              .truncatedEnds
+                              .getOrDefault(epoch, partitions.get(index).log.size())));
+          return offsets;
+        });
+  }
+
+  /** Elects a leader that lacks the newest {@code recordCount} records. */
+  void truncatePartition(int index, int recordCount) {
+    Partition partition = partitions.get(index);
+    List<LoggedRecord> tail =
+        partition.log.subList(partition.log.size() - recordCount, partition.log.size());
+    tail.forEach(record -> record.isDeleted = true);
+    tail.clear();
+    partition.truncatedEnds.put(partition.leader.epoch(), partition.log.size());
+    electLeader(partition, partition.leader.epoch() + 1);
+  }
+
   /** Returns a cursor that may stay with a deposed leader. */
   TopicCursor openCursor() {
     boolean followsDeposedLeader = random.nextBoolean();
@@ -191,7 +224,7 @@ final class SimulatedKafka implements Brokers {
                 record.commitMillis == Long.MAX_VALUE || record.isCompacted
                     ? null
                     : ByteBuffer.allocate(4).putInt(record.id).array();
-            entries.add(new Entry(index, offset + 1L, 0, value, false, record.isCompacted));
+            entries.add(new Entry(index, offset + 1L, 0, 0, value, false, record.isCompacted));
           }
         }
         return entries;

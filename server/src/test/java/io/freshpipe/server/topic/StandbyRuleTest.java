@@ -2,6 +2,7 @@ package io.freshpipe.server.topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.message.SourcePart;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
@@ -32,6 +33,22 @@ class StandbyRuleTest {
         .startsWith(5100L)
         .endsWith(19_900L)
         .hasSize(149);
+  }
+
+  @Test
+  void coversEverySilentPartUpToTheNextWorkingOne() {
+    StandbyChain chain = new StandbyChain();
+    List<SourcePart> parts = List.of();
+    for (long millis = 100; millis < 5000; millis += 100) {
+      long claim = millis;
+      parts =
+          chain.selectParts(
+              new SourcePart(0, 5),
+              part -> part.index() % 3 == 0 ? claim : 1,
+              _ -> 0,
+              TimeUnit.MILLISECONDS.toNanos(millis));
+    }
+    assertThat(parts).extracting(SourcePart::index).containsExactly(1, 2);
   }
 
   private static long computeInterruptedClaim(long millis) {

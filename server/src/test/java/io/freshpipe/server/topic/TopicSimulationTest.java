@@ -186,6 +186,46 @@ class TopicSimulationTest {
   }
 
   @Test
+  void recordsALossIfUnreadRecordsAreTruncatedAndTheirOffsetsAreReused() {
+    startSimulation(1, true);
+    time.runFor(1000);
+    host.lacksSchema = _ -> true;
+    time.runFor(1000);
+    kafka.truncatePartition(0, 10);
+    IntStream.range(0, 100).forEach(_ -> kafka.produceRecord());
+    time.runFor(1000);
+    host.lacksSchema = _ -> false;
+    time.runFor(2000);
+    assertThat(host.violations).isEmpty();
+    assertThat(host.store.listStates().getFirst().loss()).contains("truncated unread");
+    host.acceptLoss();
+    assertRecovery();
+  }
+
+  @Test
+  void storesALeaderEpochWithAStartAboveOffsetZero() {
+    startSimulation(1, false);
+    IntStream.range(0, 10).forEach(_ -> kafka.deleteOldRecords());
+    time.runFor(200);
+    assertThat(host.store.listStates().getFirst().positions().values())
+        .extracting(TopicPosition::leaderEpoch)
+        .containsExactly(0, 0);
+  }
+
+  @Test
+  void storesWhenTheInitialLoadEnded() {
+    startSimulation(1, false);
+    time.runFor(2000);
+    assertThat(host.store.listStates().getFirst().isLoaded()).isFalse();
+    long startMillis = time.getMillis();
+    host.hasSlack = true;
+    time.runFor(4000);
+    TopicState state = host.store.listStates().getFirst();
+    assertThat(state.isLoaded()).isTrue();
+    assertThat(state.loadEndTime()).isBetween(startMillis + 1, startMillis + 1000);
+  }
+
+  @Test
   void needsSlackOnlyForTheInitialLoad() {
     startSimulation(1, false);
     time.runFor(2000);

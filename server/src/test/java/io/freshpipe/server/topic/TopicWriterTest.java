@@ -48,7 +48,9 @@ class TopicWriterTest {
     List<PartitionQueue> queues = new ArrayList<>();
     TopicPosition position = new TopicPosition(0, 0, 0, 0);
     writer.addRecord(
-        new QueuedRecord(0, 0, position, ReceivedBarrier.NONE, new byte[0], event), queues::add, 0);
+        new QueuedRecord(0, 0, 0, position, ReceivedBarrier.NONE, new byte[0], event),
+        queues::add,
+        0);
     return queues;
   }
 

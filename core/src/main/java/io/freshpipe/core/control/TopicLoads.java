@@ -1,0 +1,60 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.StreamTopic;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Records in the catalog when initial loads ran, whose events a training set treats as imported.
+ */
+final class TopicLoads {
+  private TopicLoads() {}
+
+  /**
+   * Ends the loads of the topics that {@code applied} replaces, and opens those of its new ones.
+   */
+  static Catalog updateLoads(Catalog previous, Catalog applied, long timeMillis) {
+    return mapTopics(
+        applied,
+        stream -> {
+          StreamSchema earlier = previous.findStream(stream.id());
+          StreamTopic topic = stream.getTopic();
+          if (earlier != null
+              && topic.hasReader()
+              && earlier.getTopic().generation() == topic.generation()) {
+            return topic;
+          }
+          StreamTopic ended = topic.endLoad(timeMillis);
+          return topic.hasReader() && topic.start() == StreamTopic.Start.EARLIEST
+              ? ended.openLoad(timeMillis)
+              : ended;
+        });
+  }
+
+  static CommandEffect endLoad(AdminCommand.EndTopicLoad command, Catalog catalog) {
+    Catalog ended =
+        mapTopics(
+            catalog,
+            stream ->
+                TopicKey.of(stream).equals(command.key())
+                    ? stream.getTopic().endLoad(command.endTime())
+                    : stream.getTopic());
+    return new CommandEffect(
+        AdminResult.of(AdminResult.Status.OK, "the initial load has ended"),
+        ended.equals(catalog) ? null : ended,
+        List.of());
+  }
+
+  private static Catalog mapTopics(
+      Catalog catalog, Function<StreamSchema, StreamTopic> computeTopic) {
+    return catalog.withStreams(
+        catalog.streams().stream()
+            .map(
+                stream ->
+                    stream.topic() == null ? stream : stream.withTopic(computeTopic.apply(stream)))
+            .toList());
+  }
+}
