@@ -74,7 +74,7 @@ public final class ResourceLimits {
     return recentIdAccount.getUsedBytes();
   }
 
-  boolean hasSlack() {
+  public boolean hasSlack() {
     return hasSlack;
   }
 

@@ -33,6 +33,11 @@ public final class ScanService {
   private static final int JOB_ID = Integer.MAX_VALUE;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long PROOF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  // How long a scan waits for slack before it moves. A started one would lose its current page.
+  private static final long UNSTARTED_SLACK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long STARTED_SLACK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final long MAX_BUFFER_BYTES = 16 << 20;
   private static final int PAGE_BYTES = 512 << 10;
 
@@ -153,6 +158,7 @@ public final class ScanService {
     private final Request.Scan request;
     private final long openNanos = host.getNowNanos();
     private long pollNanos;
+    private long lastSlackNanos = openNanos;
     private boolean hasEnded;
     private @Nullable PageTask task;
     private TaskExecutor.Handle handle = () -> {};
@@ -165,6 +171,7 @@ public final class ScanService {
 
     Response takePage(Request.Scan poll, PartitionLog log) {
       pollNanos = host.getNowNanos();
+      lastSlackNanos = host.getLimits().hasSlack() ? pollNanos : lastSlackNanos;
       if (task == null && request.partitionCount() < host.getPartitionCount()) {
         hasEnded = true;
         return createFailure(
@@ -201,6 +208,11 @@ public final class ScanService {
         }
         return new Response.ScanPage(
             poll.requestId(), ready.rows(), ready.position(), ready.isLast());
+      } else if (pollNanos - lastSlackNanos
+          > (task.hasStarted ? STARTED_SLACK_TIMEOUT_NANOS : UNSTARTED_SLACK_TIMEOUT_NANOS)) {
+        // The client continues at the next replica.
+        hasEnded = true;
+        return createFailure(poll, ErrorCode.OVERLOADED, "it has no slack in the freshness budget");
       }
       return createFailure(poll, ErrorCode.THROTTLED, "the next page is not ready");
     }
@@ -231,6 +243,7 @@ public final class ScanService {
     private final ReplicaSnapshot snapshot;
     private final PartitionScan.Limits limits;
     private @Nullable PartitionScan scan;
+    private volatile boolean hasStarted;
     private volatile String description = "waiting for slack";
 
     PageTask(Request.Scan request, ReplicaSnapshot snapshot, PartitionScan.Limits limits) {
@@ -241,6 +254,7 @@ public final class ScanService {
 
     @Override
     public PartitionScan.@Nullable Page runSlice() throws IOException {
+      hasStarted = true;
       if (scan == null) {
         ScanQuery query = ScanQuery.decode(request.query());
         if (query.kind() == ScanQuery.Kind.LAST_ERASURE) {
