@@ -211,10 +211,10 @@ public final class NodeServer {
     NodeGateway gateway = new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
     BackupService backups = null;
     ObjectStore store = node.findObjectStore();
-    if (store != null) {
+    if (objectStorage != null && store != null) {
       backups =
           new BackupService(config.getNodeId(), store, gateway, () -> publishedMetadata, client);
-      backups.startPositionUploads();
+      backups.startMaintenance(objectStorage.getCollectionIntervalNanos());
     }
     HttpServer httpServer =
         new HttpServer(

@@ -9,6 +9,7 @@ import io.freshpipe.server.config.NodeEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,9 +127,23 @@ final class Deployment {
     settings.put("seeds", endpoints);
     NodeConfig config =
         writeNode(node, settings, Path.of(String.valueOf(settings.get("data_dir"))).getParent());
+    copyCredentials(first, config);
     knownEndpoints.put(node.id(), node);
     secrets.writeEndpoints(YAML.writeValueAsString(knownEndpoints.values()));
     return config;
+  }
+
+  /** A relative {@code credentials_file} is in each node's own directory. */
+  private static void copyCredentials(NodeConfig source, NodeConfig target) throws IOException {
+    Path sourceFile = source.objectStore() == null ? null : source.objectStore().credentialsFile();
+    Path targetFile = target.objectStore() == null ? null : target.objectStore().credentialsFile();
+    if (sourceFile != null
+        && targetFile != null
+        && Files.exists(sourceFile)
+        && !Files.exists(targetFile)) {
+      Files.createDirectories(targetFile.toAbsolutePath().getParent());
+      Files.copy(sourceFile, targetFile, StandardCopyOption.COPY_ATTRIBUTES);
+    }
   }
 
   /** Counts the nodes that only a configuration names too. */

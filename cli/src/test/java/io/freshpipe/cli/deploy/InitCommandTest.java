@@ -108,6 +108,27 @@ class InitCommandTest {
   }
 
   @Test
+  void addedNodeGetsTheCredentialsFileThatItsSettingsName() throws IOException {
+    assertThat(runInit("--hosts a,b,c")).isZero();
+    String credentials = "{access_key_id: test, secret_access_key: test}";
+    Files.setPosixFilePermissions(
+        Files.writeString(root.resolve("node-1/s3.yaml"), credentials),
+        PosixFilePermissions.fromString("rw-------"));
+    Path configFile = root.resolve("node-1/node.yaml");
+    Files.writeString(
+        configFile,
+        Files.readString(configFile)
+            + "object_store: {url: 's3://bucket', region: eu-west-1, credentials_file: s3.yaml}\n");
+
+    assertThat(runInit("add-node d")).isZero();
+    assertThat(root.resolve("node-4/s3.yaml")).hasContent(credentials);
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(root.resolve("node-4/s3.yaml"))))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
   void neverReusesThePortsOfMovedDirectories(@TempDir Path host) throws IOException {
     assertThat(runInit("--hosts a,b,c")).isZero();
     int lastPort = readConfigs().getLast().endpoint().basePort();

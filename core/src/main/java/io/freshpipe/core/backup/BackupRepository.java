@@ -3,11 +3,15 @@ package io.freshpipe.core.backup;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.expression.Suggestions;
 import io.freshpipe.core.objects.ClusterKey;
+import io.freshpipe.core.objects.Envelope;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.ReleasedPartitions;
 import io.freshpipe.core.objects.RestoreRecord;
+import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.topic.AddedFieldHold;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
@@ -20,6 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +35,12 @@ import org.jspecify.annotations.Nullable;
  * unusable id.
  */
 public final class BackupRepository {
+  /** After this long, a backup's node has stopped, or could not record its failure. */
+  private static final long MAX_CREATION_MILLIS = TimeUnit.MINUTES.toMillis(5);
+
   private final ObjectStore store;
   private final RequestRunner runner;
+  private final LongSupplier clock;
 
   /**
    * A backup, or a cluster's continuous upload.
@@ -44,13 +54,17 @@ public final class BackupRepository {
   /** What an id stands for. */
   public enum State {
     COMPLETE,
+    /** A backup whose command may still complete it. */
+    RUNNING,
     INCOMPLETE,
     CONTINUOUS,
     /** A backup or continuous upload for which the store lacks data. */
     DAMAGED
   }
 
-  public BackupRepository(ObjectStore store, RequestRunner runner) {
+  /** {@code clock} returns the wall time in epoch milliseconds. */
+  public BackupRepository(ObjectStore store, RequestRunner runner, LongSupplier clock) {
+    this.clock = clock;
     this.store = store;
     this.runner = runner;
   }
@@ -59,14 +73,14 @@ public final class BackupRepository {
   public List<Summary> listBackups() throws IOException {
     List<Summary> backups = listUnverifiedBackups();
     // A complete backup's objects precede these listings. A continuous upload adds some meanwhile.
-    BackupRepository cached = new BackupRepository(new ListingCache(store), runner);
+    BackupRepository cached = new BackupRepository(new ListingCache(store), runner, clock);
     return runner.runRequests(
         backups,
         backup ->
             switch (backup.state()) {
               case COMPLETE -> cached.checkListings(backup);
               case CONTINUOUS -> checkListings(backup);
-              case INCOMPLETE, DAMAGED -> backup;
+              case RUNNING, INCOMPLETE, DAMAGED -> backup;
             });
   }
 
@@ -75,7 +89,7 @@ public final class BackupRepository {
       RestorePoint point =
           backup.state() == State.CONTINUOUS
               ? readLatestPoint(findHistory(backup.id()), StoredLogReader.Depth.UNTIL_JOINED)
-              : readRestorePoint(backup.id());
+              : readStoredPoint(backup.id());
       point.readInvalidRecords();
       Set<ObjectKey> suspectKeys = ObjectKey.listKeys(store, ObjectKey.Kind.SUSPECTS);
       runner.runRequests(point.logs(), log -> point.checkListings(log, suspectKeys));
@@ -99,22 +113,31 @@ public final class BackupRepository {
     Map<HistoryId, Long> times = new HashMap<>();
     ClusterKey.listKeys(store, ClusterKey.Kind.BACKUPS)
         .forEach(key -> times.put(key.owner(), key.number()));
-    return Stream.concat(
-            listBackupIds().stream()
-                .map(
-                    id ->
-                        new Summary(
-                            ObjectKey.formatId(id),
-                            times.containsKey(id) ? State.COMPLETE : State.INCOMPLETE,
-                            times.getOrDefault(id, 0L),
-                            null)),
-            UploadHistory.listHistories(store).stream()
-                .map(
-                    history ->
-                        new Summary(
-                            history.formatId(), State.CONTINUOUS, history.getLastTime(), null)))
-        .sorted(Comparator.comparingLong(Summary::timeMillis))
-        .toList();
+    Set<HistoryId> failedIds = TailPins.listFailedIds(store);
+    List<Summary> backups = new ArrayList<>();
+    for (HistoryId id : listBackupIds()) {
+      State state = State.COMPLETE;
+      if (!times.containsKey(id)) {
+        // An id starts with the second of its command.
+        long ageMillis = clock.getAsLong() - TimeUnit.SECONDS.toMillis(id.metadataVersion());
+        state =
+            failedIds.contains(id) || ageMillis > MAX_CREATION_MILLIS
+                ? State.INCOMPLETE
+                : State.RUNNING;
+      }
+      backups.add(new Summary(ObjectKey.formatId(id), state, times.getOrDefault(id, 0L), null));
+    }
+    UploadHistory.Listing histories = UploadHistory.listHistories(store);
+    for (UploadHistory history : histories.intact()) {
+      backups.add(new Summary(history.formatId(), State.CONTINUOUS, history.getLastTime(), null));
+    }
+    histories
+        .problemsByOwner()
+        .forEach(
+            (owner, problem) ->
+                backups.add(new Summary(UploadHistory.formatId(owner), State.DAMAGED, 0, problem)));
+    backups.sort(Comparator.comparingLong(Summary::timeMillis));
+    return backups;
   }
 
   /**
@@ -126,8 +149,10 @@ public final class BackupRepository {
       throw new IllegalArgumentException(
           "a continuous upload changes while it is read; verify an id from 'backup create'");
     }
-    RestorePoint point = readRestorePoint(id);
+    RestorePoint point = readStoredPoint(id);
     point.readInvalidRecords();
+    // A restore imports these, and serves nothing while one is damaged.
+    runner.runRequests(StoredErasures.listAllKeys(store), key -> Envelope.readContents(store, key));
     return runner.runRequests(point.logs(), point::verifyContents).stream()
         .mapToLong(Long::longValue)
         .sum();
@@ -141,6 +166,10 @@ public final class BackupRepository {
    */
   public void deleteBackup(String id, ClusterHistory ownHistory, boolean isForced)
       throws IOException {
+    if (listUnverifiedBackups().stream()
+        .anyMatch(backup -> backup.id().equals(id) && backup.state() == State.RUNNING)) {
+      throw new IllegalArgumentException("backup " + id + " is still being created");
+    }
     for (HistoryId backupId : listBackupIds()) {
       if (ObjectKey.formatId(backupId).equals(id)) {
         deleteObjects(ClusterKey.Kind.BACKUPS, backupId::equals);
@@ -150,19 +179,40 @@ public final class BackupRepository {
         return;
       }
     }
+    for (HistoryId owner : UploadHistory.listHistories(store).problemsByOwner().keySet()) {
+      if (UploadHistory.formatId(owner).equals(id)) {
+        requireOtherHistory(owner, ownHistory);
+        if (!isForced) {
+          throw new IllegalArgumentException(
+              id
+                  + " has corrupt metadata, so its cluster is unknown. If that cluster will never run again, repeat the command with --force");
+        }
+        deleteUpload(owner::equals);
+        return;
+      }
+    }
+
     UploadHistory upload = findHistory(id);
     ClusterHistory history = upload.metadata().history();
-    if (ownHistory.isValid(history.getCurrentId())) {
-      throw new IllegalArgumentException(
-          id + " is this cluster's own history, and cannot be deleted");
-    }
+    requireOtherHistory(history.getCurrentId(), ownHistory);
     if (!isForced && !descendsFrom(history, ownHistory)) {
       throw new IllegalArgumentException(
           "%s belongs to a cluster that was not restored from this one, and has the only copy of that cluster's evicted history; its last upload was at %s. If that cluster will never run again, repeat the command with --force"
               .formatted(id, Instant.ofEpochMilli(upload.getLastTime())));
     }
     HistoryDependencies.requireIndependence(store, ownHistory, upload);
-    Predicate<HistoryId> isOwner = owner -> history.isValid(owner) && !ownHistory.isValid(owner);
+    deleteUpload(owner -> history.isValid(owner) && !ownHistory.isValid(owner));
+  }
+
+  private static void requireOtherHistory(HistoryId currentId, ClusterHistory ownHistory) {
+    if (ownHistory.isValid(currentId)) {
+      throw new IllegalArgumentException(
+          UploadHistory.formatId(currentId)
+              + " is this cluster's own history, and cannot be deleted");
+    }
+  }
+
+  private void deleteUpload(Predicate<HistoryId> isOwner) throws IOException {
     deleteObjects(ObjectKey.Kind.MANIFESTS, isOwner);
     deleteObjects(ClusterKey.Kind.INVALID_RECORDS, isOwner);
     deleteObjects(ClusterKey.Kind.POSITIONS, isOwner);
@@ -179,14 +229,38 @@ public final class BackupRepository {
 
   /** Finds what {@code id} restores. It changes nothing in the store. */
   public RestorePoint readRestorePoint(String id) throws IOException {
+    RestorePoint point = readStoredPoint(id);
+    HistoryId sourceId = point.metadata().history().getCurrentId();
+    for (UploadHistory history : UploadHistory.listHistories(store).intact()) {
+      if (history.metadata().history().isValid(sourceId)) {
+        return point.withTopics(
+            point.topics().stream()
+                .map(
+                    state ->
+                        AddedFieldHold.holdTopic(
+                            state, point.metadata().catalog(), history.metadata().catalog()))
+                .toList());
+      }
+    }
+    return point;
+  }
+
+  private RestorePoint readStoredPoint(String id) throws IOException {
 
     for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.BACKUPS)) {
       if (ObjectKey.formatId(key.owner()).equals(id)) {
         BackupRecord backup = BackupRecord.OBJECTS.readValue(store, key);
-        List<StoredLog> logs =
-            new StoredLogReader(store, runner)
-                .readBackupLogs(key.owner(), backup.lastOffsets().size());
-        BackupWriter.requireOffsets(logs, backup.lastOffsets());
+        StoredLogReader reader = new StoredLogReader(store, runner);
+        List<StoredLog> logs = reader.readBackupLogs(key.owner(), backup.lastOffsets());
+        try {
+          BackupWriter.requireOffsets(logs, backup.lastOffsets());
+        } catch (MissingDataException e) {
+          throw reader.getLostTails().isEmpty()
+              ? e
+              : new MissingDataException(
+                  "object %s is missing or corrupt, and %s"
+                      .formatted(reader.getLostTails().iterator().next(), e.getMessage()));
+        }
         return new RestorePoint(
             store,
             backup.metadata(),
@@ -231,7 +305,12 @@ public final class BackupRepository {
   }
 
   private UploadHistory findLatestHistory() throws IOException {
-    List<UploadHistory> histories = UploadHistory.listHistories(store);
+    UploadHistory.Listing listing = UploadHistory.listHistories(store);
+    if (!listing.problemsByOwner().isEmpty()) {
+      throw createIdError(
+          "'latest' may be a cluster with corrupt metadata: " + listing.problemsByOwner().values());
+    }
+    List<UploadHistory> histories = listing.intact();
     List<UploadHistory> candidates = new ArrayList<>();
     for (UploadHistory history : histories) {
       if (!isContinued(history, histories)) {
@@ -269,7 +348,7 @@ public final class BackupRepository {
   }
 
   private UploadHistory findHistory(String id) throws IOException {
-    for (UploadHistory history : UploadHistory.listHistories(store)) {
+    for (UploadHistory history : UploadHistory.listHistories(store).intact()) {
       if (history.formatId().equals(id)) {
         return history;
       }
@@ -282,7 +361,8 @@ public final class BackupRepository {
         problem
             + "; its newest ids are "
             + listUnverifiedBackups().reversed().stream()
-                .filter(backup -> backup.state() != State.INCOMPLETE)
+                .filter(
+                    backup -> backup.state() != State.INCOMPLETE && backup.state() != State.RUNNING)
                 .limit(10)
                 .map(backup -> backup.id() + " (" + Instant.ofEpochMilli(backup.timeMillis()) + ")")
                 .toList());

@@ -115,6 +115,13 @@ public final class BackupWriter {
     }
   }
 
+  /** Records that no attempt follows, so that what the earlier ones wrote may be deleted. */
+  public void recordFailure() throws IOException {
+    if (attemptCount > 0) {
+      TailPins.markFailed(store, start.id());
+    }
+  }
+
   private static List<TopicKey> listTopicKeys(ClusterMetadata metadata) {
     return metadata.catalog().streams().stream()
         .filter(stream -> stream.getTopic().hasReader())

@@ -77,6 +77,10 @@ public record RestorePoint(
         UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits());
   }
 
+  RestorePoint withTopics(List<TopicState> newTopics) {
+    return new RestorePoint(store, metadata, newTopics, logs, completeTime, invalidRecordsKey);
+  }
+
   /** Writes the files of one replica, and returns the state of its log's snapshot. */
   public byte[] restoreGroup(FileStore files, ClusterMetadata restored, int groupId)
       throws IOException {
@@ -88,8 +92,17 @@ public record RestorePoint(
     }
     StoredLog log = logs.get(groupId);
     ObjectManifest manifest = readManifest(log.manifestKey());
-    return SnapshotStateCodec.encodeState(
-        new IndexedWatermark(0, sealChunks(files, log, manifest)), LogStart.NONE, manifest);
+    Watermark end;
+    if (manifest.getLastOffset() > log.getLastOffset()) {
+      StoredObject last = manifest.objects().getLast();
+      manifest = new ObjectManifest(manifest.objects().subList(0, manifest.objects().size() - 1));
+      OfflineHistory.copyOffsets(
+          files, store, groupId, logs.size(), last, manifest.getLastOffset(), log.getLastOffset());
+      end = new Watermark(log.getLastOffset(), last.maxLogAppendTime(), Watermark.NO_PROOF);
+    } else {
+      end = sealChunks(files, log, manifest);
+    }
+    return SnapshotStateCodec.encodeState(new IndexedWatermark(0, end), LogStart.NONE, manifest);
   }
 
   /**
@@ -171,14 +184,15 @@ public record RestorePoint(
     long batchBytes = 0;
     for (LogTail.Chunk chunk : log.chunks()) {
       for (RecordBatch batch : chunk.readBatches(store)) {
-        if (batch.getLastOffset() > offset) {
+        if (batch.getLastOffset() > offset && batch.getLastOffset() <= log.getLastOffset()) {
           batches.add(batch);
           batchBytes += batch.payload().length;
           offset = batch.getLastOffset();
           logAppendTime = batch.logAppendTime();
         }
       }
-      if (batchBytes >= SEGMENT_INPUT_BYTES || offset == log.getLastOffset()) {
+      if (!batches.isEmpty()
+          && (batchBytes >= SEGMENT_INPUT_BYTES || offset == log.getLastOffset())) {
         OfflineHistory.sealBatches(files, chunk.partition(), batches);
         batches.clear();
         batchBytes = 0;

@@ -13,8 +13,10 @@ import java.util.List;
  *     it.
  * @param completeTime the prefix has every event that was acknowledged before this cluster time; 0
  *     if no tail says so
+ * @param maxOffset where a backup ends; the objects of a {@link TailRepairer} may continue past it
  */
-public record StoredLog(ObjectKey manifestKey, List<LogTail.Chunk> chunks, long completeTime) {
+public record StoredLog(
+    ObjectKey manifestKey, List<LogTail.Chunk> chunks, long completeTime, long maxOffset) {
   static StoredLog joinChunks(ObjectKey manifestKey, List<LogTail.Chunk> candidates) {
     List<LogTail.Chunk> chunks = new ArrayList<>();
     long lastOffset = manifestKey.lastOffset();
@@ -29,10 +31,22 @@ public record StoredLog(ObjectKey manifestKey, List<LogTail.Chunk> chunks, long 
         }
       }
     }
-    return new StoredLog(manifestKey, chunks, completeTime);
+    return new StoredLog(manifestKey, chunks, completeTime, Long.MAX_VALUE);
+  }
+
+  /** Returns the prefix up to {@code offset}. */
+  StoredLog withMaxOffset(long offset) {
+    return new StoredLog(
+        manifestKey,
+        manifestKey.lastOffset() >= offset
+            ? List.of()
+            : chunks.stream().filter(chunk -> chunk.afterOffset() < offset).toList(),
+        completeTime,
+        offset);
   }
 
   public long getLastOffset() {
-    return chunks.isEmpty() ? manifestKey.lastOffset() : chunks.getLast().throughOffset();
+    return Math.min(
+        maxOffset, chunks.isEmpty() ? manifestKey.lastOffset() : chunks.getLast().throughOffset());
   }
 }

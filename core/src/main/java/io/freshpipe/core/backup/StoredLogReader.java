@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -42,6 +43,7 @@ final class StoredLogReader {
   private final ObjectStore store;
   private final RequestRunner runner;
   private final Set<ObjectKey> indexedTails = new HashSet<>();
+  private final Set<String> lostTails = new ConcurrentSkipListSet<>();
   private final Map<Integer, List<LogTail.Chunk>> chunksByPartition = new HashMap<>();
 
   StoredLogReader(ObjectStore store, RequestRunner runner) {
@@ -80,12 +82,45 @@ final class StoredLogReader {
         && chunks.stream().allMatch(chunk -> chunk.throughOffset() <= log.getLastOffset());
   }
 
-  List<StoredLog> readBackupLogs(HistoryId backupId, int partitionCount) throws IOException {
+  List<StoredLog> readBackupLogs(HistoryId backupId, List<Long> lastOffsets) throws IOException {
     Set<String> pinnedKeys = TailPins.readKeys(store, backupId::equals);
     Map<ObjectKey, Long> sizes = ObjectKey.listSizes(store, ObjectKey.Kind.TAILS);
     readTails(sizes.keySet().stream().filter(key -> pinnedKeys.contains(key.format())), sizes);
+    Set<ObjectKey> suspectKeys = ObjectKey.listKeys(store, ObjectKey.Kind.SUSPECTS);
+    lostTails.addAll(pinnedKeys);
+    sizes.keySet().forEach(key -> lostTails.remove(key.format()));
+    for (Map.Entry<Integer, List<LogTail.Chunk>> entry : chunksByPartition.entrySet()) {
+      for (LogTail.Chunk chunk : List.copyOf(entry.getValue())) {
+        if (suspectKeys.contains(chunk.key().withKind(ObjectKey.Kind.SUSPECTS))
+            && !isIntact(chunk)) {
+          entry.getValue().remove(chunk);
+          lostTails.add(chunk.key().format());
+        }
+      }
+    }
     return joinLogs(
-        ObjectKey.listKeys(store, ObjectKey.Kind.PINS), backupId::equals, partitionCount);
+            ObjectKey.listKeys(store, ObjectKey.Kind.PINS), backupId::equals, lastOffsets.size())
+        .stream()
+        .map(
+            log ->
+                log.withMaxOffset(
+                    Math.max(
+                        log.manifestKey().lastOffset(),
+                        lastOffsets.get(log.manifestKey().partition()))))
+        .toList();
+  }
+
+  /** Returns the keys of the tails that were found missing, truncated or corrupt. */
+  Set<String> getLostTails() {
+    return lostTails;
+  }
+
+  private boolean isIntact(LogTail.Chunk chunk) throws IOException {
+    try {
+      return chunk.length() == 0 || !chunk.readBatches(store).isEmpty();
+    } catch (MalformedDataException _) {
+      return false;
+    }
   }
 
   /** Throws if a tail or manifest depends on a later version than that of {@code metadata}. */
@@ -114,13 +149,13 @@ final class StoredLogReader {
       throws IOException {
     List<ObjectKey> keys = selectedKeys.filter(key -> !indexedTails.contains(key)).toList();
     for (List<LogTail.Chunk> index : runner.runRequests(keys, this::readIndex)) {
-      index.stream()
-          .filter(chunk -> chunk.position() + chunk.length() <= sizes.getOrDefault(chunk.key(), 0L))
-          .forEach(
-              chunk ->
-                  chunksByPartition
-                      .computeIfAbsent(chunk.partition(), _ -> new ArrayList<>())
-                      .add(chunk));
+      for (LogTail.Chunk chunk : index) {
+        if (chunk.position() + chunk.length() <= sizes.getOrDefault(chunk.key(), 0L)) {
+          chunksByPartition.computeIfAbsent(chunk.partition(), _ -> new ArrayList<>()).add(chunk);
+        } else {
+          lostTails.add(chunk.key().format());
+        }
+      }
     }
     indexedTails.addAll(keys);
   }
@@ -131,6 +166,7 @@ final class StoredLogReader {
     } catch (ObjectStore.MissingObjectException _) {
       return List.of();
     } catch (MalformedDataException e) {
+      lostTails.add(key.format());
       LOGGER.warn("Ignoring the damaged object {}: {}", key.format(), e.getMessage());
       return List.of();
     }

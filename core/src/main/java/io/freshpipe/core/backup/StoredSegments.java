@@ -86,7 +86,7 @@ final class StoredSegments {
     if (repair.scope() != null) {
       return repair.retainsEventsOf(metadata, repair.scope());
     }
-    return UploadHistory.listHistories(store).stream()
+    return UploadHistory.listHistories(store).intact().stream()
         .map(history -> MetadataCodec.toStoredMetadata(history.metadata()))
         .filter(writer -> writer.history().isValid(repair.replacement().historyId()))
         .anyMatch(writer -> repair.retainsEventsOf(metadata, new ObjectRepair.Scope(writer)));

@@ -15,6 +15,7 @@ import io.freshpipe.protocol.message.MetadataVersions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,13 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
       new RecordObjects<>("topic positions", Positions.class);
 
   record Positions(List<TopicState> topics) {}
+
+  /**
+   * The histories in a store.
+   *
+   * @param problemsByOwner those whose metadata is corrupt, of which only one id is known
+   */
+  record Listing(List<UploadHistory> intact, Map<HistoryId, String> problemsByOwner) {}
 
   /** Stores the positions of Kafka topics that were read before {@code timeMillis}. */
   public static void writePositions(
@@ -67,18 +75,29 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
     }
   }
 
-  static List<UploadHistory> listHistories(ObjectStore store) throws IOException {
+  static Listing listHistories(ObjectStore store) throws IOException {
+    Map<HistoryId, String> problemsByOwner = new LinkedHashMap<>();
     List<UploadHistory> histories = new ArrayList<>();
     for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.METADATA).reversed()) {
       if (histories.stream()
           .noneMatch(history -> history.metadata.history().isValid(key.owner()))) {
-        ClusterMetadata metadata = readMetadata(store, key);
-        histories.add(
-            new UploadHistory(
-                metadata, listKeys(store, ClusterKey.Kind.POSITIONS, metadata.history())));
+        try {
+          ClusterMetadata metadata = readMetadata(store, key);
+          histories.add(
+              new UploadHistory(
+                  metadata, listKeys(store, ClusterKey.Kind.POSITIONS, metadata.history())));
+        } catch (MalformedDataException e) {
+          problemsByOwner.putIfAbsent(key.owner(), String.valueOf(e.getMessage()));
+        }
       }
     }
-    return histories;
+    // A history with an older, intact version is listed, and its restore names the damage.
+    problemsByOwner
+        .keySet()
+        .removeIf(
+            owner ->
+                histories.stream().anyMatch(history -> history.metadata.history().isValid(owner)));
+    return new Listing(histories, problemsByOwner);
   }
 
   static ClusterMetadata readNewestMetadata(ObjectStore store, ClusterHistory history)
@@ -113,7 +132,11 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
   }
 
   String formatId() {
-    return LATEST + "-" + ObjectKey.formatId(metadata.history().getCurrentId());
+    return formatId(metadata.history().getCurrentId());
+  }
+
+  static String formatId(HistoryId currentId) {
+    return LATEST + "-" + ObjectKey.formatId(currentId);
   }
 
   boolean followsRecoveryOf(UploadHistory earlier) {
@@ -141,9 +164,8 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
         positionKeys.stream()
             .filter(key -> key.number() + CLOCK_ERROR_MILLIS <= completeTime)
             .toList();
-    List<TopicState> earlyStates =
-        earlyKeys.isEmpty() ? List.of() : POSITIONS.readValue(store, earlyKeys.getLast()).topics();
-    return POSITIONS.readValue(store, positionKeys.getLast()).topics().stream()
+    List<TopicState> earlyStates = readNewestPositions(store, earlyKeys);
+    return readNewestPositions(store, positionKeys).stream()
         .map(
             newest ->
                 earlyStates.stream()
@@ -157,6 +179,23 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
                             Map.of(),
                             newest.loss())))
         .toList();
+  }
+
+  /** Skips corrupt objects, since earlier positions only repeat more records. */
+  private static List<TopicState> readNewestPositions(ObjectStore store, List<ClusterKey> keys)
+      throws IOException {
+    MalformedDataException failure = null;
+    for (ClusterKey key : keys.reversed()) {
+      try {
+        return POSITIONS.readValue(store, key).topics();
+      } catch (MalformedDataException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    return List.of();
   }
 
   static List<ClusterKey> listKeys(ObjectStore store, ClusterKey.Kind kind, ClusterHistory history)

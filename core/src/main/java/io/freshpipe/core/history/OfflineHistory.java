@@ -1,10 +1,14 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** Writes and lists a partition's segments outside a node, on the calling thread. Thread-safe. */
 public final class OfflineHistory {
@@ -15,6 +19,31 @@ public final class OfflineHistory {
       throws IOException {
     SlicedTask.runToCompletion(
         new SealTask(new SegmentDirectory(files, partition), batches, 1, Coverage.EMPTY));
+  }
+
+  /**
+   * Stores the offsets of {@code object} above {@code afterOffset}, up to {@code throughOffset}, as
+   * one segment. No other segment may have them.
+   */
+  public static void copyOffsets(
+      FileStore files,
+      ObjectStore store,
+      int partition,
+      int partitionCount,
+      StoredObject object,
+      long afterOffset,
+      long throughOffset)
+      throws IOException {
+    SlicedTask.runToCompletion(
+        new ImportTask(
+            new SegmentDirectory(
+                files, partition, null, new ObjectStorage(store, Long.MAX_VALUE, true)),
+            new ImportTask.Plan(
+                new OffsetRange(afterOffset, throughOffset),
+                object.maxLogAppendTime(),
+                partitionCount,
+                Map.of(partition, List.of(object))),
+            1));
   }
 
   /** Returns the offsets of the intact segments, in order. */

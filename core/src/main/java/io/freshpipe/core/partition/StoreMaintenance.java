@@ -12,6 +12,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
@@ -313,6 +314,7 @@ final class StoreMaintenance {
             storage.store(), key, storedManifest, history, expiredKeys, host.getSplit()),
         result -> {
           nextCollectionNanos = host.getNowNanos() + storage.getCollectionIntervalNanos();
+          tails.setCollectionProblem(log, null);
           unusedSinceNanos.keySet().retainAll(result.unusedKeys());
           result.unusedKeys().forEach(unused -> unusedSinceNanos.putIfAbsent(unused, nowNanos));
           log.getHistory().getDamagedObjects().setMissingObjects(result.lostObjects());
@@ -326,10 +328,18 @@ final class StoreMaintenance {
           } else if (erasureId != 0) {
             purge.recordCollection(erasureId, key.term(), result);
           }
-        });
+        },
+        cause ->
+            tails.setCollectionProblem(
+                log, cause instanceof MalformedDataException ? cause.getMessage() : null));
   }
 
   private <T> void submitTask(SlicedTask<T> task, Consumer<T> onSuccess) {
+    submitTask(task, onSuccess, _ -> {});
+  }
+
+  private <T> void submitTask(
+      SlicedTask<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
     isBusy = true;
     host.getScheduler()
         .submitTask(
@@ -340,7 +350,10 @@ final class StoreMaintenance {
               isBusy = false;
               onSuccess.accept(result);
             },
-            this::handleFailure);
+            cause -> {
+              handleFailure(cause);
+              onFailure.accept(cause);
+            });
   }
 
   private void handleFailure(Exception cause) {

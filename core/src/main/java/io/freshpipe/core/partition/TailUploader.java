@@ -18,6 +18,7 @@ import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class TailUploader {
   private long nextWarningNanos;
   private long failingSinceNanos = Long.MAX_VALUE;
   private String lastFailure = "";
+  private final Map<PartitionLog, String> collectionProblems = new HashMap<>();
 
   private record UploadedChunk(ObjectKey key, PartitionLog log, long throughOffset) {}
 
@@ -94,6 +96,7 @@ public final class TailUploader {
 
   void removeLog(PartitionLog log) {
     uploadedOffsets.remove(log);
+    collectionProblems.remove(log);
     uploadedChunks.removeIf(chunk -> chunk.log().equals(log));
   }
 
@@ -152,9 +155,18 @@ public final class TailUploader {
           return "object %s is missing or corrupt; backups fail, and erasures and splits wait, until it is put back or repaired, or its events have expired or are dropped"
               .formatted(damaged.getFirst().formatKey(group.getGroupId()));
         }
+        if (collectionProblems.containsKey(log)) {
+          return "%s; no object is deleted, and erasures wait, until it is put back or its backup is deleted"
+              .formatted(collectionProblems.get(log));
+        }
       }
     }
     return null;
+  }
+
+  /** Records the corrupt object that has failed the last collection of {@code log}, or null. */
+  void setCollectionProblem(PartitionLog log, @Nullable String problem) {
+    collectionProblems.compute(log, (_, _) -> problem);
   }
 
   void logFailure(Exception cause) {

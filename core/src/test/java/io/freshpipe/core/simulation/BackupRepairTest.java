@@ -2,23 +2,30 @@ package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.StoredLog;
+import io.freshpipe.core.backup.TailRepairer;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ClusterKey;
+import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectRepair;
 import io.freshpipe.core.objects.StoredMetadata;
 import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leaders replace the objects that the store loses, and until then backups report the loss. */
@@ -208,6 +215,92 @@ class BackupRepairTest {
   }
 
   @Test
+  void corruptTailPinsAreNamedUntilTheirBackupIsDeleted() throws IOException {
+    try (StoreFixture original =
+        new StoreFixture(1, 3, new ObjectStorage(storage.store(), 1000, true), null)) {
+      original.writeEvents(60);
+      String id = store.tryBackup(original.test.cluster, List.of(), 8);
+      String key = store.listObjects("tail_pins").getFirst().name();
+      original.store.objects.files.corruptByte(key, 3);
+      original.runSeconds(10);
+      assertThat(original.findLeader().getNode().collectMetrics().report().health().storeProblem())
+          .contains(key);
+
+      store
+          .openRepository()
+          .deleteBackup(id, original.test.cluster.getNewestMetadata().history(), false);
+      original.runSeconds(10);
+      assertThat(original.findLeader().getNode().collectMetrics().report().health().storeProblem())
+          .isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningBackupCannotBeDeletedUntilItFailsOrIsAbandoned(boolean recordsFailure)
+      throws IOException {
+    HistoryId backupId = new HistoryId(1000, 1);
+    String id = ObjectKey.formatId(backupId);
+    long[] timeMillis = {1_020_000};
+    BackupRepository repository = new BackupRepository(store, store, () -> timeMillis[0]);
+    TailPins.writeKeys(store, backupId, 1, List.of());
+    assertThat(repository.listBackups().getFirst().state())
+        .isEqualTo(BackupRepository.State.RUNNING);
+    assertThatThrownBy(() -> repository.deleteBackup(id, ClusterHistory.INITIAL, false))
+        .hasMessageContaining("still being created");
+
+    if (recordsFailure) {
+      TailPins.markFailed(store, backupId);
+    } else {
+      timeMillis[0] += 300_000;
+    }
+    assertThat(repository.listBackups().getFirst().state())
+        .isEqualTo(BackupRepository.State.INCOMPLETE);
+    repository.deleteBackup(id, ClusterHistory.INITIAL, false);
+    assertThat(repository.listBackups()).isEmpty();
+  }
+
+  /** After 15 s, the leader has uploaded a longer tail; after 60 s, a longer segment. */
+  @ParameterizedTest
+  @CsvSource({"15, false", "60, false", "60, true"})
+  void lostTailIsReplacedWithoutTheLaterEvents(int delaySeconds, boolean isCorrupt)
+      throws IOException {
+    try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
+      original.writeEvents(60);
+      original.runSeconds(40);
+      original.writeEvents(2);
+      String id = store.tryBackup(original.test.cluster, List.of(), 8);
+      original.writeEvents(2);
+      for (String key : TailPins.readKeys(store, _ -> true)) {
+        if (isCorrupt) {
+          original.store.objects.files.corruptByte(key, store.readObject(key).length - 1);
+        } else {
+          store.deleteObject(key);
+        }
+      }
+      assertThatThrownBy(() -> store.openRepository().verifyContents(id))
+          .hasMessageContaining("tails/");
+      original.runSeconds(delaySeconds);
+      assertThat(findState(id)).isEqualTo(BackupRepository.State.DAMAGED);
+
+      // Each verification marks one more corrupt object.
+      for (int round = 0; round < 3; round++) {
+        new TailRepairer(store, store)
+            .repairBackups(
+                original.test.cluster.getNewestMetadata().history(),
+                original.test.timeline.getWallMillis() + round);
+        var _ = catchThrowable(() -> store.openRepository().verifyContents(id));
+      }
+      assertThat(findState(id)).isEqualTo(BackupRepository.State.COMPLETE);
+      try (StoreFixture copy =
+          new StoreFixture(2, 3, storage, store.openRepository().readRestorePoint(id))) {
+        copy.runSeconds(5);
+        copy.assertTotals(1, 62);
+      }
+    }
+  }
+
+  @Test
   void backupFailsIfItIsDeletedMeanwhile() {
     try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
       original.writeEvents(2);
@@ -260,7 +353,16 @@ class BackupRepairTest {
 
   @Test
   void backupUsesTheReplacementsOfANewLeader() throws IOException {
-    try (StoreFixture original = new StoreFixture(1, 3, storage, null)) {
+    // A leader whose segment has the same offsets uploads it under the lost object's key.
+    for (int seed = 1; !isReplacedUnderAnotherKey(seed); seed++) {
+      assertThat(seed).isLessThan(20);
+    }
+  }
+
+  private static boolean isReplacedUnderAnotherKey(int seed) throws IOException {
+    ObjectStorage storage = new ObjectStorage(new MemoryObjectStore(), 900_000, true);
+    SlowStore store = new SlowStore(storage.store(), () -> {});
+    try (StoreFixture original = new StoreFixture(seed, 3, storage, null)) {
       original.writeEvents(60);
       original.runSeconds(3);
       String id = store.tryBackup(original.test.cluster, List.of(), 8);
@@ -269,16 +371,17 @@ class BackupRepairTest {
           original.test.cluster.getObserver().getManifest(0).objects().getFirst().formatKey(0);
       store.deleteObject(key);
       original.runSeconds(400);
-      assertThat(original.store.listSegmentKeys()).doesNotContain(key);
 
       BackupRepository repository = store.openRepository();
       assertThat(repository.listBackups())
           .extracting(BackupRepository.Summary::problem)
           .containsOnlyNulls();
-      try (StoreFixture copy = new StoreFixture(2, 3, storage, repository.readRestorePoint(id))) {
+      try (StoreFixture copy =
+          new StoreFixture(seed + 1, 3, storage, repository.readRestorePoint(id))) {
         copy.runSeconds(5);
         copy.assertTotals(1, 60);
       }
+      return !original.store.listSegmentKeys().contains(key);
     }
   }
 }

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.backup.BackupRepository;
+import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.backup.StoredInvalidRecords;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
@@ -20,11 +23,14 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.topic.AddedFieldHold;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.rejected.RejectedEntry;
 import io.freshpipe.protocol.rejected.RejectedRecord;
@@ -316,6 +322,40 @@ class OnlineBackupTest {
   }
 
   @Test
+  void latestSkipsCorruptPositions() throws IOException {
+    long timeMillis = original.test.timeline.getWallMillis();
+    storePositions(original, 10, timeMillis);
+    storePositions(original, 20, timeMillis + 1);
+    original.runSeconds(10);
+    original.store.objects.files.corruptByte(
+        ClusterKey.listKeys(store, ClusterKey.Kind.POSITIONS).getLast().format(), 20);
+    assertThat(repository.readRestorePoint("latest").topics()).containsExactly(createTopic(10));
+  }
+
+  @Test
+  void restoreHoldsATopicWhoseStreamGotAFieldAfterTheBackup() throws IOException {
+    addTopic();
+    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
+    assertThat(repository.readRestorePoint(id).topics()).containsExactly(createTopic(7));
+    original.test.applyPipeline(
+        1,
+        "streams: {payments: {retention: 35d, fields: {card: string, amount: long}, keys: {card: card},"
+            + " topic: {cluster: main, name: p, start: latest}}}");
+    original.runSeconds(3);
+
+    RestorePoint point = repository.readRestorePoint(id);
+    TopicState held = point.topics().getFirst();
+    assertThat(AddedFieldHold.findWaitReason(held, point.metadata().catalog().findStream(1)))
+        .contains("[amount]");
+    assertThat(
+            AddedFieldHold.findWaitReason(
+                held, original.test.cluster.getNewestMetadata().catalog().findStream(1)))
+        .isNull();
+    assertThat(new TopicStore(List.of(held)).applyCommand(AddedFieldHold.createRelease(held)))
+        .isEqualTo(createTopic(7));
+  }
+
+  @Test
   void latestIsCompleteAfterRecordedLoss() throws IOException {
     original.writeEvents(1);
     original.runSeconds(3);
@@ -401,6 +441,19 @@ class OnlineBackupTest {
 
     assertThatThrownBy(() -> repository.verifyContents(id)).hasMessageContaining(directory + "/");
     assertThat(getState(id)).isEqualTo(BackupRepository.State.DAMAGED);
+  }
+
+  @Test
+  void verificationFindsACorruptErasure() throws IOException {
+    original.writeEvents(1);
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    Erasure erasure = new Erasure(0, "card", 1, 2, 3, 4, 5);
+    StoredErasures.writeErasure(store, erasure);
+    assertThat(repository.verifyContents(id)).isPositive();
+
+    original.store.objects.files.corruptByte(StoredErasures.formatKey(erasure), 20);
+
+    assertThatThrownBy(() -> repository.verifyContents(id)).hasMessageContaining("erasures/");
   }
 
   private BackupRepository.State getState(String id) throws IOException {

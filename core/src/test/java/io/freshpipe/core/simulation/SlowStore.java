@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 /** The store as a blocking command sees it: {@code pause} runs before each listing and write. */
 record SlowStore(ObjectStore store, Runnable pause) implements ObjectStore, RequestRunner {
   BackupRepository openRepository() {
-    return new BackupRepository(this, this);
+    return new BackupRepository(this, this, () -> Long.MAX_VALUE);
   }
 
   /**

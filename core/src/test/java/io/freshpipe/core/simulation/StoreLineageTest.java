@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.RestoreAttempt;
+import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.ErasureOwners;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.RestoreRecord;
@@ -83,6 +85,33 @@ class StoreLineageTest {
     UploadHistory.writePositions(store, getHistory(original), List.of(), startMillis + 1);
     assertThatThrownBy(() -> repository.readRestorePoint("latest"))
         .hasMessageContaining("needs exactly one cluster");
+  }
+
+  @Test
+  void corruptMetadataOfARehearsalLeavesTheOriginalUsable() throws IOException {
+    HistoryId rehearsalId = restoreCluster().test.getHistoryId();
+    for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.METADATA)) {
+      if (!getHistory(original).isValid(key.owner())) {
+        original.store.objects.files.corruptByte(key.format(), 20);
+      }
+    }
+    String id = "latest-" + ObjectKey.formatId(rehearsalId);
+    assertThat(repository.listBackups())
+        .filteredOn(backup -> backup.state() == BackupRepository.State.DAMAGED)
+        .extracting(BackupRepository.Summary::id)
+        .containsExactly(id);
+    assertThat(
+            repository
+                .readRestorePoint("latest-" + ObjectKey.formatId(original.test.getHistoryId()))
+                .logs())
+        .extracting(StoredLog::getLastOffset)
+        .containsOnly(5L);
+    assertThatThrownBy(() -> repository.readRestorePoint("latest"))
+        .hasMessageContaining("corrupt metadata");
+
+    repository.deleteBackup(id, getHistory(original), true);
+    assertThat(repository.readRestorePoint("latest").metadata().history())
+        .isEqualTo(getHistory(original));
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.BackupWriter;
 import io.freshpipe.core.backup.RequestRunner;
+import io.freshpipe.core.backup.TailRepairer;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.TopicStoreService;
@@ -77,21 +78,40 @@ public final class BackupService {
     this.gateway = gateway;
     this.metadataSource = metadataSource;
     this.client = client;
-    repository = new BackupRepository(store, runner);
+    repository = new BackupRepository(store, runner, System::currentTimeMillis);
     invalidRecords = new InvalidRecordCopier(store, gateway);
   }
 
-  public void startPositionUploads() {
-    FatalErrors.startThread(
+  /** Starts the periodic work, which one node of the cluster does at a time. */
+  public void startMaintenance(long repairIntervalNanos) {
+    startThread(
         "backup-positions",
+        TimeUnit.SECONDS.toNanos(POSITION_INTERVAL_SECONDS),
+        this::uploadPositions);
+    startThread(
+        "backup-repairs",
+        repairIntervalNanos,
+        metadata -> new TailRepairer(store, runner).repairBackups(metadata.history(), readTime()));
+  }
+
+  private interface Maintenance {
+    void run(ClusterMetadata metadata) throws IOException;
+  }
+
+  private void startThread(String name, long intervalNanos, Maintenance maintenance) {
+    FatalErrors.startThread(
+        name,
         FatalErrors::haltProcess,
         () -> {
           while (true) {
-            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(POSITION_INTERVAL_SECONDS));
+            LockSupport.parkNanos(intervalNanos);
             try {
-              uploadPositions();
+              ClusterMetadata metadata = metadataSource.get();
+              if (metadata != null && isResponsible(metadata)) {
+                maintenance.run(metadata);
+              }
             } catch (IOException | CompletionException e) {
-              LOGGER.debug("Cannot store the positions of topics: {}", e.toString());
+              LOGGER.debug("The step of {} failed: {}", name, e.toString());
             }
           }
         });
@@ -103,16 +123,25 @@ public final class BackupService {
         () -> {
           BackupWriter.Start start = readStart(deadlineNanos);
           BackupWriter writer = new BackupWriter(store, runner, start);
-          return retryUntil(
-              deadlineNanos,
-              () -> {
-                writer.writeBackup();
-                return new BackupRepository.Summary(
-                    ObjectKey.formatId(start.id()),
-                    BackupRepository.State.COMPLETE,
-                    start.timeMillis(),
-                    null);
-              });
+          try {
+            return retryUntil(
+                deadlineNanos,
+                () -> {
+                  writer.writeBackup();
+                  return new BackupRepository.Summary(
+                      ObjectKey.formatId(start.id()),
+                      BackupRepository.State.COMPLETE,
+                      start.timeMillis(),
+                      null);
+                });
+          } catch (IOException | RuntimeException e) {
+            try {
+              writer.recordFailure();
+            } catch (IOException suppressed) {
+              e.addSuppressed(suppressed);
+            }
+            throw e;
+          }
         });
   }
 
@@ -253,17 +282,15 @@ public final class BackupService {
     return topics;
   }
 
-  private void uploadPositions() throws IOException {
-    ClusterMetadata metadata = metadataSource.get();
+  private boolean isResponsible(ClusterMetadata metadata) {
     // Other clusters may have the same first history id.
-    if (metadata == null
-        || metadata.history().ids().size() == 1
-        || !metadata.getPlacement(0).hosts().contains(nodeId)
-        || client.inspectPartition(0).join().stream()
-            .noneMatch(
-                replica -> replica.status() != null && replica.status().leaderId() == nodeId)) {
-      return;
-    }
+    return metadata.history().ids().size() > 1
+        && metadata.getPlacement(0).hosts().contains(nodeId)
+        && client.inspectPartition(0).join().stream()
+            .anyMatch(replica -> replica.status() != null && replica.status().leaderId() == nodeId);
+  }
+
+  private void uploadPositions(ClusterMetadata metadata) throws IOException {
     List<TopicState> topics = readTopics(metadata);
     long timeMillis = readTime();
     UploadHistory.writePositions(store, metadata.history(), topics, timeMillis);

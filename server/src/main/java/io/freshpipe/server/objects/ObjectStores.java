@@ -17,7 +17,8 @@ public final class ObjectStores {
     if (config == null) {
       throw new ConfigException("backups require object_store in the node's configuration");
     }
-    return new BackupRepository(openStore(config), new ConcurrentRequests());
+    return new BackupRepository(
+        openStore(config), new ConcurrentRequests(), System::currentTimeMillis);
   }
 
   /** Sends no request, so it succeeds during an outage. */

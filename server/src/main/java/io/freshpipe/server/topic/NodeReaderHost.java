@@ -212,7 +212,8 @@ final class NodeReaderHost implements ReaderHost {
         : record.timestamp();
   }
 
-  private StreamSchema getCurrentStream() {
+  @Override
+  public StreamSchema getCurrentStream() {
     return Objects.requireNonNullElse(findCurrentStream(), stream);
   }
 

@@ -4,6 +4,7 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.server.format.SchemaPendingException;
@@ -38,6 +39,9 @@ interface ReaderHost {
 
   /** The future fails unless all records are stored. */
   CompletableFuture<?> storeInvalidRecords(List<QueuedRecord> records);
+
+  /** Returns the stream in the node's current catalog. */
+  StreamSchema getCurrentStream();
 
   /** Returns whether the catalog awaits the end time of the topic's initial load. */
   boolean hasOpenLoad();

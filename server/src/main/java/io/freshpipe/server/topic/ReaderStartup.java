@@ -1,5 +1,6 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.core.topic.AddedFieldHold;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
@@ -7,6 +8,7 @@ import io.freshpipe.core.topic.TopicState.LoadRange;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ final class ReaderStartup {
       ReaderContext context, EndOffsetProber prober, long nowNanos) {
     return context
         .submitCommand(new TopicCommand.Load(context.key()))
+        .thenComposeAsync(stored -> releaseHold(context, stored), context.thread())
         .thenComposeAsync(
             stored ->
                 prober
@@ -26,6 +29,19 @@ final class ReaderStartup {
                     .thenComposeAsync(
                         ends -> startTopic(context, stored.orElse(null), ends), context.thread()),
             context.thread());
+  }
+
+  /** Fails while a restored stream lacks fields that the topic's unread records may have. */
+  private static CompletableFuture<Optional<TopicState>> releaseHold(
+      ReaderContext context, Optional<TopicState> stored) {
+    if (stored.isEmpty() || stored.get().loss() == null) {
+      return CompletableFuture.completedFuture(stored);
+    }
+    String waitReason =
+        AddedFieldHold.findWaitReason(stored.get(), context.host().getCurrentStream());
+    return waitReason == null
+        ? context.submitCommand(AddedFieldHold.createRelease(stored.get()))
+        : CompletableFuture.failedFuture(new IllegalStateException(waitReason));
   }
 
   private static CompletableFuture<TopicState> startTopic(

@@ -736,7 +736,7 @@ components:
       required: [backup_id, state, time]
       properties:
         backup_id: {type: string}
-        state: {type: string, enum: [COMPLETE, INCOMPLETE, CONTINUOUS, DAMAGED]}
+        state: {type: string, enum: [COMPLETE, RUNNING, INCOMPLETE, CONTINUOUS, DAMAGED]}
         problem: {type: string, description: Why a DAMAGED backup cannot be restored.}
         time: {type: integer, format: int64, description: Epoch milliseconds of the backup's start or up to which a continuous upload is complete; 0 if unknown.}
     Error: {type: object, required: [error], properties: {error: {type: string}}}

@@ -13,6 +13,7 @@ import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.SourcePart;
@@ -70,6 +71,7 @@ final class SimulatedHost implements ReaderHost {
 
   final TopicStore store = new TopicStore(List.of());
   boolean hasSlack = true;
+  Catalog catalog = TABLE.catalog();
 
   /** Kafka's record count when an apply removed the topic, which no reader is told. */
   int removedRecordCount = Integer.MAX_VALUE;
@@ -228,6 +230,11 @@ final class SimulatedHost implements ReaderHost {
           return storedInvalidIds.addAll(
               records.stream().map(record -> ByteBuffer.wrap(record.value()).getInt()).toList());
         });
+  }
+
+  @Override
+  public StreamSchema getCurrentStream() {
+    return catalog.streams().getFirst();
   }
 
   @Override

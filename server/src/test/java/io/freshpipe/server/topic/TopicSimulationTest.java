@@ -3,9 +3,13 @@ package io.freshpipe.server.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.routing.ReceivedBarrier;
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.topic.AddedFieldHold;
 import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.message.SourcePart;
 import java.util.ArrayDeque;
@@ -280,6 +284,34 @@ class TopicSimulationTest {
     TopicState state = host.store.listStates().getFirst();
     assertThat(state.hasUnknownStart()).isFalse();
     assertThat(state.loss()).contains("start: latest");
+  }
+
+  @Test
+  void restoredTopicIsNotReadUntilItsStreamHasTheAddedField() {
+    startSimulation(1, true);
+    time.runFor(2000);
+    processes.forEach(process -> process.isKilled = true);
+    time.runFor(4000);
+    Catalog later =
+        PipelineCompiler.apply(
+                host.catalog,
+                "streams: {payments: {retention: 1d, fields: {c: long, m: long, a: long}, keys: {card: c, merchant: m}}}",
+                0)
+            .catalog();
+    TopicState state = host.store.listStates().getFirst();
+    TopicKey catalogKey = TopicKey.of(later.streams().getFirst());
+    String hold =
+        AddedFieldHold.holdTopic(
+                new TopicState(catalogKey, "", Map.of(), Map.of(), null), host.catalog, later)
+            .loss();
+    host.store.applyCommand(new TopicCommand.Advance(state.key(), state.topicId(), Map.of(), hold));
+    PARTS.forEach(part -> processes.add(new ReaderProcess(part)));
+    time.runFor(4000);
+    assertThat(host.store.listStates().getFirst().positions()).isEqualTo(state.positions());
+
+    host.catalog = later;
+    time.runFor(4000);
+    assertRecovery();
   }
 
   private void startSimulation(int seed, boolean hasSlack) {
