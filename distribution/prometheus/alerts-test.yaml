@@ -16,14 +16,14 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'freshpipe_watermark_age_seconds{instance="a",stage="index"}', values: 2.5x30}
-      - {series: 'freshpipe_watermark_age_seconds{instance="b",stage="index"}', values: 1.9x24 3}
+      - {series: 'freshpipe_watermark_age_seconds{instance="a",stage="index"}', values: 1.5x30}
+      - {series: 'freshpipe_watermark_age_seconds{instance="b",stage="index"}', values: 0.9x24 3}
     alert_rule_test:
       - eval_time: 25m
         alertname: FreshpipeWatermarkOverBudget
         exp_alerts:
           - exp_labels: {severity: critical, instance: a, stage: index}
-            exp_annotations: {summary: "A replica on a is older than the 2 s budget."}
+            exp_annotations: {summary: "A replica on a is over 1 s old, so its bounds can exceed the 2 s budget."}
 
   - interval: 1m
     input_series:

@@ -25,11 +25,11 @@ groups:
           summary: "HTTP reads are refused."
 
       - alert: FreshpipeWatermarkOverBudget
-        expr: freshpipe_watermark_age_seconds{stage="index"} > 2
+        expr: freshpipe_watermark_age_seconds{stage="index"} > 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "A replica on {{ $labels.instance }} is older than the 2 s budget."
+          summary: "A replica on {{ $labels.instance }} is over 1 s old, so its bounds can exceed the 2 s budget."
 
       - alert: FreshpipeSourceBehind
         expr: min by (job, stream, source) (freshpipe_source_over_budget) > 0

@@ -3,6 +3,7 @@ package io.freshpipe.cli.admin;
 import static io.freshpipe.cli.admin.TextFormats.formatBytes;
 import static io.freshpipe.cli.admin.TextFormats.formatValue;
 
+import io.freshpipe.core.freshness.FreshnessBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +27,6 @@ import tools.jackson.databind.JsonNode;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class StatusCommand implements Runnable {
   private static final int MAX_LISTED_PARTITIONS = 20;
-  private static final long BUDGET_MILLIS = 2000;
 
   @Mixin private ClientOptions options;
 
@@ -49,7 +49,8 @@ public final class StatusCommand implements Runnable {
                   formatPartitions(status.path("partitions"))
                       + formatSources(api.getJson("/v1/sources").path("sources"))
                       + formatTopics(status.path("topics"))
-                      + formatRekeys(status.path("rekeys")),
+                      + formatRekeys(status.path("rekeys"))
+                      + formatErasures(status.path("erasures")),
                   ViewProgress.formatTable(status.path("views"))));
     }
   }
@@ -156,7 +157,7 @@ public final class StatusCommand implements Runnable {
     for (JsonNode source : sources) {
       JsonNode age = source.path("age_ms");
       String reportedState =
-          age.asLong(0) > BUDGET_MILLIS
+          source.path("over_budget").asBoolean()
               ? "behind; its views are stale"
                   + (source.path("lagging_partitions").isEmpty()
                       ? ""
@@ -205,6 +206,15 @@ public final class StatusCommand implements Runnable {
     return rekeys.isEmpty() ? "" : "\n" + TextFormats.formatTable(rows);
   }
 
+  private static String formatErasures(JsonNode erasures) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("ERASURE STATE", "COUNT"));
+    for (JsonNode group : erasures) {
+      rows.add(List.of(formatValue(group.path("state")), formatValue(group.path("count"))));
+    }
+    return erasures.isEmpty() ? "" : "\n" + TextFormats.formatTable(rows);
+  }
+
   static boolean isHealthy(JsonNode partition) {
     // With index nodes, their copies serve the reads, and the replicas do not.
     JsonNode servingNodes =
@@ -212,6 +222,6 @@ public final class StatusCommand implements Runnable {
     return partition.hasNonNull("leader")
         && !partition.hasNonNull("blocked_reason")
         && partition.path("serving_replica_count").asInt() >= servingNodes.size()
-        && partition.path("watermark_age_ms").asLong(0) <= BUDGET_MILLIS;
+        && partition.path("watermark_age_ms").asLong(0) <= FreshnessBudget.MAX_PROOF_AGE_MILLIS;
   }
 }

@@ -67,6 +67,7 @@ class DashboardDisplayIntegrationTest {
         "streams: {unused: {retention: 1d, fields: {a: string}, keys: {card: a}, sources: [west]}}";
     fixture.runSuccessfully("apply", fixture.writeFile("unused.yaml", pipeline));
     waitForText("sources", "no report");
+    waitForText("sources", "none; no view");
     waitForText("summary", "Partitions within budget\n6\n");
   }
 
@@ -91,15 +92,91 @@ class DashboardDisplayIntegrationTest {
         .untilAsserted(
             () ->
                 assertThat(browser.findElement(By.id("chart-detail")).getText())
-                    .containsPattern("Peak at .*: oldest ([\\d.]+ s|unknown)"));
+                    .containsPattern("Peak at .*: oldest [\\d.]+ s.* The samples start at"));
   }
 
   @Test
   void unknownAgeIsNoPartOfTheLine() {
     editResponses(
         "v1/status", "body.partitions.forEach((partition) => (partition.watermark_age_ms = null))");
-    waitForText("chart-detail", "oldest unknown");
+    waitForText("chart-detail", "The age was last unknown at");
+    assertThat(browser.findElement(By.id("chart-detail")).getText()).containsPattern("oldest \\d");
     await().until(() -> !browser.findElements(By.cssSelector("#age-chart .unknown")).isEmpty());
+  }
+
+  @Test
+  void ageIsUnknownWhileTheNodeDoesNotAnswer() {
+    editResponses("v1/status", "throw new Error()");
+
+    await().until(() -> !browser.findElements(By.cssSelector("#age-chart .unknown")).isEmpty());
+  }
+
+  @Test
+  void replicaWhoseBoundCanExceedTheBudgetIsNotWithinIt() {
+    editResponses(
+        "v1/status", "body.partitions.forEach((partition) => (partition.watermark_age_ms = 1400))");
+
+    waitForText("summary", "Partitions within budget\n0\n");
+  }
+
+  @Test
+  void sourceLimitsTheTimeLeft() {
+    editResponses(
+        "v1/sources",
+        "body.sources = [{stream: 'payments', source: 'east', age_ms: 1700, over_budget: false, lagging_partitions: [], has_view: true}]");
+
+    waitForText("stages", "300 ms left");
+    waitForText("stages", "Source payments/east");
+  }
+
+  @Test
+  void erasureSplitAndRekeyAreListed() throws Exception {
+    fixture.runSuccessfully("erase", "card", "listed");
+    editResponses(
+        "v1/status",
+        "body.rekeys = [{stream: 'payments', entity: 'shop', percent: 40}];"
+            + " body.split = {phase: 'COPYING', partition_count: 12, wait_reason: 'node 3 is down'}");
+
+    waitForText("activity", "Erasures: 1");
+    waitForText("activity", "New key shop of payments 40% copied");
+    waitForText("activity", "COPYING: node 3 is down");
+    assertThat(fixture.runSuccessfully("status").output()).contains("ERASURE STATE");
+  }
+
+  @Test
+  void groupValueCanHaveAVerticalBar() {
+    editResponses("v1/context", "window.sentKey = JSON.parse(options.body).reads[0].key");
+    browser.findElement(By.id("lookup-group")).sendKeys("a\\|b|c\\d");
+    browser.findElement(By.id("lookup-key")).sendKeys("c-1", Keys.ENTER);
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(browser.executeScript("return window.sentKey"))
+                    .isEqualTo(List.of("c-1", "a|b", "c\\d")));
+  }
+
+  @Test
+  void narrowWindowKeepsViewNamesReadable() {
+    browser.manage().window().setSize(new Dimension(390, 700));
+
+    assertThat(
+            browser.executeScript("return document.querySelector('#views td').clientWidth > 100"))
+        .isEqualTo(true);
+  }
+
+  @Test
+  void missingExportRoleFailsOnlyTheComparison() {
+    editResponses("v1/status", "body.views.push({...body.views[0], version: 9, active: false})");
+    editResponses("v1/compare", "return Response.json({error: 'lacks the role'}, {status: 403})");
+    browser.executeScript("sessionStorage.setItem('freshpipe-token', 'read')");
+    waitForText("version-choice", "v9");
+
+    browser.findElement(By.cssSelector("#version-choice [value='cards:9']")).click();
+    browser.findElement(By.id("compare-versions")).click();
+
+    waitForText("version-result", "lacks the role");
+    assertThat(browser.findElement(By.id("token-dialog")).isDisplayed()).isFalse();
   }
 
   @Test

@@ -10,5 +10,8 @@ public final class FreshnessBudget {
   /** The highest age of a proof whose answers can be fresh, since two clocks count that age. */
   public static final long MAX_PROOF_AGE_NANOS = NANOS / 2;
 
+  public static final long MAX_PROOF_AGE_MILLIS =
+      TimeUnit.NANOSECONDS.toMillis(MAX_PROOF_AGE_NANOS);
+
   private FreshnessBudget() {}
 }

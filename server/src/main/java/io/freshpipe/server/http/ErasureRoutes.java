@@ -13,10 +13,13 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** The routes that erase a key, and show an erasure's state. */
 final class ErasureRoutes {
@@ -100,6 +103,26 @@ final class ErasureRoutes {
         json ->
             json.writeNumberProperty("erasure_id", id)
                 .writeStringProperty("state", getState(erasures.progress(), batchId)));
+  }
+
+  /** Writes the number of erasures in each state before {@code COMPLETE}. */
+  static void writeUnfinishedErasures(JsonGenerator json, Catalog catalog) {
+    ErasureProgress progress = catalog.getErasures().progress();
+    Map<String, Long> countsByState = new TreeMap<>();
+    for (Erasure erasure : catalog.getErasures().entries()) {
+      long batchId = ErasureRepeater.computeMinBatchId(catalog, erasure);
+      if (batchId > progress.purgedId()) {
+        countsByState.merge(getState(progress, batchId), 1L, Long::sum);
+      }
+    }
+    json.writeArrayPropertyStart("erasures");
+    countsByState.forEach(
+        (state, count) ->
+            json.writeStartObject()
+                .writeStringProperty("state", state)
+                .writeNumberProperty("count", count)
+                .writeEndObject());
+    json.writeEndArray();
   }
 
   private static String getState(ErasureProgress progress, long id) {

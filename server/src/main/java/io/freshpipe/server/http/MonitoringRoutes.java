@@ -93,6 +93,7 @@ final class MonitoringRoutes {
       boolean includesKeys) {
     StatusEncoder.writeStatus(json, status, sources, includesKeys);
     StatusEncoder.writeRekeys(json, node.getCatalog());
+    ErasureRoutes.writeUnfinishedErasures(json, node.getCatalog());
     RoutingTable table = ClusterRouting.findCachedTable(client);
     json.writeNumberProperty(
         "partition_count", table == null ? status.partitions().size() : table.replicas().size());

@@ -1,8 +1,8 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.partition.HotKeyTracker;
@@ -116,11 +116,12 @@ final class NodeMetricsEncoder {
         partitions.stream().filter(NodeMetrics.Partition::isLeader).count());
     addGauge(
         "stale_replicas",
-        "Replicas whose index watermark is older than the budget.",
+        "Replicas whose index watermark is so old that a bound can exceed the budget.",
         partitions.stream()
             .filter(
                 partition ->
-                    getIndexAge.applyAsDouble(partition) > Limits.STALENESS_BUDGET.toSeconds())
+                    getIndexAge.applyAsDouble(partition)
+                        > FreshnessBudget.MAX_PROOF_AGE_MILLIS / 1000.0)
             .count());
     addGauge(
         "blocked_replicas",

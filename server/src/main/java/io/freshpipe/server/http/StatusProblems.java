@@ -1,10 +1,10 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.topic.TopicReaderStatus;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * Derives from a status everything that needs attention, for the dashboard and the command line.
  */
 final class StatusProblems {
-  private static final long BUDGET_MILLIS = Limits.STALENESS_BUDGET.toMillis();
   private static final int MAX_LISTED_IDS = 8;
 
   private final List<Problem> problems = new ArrayList<>();
@@ -157,7 +156,7 @@ final class StatusProblems {
     if (stage == null) {
       return new Problem(Severity.CRITICAL, "no replica is known to serve reads");
     }
-    return partition.watermarkAgeMillis() > BUDGET_MILLIS
+    return partition.watermarkAgeMillis() > FreshnessBudget.MAX_PROOF_AGE_MILLIS
         ? new Problem(
             Severity.CRITICAL,
             "over budget in the "

@@ -875,6 +875,14 @@ components:
         busiest_partitions: {type: array, items: {$ref: "#/components/schemas/Load"}}
         busiest_keys: {type: array, description: Empty unless the token has the export role., items: {$ref: "#/components/schemas/Load"}}
         scans: {type: object, additionalProperties: {type: integer}, description: The open scans of history by job.}
+        erasures:
+          description: The number of erasures in each state before COMPLETE.
+          type: array
+          items:
+            type: object
+            properties:
+              state: {type: string}
+              count: {type: integer, format: int64}
         rekeys:
           description: The added keys whose history is being copied.
           type: array

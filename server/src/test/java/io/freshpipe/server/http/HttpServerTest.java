@@ -254,7 +254,7 @@ final class HttpServerTest {
             "freshpipe_watermark_age_seconds{stage=\"index\"} 3.998",
             "freshpipe_watermark_age_seconds{stage=\"log\"} 0.005",
             "freshpipe_slowest_partition 1999.0",
-            "freshpipe_stale_replicas 999.0",
+            "freshpipe_stale_replicas 1499.0",
             "freshpipe_slack_seconds 1.5",
             "freshpipe_http_requests_total{code=\"404\",route=\"unmatched\"} 1.0");
   }

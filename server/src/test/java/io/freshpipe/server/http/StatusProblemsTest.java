@@ -9,6 +9,7 @@ import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeState;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Stage;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,21 @@ class StatusProblemsTest {
                 "View cards version 1 is FAILED, so the view's reads are refused: no memory"),
             new StatusProblems.Problem(
                 StatusProblems.Severity.WARNING, "View cards version 2 is FAILED: no memory"));
+  }
+
+  @Test
+  void partitionWhoseBoundCanExceedTheBudgetIsCritical() {
+    ClusterStatus.Partition partition =
+        new ClusterStatus.Partition(
+            0, 1, List.of(1, 2, 3), List.of(), List.of(), 3, 1400, 2, Stage.INDEX, null);
+    ClusterStatus status =
+        new ClusterStatus("test", 1, 1, 1, null, List.of(), List.of(partition), List.of());
+
+    assertThat(StatusProblems.listProblems(status, List.of()))
+        .containsExactly(
+            new StatusProblems.Problem(
+                StatusProblems.Severity.CRITICAL,
+                "Partition 0: over budget in the index of node 2"));
   }
 
   @Test

@@ -20,17 +20,17 @@ function promptForToken(message) {
   return pendingPrompt;
 }
 
-/** Sends a request, and repeats it with a new token for as long as the token is refused. */
-async function sendRequest(path, options, roles = "read role") {
+/** Sends a request, and repeats it with a new token for as long as the token is refused. A missing role other than read fails only that request. */
+async function sendRequest(path, options) {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(TIMEOUTS_MS[options?.method ?? "GET"]) }).catch((cause) => {
       throw new Error(`The node at ${location.host} does not answer. Open another node's URL.`, { cause });
     });
-    if (response.status !== 401 && !(response.status === 403 && token)) return response;
+    if (response.status !== 401 && !(response.status === 403 && token && !options)) return response;
     if (token === sessionStorage.getItem(TOKEN_KEY)) {
-      await promptForToken(token ? `That token was refused. Enter one with the ${roles}.` : `Enter a token with the ${roles}.`);
+      await promptForToken(token ? "That token was refused. Enter one with the read role." : "Enter a token with the read role.");
     }
   }
 }
@@ -44,8 +44,8 @@ export async function fetchText(path) {
 export const fetchJson = async (path) => JSON.parse(await fetchText(path));
 
 /** Returns the answer whatever its status. An integer above 2^53 keeps its digits, or is marked if the browser cannot keep them. */
-export async function postJson(path, body, roles) {
-  const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body) }, roles);
+export async function postJson(path, body) {
+  const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body) });
   return JSON.parse(await response.text(), (_, value, context) => {
     if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
     return JSON.rawJSON?.(context.source) ?? `${value} (rounded by this browser)`;

@@ -22,7 +22,8 @@ function createShape(tag, attributes, text = "") {
 /** Adds {worst, median, source, isReplaying}. An age is Infinity if unknown, and null if absent. */
 export function addSample(sample) {
   const time = performance.now();
-  samples.push({ ...sample, time, maxGapMs: MAX_GAP_MS });
+  // A request that gets no answer takes longer than a gap.
+  samples.push({ ...sample, time, maxGapMs: isUnknown(sample) && samples.length ? 3 * MAX_GAP_MS : MAX_GAP_MS });
   while (samples[0].time < time - WINDOWS_MS.at(-1)) samples.shift();
 }
 
@@ -41,13 +42,18 @@ export async function loadMissedSamples() {
 
 const formatTime = (time) => new Date(Date.now() - performance.now() + time).toLocaleTimeString();
 
-/** Describes the sample under the pointer, or else the one with the highest age. */
+const isUnknown = (sample) => Math.max(sample.worst, sample.source) === Infinity;
+
+/** Describes the sample under the pointer, or else the one with the highest known age. */
 function describeSample({ scaleX }) {
   const computeScore = (sample) => (pointerX == null ? Math.max(sample.worst, sample.source) : -Math.abs(scaleX(sample.time) - pointerX));
-  const sample = samples.reduce((best, other) => (computeScore(other) > computeScore(best) ? other : best), samples[0]);
+  const unknownSamples = samples.filter(isUnknown);
+  const candidates = pointerX == null && unknownSamples.length < samples.length ? samples.filter((sample) => !isUnknown(sample)) : samples;
+  const sample = candidates.reduce((best, other) => (computeScore(other) > computeScore(best) ? other : best), candidates[0]);
   if (!sample) return "";
+  const unknownNote = unknownSamples.length ? ` The age was last unknown at ${formatTime(unknownSamples.at(-1).time)}.` : "";
   const source = sample.source == null ? "" : `, source ${formatDuration(sample.source)}`;
-  return `${pointerX == null ? "Peak at" : "At"} ${formatTime(sample.time)}: oldest ${formatDuration(sample.worst)}, median ${formatDuration(sample.median)}${source}.`;
+  return `${pointerX == null ? "Peak at" : "At"} ${formatTime(sample.time)}: oldest ${formatDuration(sample.worst)}, median ${formatDuration(sample.median)}${source}.${unknownNote} The samples start at ${formatTime(samples[0].time)}.`;
 }
 
 function createScales(svg) {
@@ -104,7 +110,7 @@ export function renderChart() {
   const scales = createScales(svg);
   const series = ["source", "median", "worst"].map((name) => createSeries(name, scales));
   const replays = createBands("replay", (sample) => sample.isReplaying, scales);
-  const outages = createBands("unknown", (sample) => Math.max(sample.worst, sample.source) === Infinity, scales);
+  const outages = createBands("unknown", isUnknown, scales);
   updateChildren(svg, ...replays, ...outages, ...createAxes(scales), ...series);
   updateChildren(getElement("chart-detail"), describeSample(scales) + historyNote);
 }

@@ -1,4 +1,6 @@
 export const BUDGET_MS = 2000;
+/** A bound is up to twice a replica's age, so an older replica's answers can be stale. */
+export const MAX_REPLICA_AGE_MS = BUDGET_MS / 2;
 const UNKNOWN = "–";
 
 export const formatCount = (count) => (count == null ? UNKNOWN : count.toLocaleString("en-US"));
@@ -19,4 +21,4 @@ export function formatBytes(byteCount) {
   return byteCount < 2 ** 30 ? `${Math.round(byteCount / 2 ** 20)} MiB` : `${(byteCount / 2 ** 30).toFixed(1)} GiB`;
 }
 
-export const selectTone = (ageMs) => (ageMs > BUDGET_MS ? "bad" : ageMs > BUDGET_MS / 2 ? "caution" : "good");
+export const selectTone = (ageMs, limitMs = MAX_REPLICA_AGE_MS) => (ageMs > limitMs ? "bad" : ageMs > limitMs / 2 ? "caution" : "good");

@@ -66,10 +66,20 @@ async function sendLookup(lookup) {
   if (answer.results && !answer.results[0].features) setTimeout(() => lookup === currentLookup && sendLookup(lookup), RETRY_DELAY_MS);
 }
 
+/** Splits at each vertical bar. A backslash makes the next bar or backslash part of a value. */
+function splitGroup(text) {
+  const parts = [""];
+  for (const [token, escaped] of text.matchAll(/\\([|\\])|./gsu)) {
+    if (token === "|") parts.push("");
+    else parts[parts.length - 1] += escaped ?? token;
+  }
+  return parts;
+}
+
 getElement("lookup-form").addEventListener("submit", (event) => {
   event.preventDefault();
   const [view, version, key, group] = ["view", "version", "key", "group"].map((name) => getElement(`lookup-${name}`).value);
-  currentLookup = { read: { view, version: version ? Number(version) : undefined, key: group ? [key, ...group.split("|")] : key }, answer: null };
+  currentLookup = { read: { view, version: version ? Number(version) : undefined, key: group ? [key, ...splitGroup(group)] : key }, answer: null };
   renderLookup();
   sendLookup(currentLookup);
 });

@@ -1,7 +1,7 @@
 import { fetchJson, fetchText } from "./api.js";
 import { addSample, loadMissedSamples, renderChart } from "./chart.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { BUDGET_MS, formatCount, formatDuration, selectTone } from "./format.js";
+import { BUDGET_MS, formatCount, formatDuration, MAX_REPLICA_AGE_MS, selectTone } from "./format.js";
 import { renderViewChoices } from "./lookup.js";
 import { getAge, renderHeatMap, renderStages, sortOldestFirst } from "./partitions.js";
 import { getSourceAge, isSourceStale, renderActivity, renderNodes, renderSources, renderTopics, renderViews } from "./tables.js";
@@ -10,6 +10,7 @@ import { renderVersionChoices } from "./versions.js";
 const POLL_INTERVAL_MS = 1000;
 const OUTDATED_AFTER_MS = 3000;
 const SEVERITY_TONES = { critical: "bad", warning: "caution" };
+const HEALTHY_VERDICT = "Within budget";
 let pendingStages = null;
 
 function createTile(label, value, detail, tone = "") {
@@ -19,25 +20,30 @@ function createTile(label, value, detail, tone = "") {
 
 /** Shows problems, which are sorted by severity, above all figures. */
 function showVerdict(text, problems) {
-  getElement("verdict").className = `badge ${SEVERITY_TONES[problems[0]?.severity] ?? "good"}`;
+  getElement("verdict").className = `badge ${SEVERITY_TONES[problems[0]?.severity] ?? (text === HEALTHY_VERDICT ? "good" : "")}`;
   updateChildren(getElement("verdict"), text);
   updateChildren(getElement("problems"), ...problems.map(({ severity, message }) => createElement("li", { className: SEVERITY_TONES[severity] }, message)));
 }
 
 function showOutdated(reason) {
   document.querySelector("main").classList.add("outdated");
-  if (getElement("token-dialog").open) return;
+  if (getElement("token-dialog").open) return showVerdict("Token required", []);
   showVerdict("No current status", [{ severity: "critical", message: `The figures below are outdated. ${reason}` }]);
 }
 
-/** Returns partition with the age of its oldest stale source, if that is greater than its own. */
+/** Returns partition with its oldest source, and with that source's age if it makes the partition stale. */
 function applySourceAge(partition, sources) {
-  return sources.reduce((result, source) => {
+  const candidates = sources.flatMap((source) => {
+    const isStale = isSourceStale(source, partition.id);
+    // The age of such a source is that of another partition.
+    if (source.over_budget && !isStale) return [];
     // A bound counts more than the age of a barrier.
-    const ageMs = Math.max(getSourceAge(source), BUDGET_MS + 1);
-    if (!isSourceStale(source, partition.id) || ageMs <= getAge(result)) return result;
-    return { ...result, watermark_age_ms: ageMs, slowest_stage: null, staleSource: `${source.stream}/${source.source}`, blocked_reason: partition.blocked_reason ?? `source ${source.stream}/${source.source} is behind` };
-  }, partition);
+    const ageMs = isStale ? Math.max(getSourceAge(source), BUDGET_MS + 1) : getSourceAge(source);
+    return { name: `${source.stream}/${source.source}`, ageMs, remainingMs: BUDGET_MS - ageMs };
+  });
+  const [oldestSource] = candidates.sort((left, right) => right.ageMs - left.ageMs);
+  if (!oldestSource || oldestSource.remainingMs >= 0 || oldestSource.ageMs <= getAge(partition)) return { ...partition, oldestSource };
+  return { ...partition, oldestSource, watermark_age_ms: oldestSource.ageMs, slowest_stage: null, blocked_reason: partition.blocked_reason ?? `source ${oldestSource.name} is behind` };
 }
 
 function renderSummary(status, sources, metrics) {
@@ -51,7 +57,7 @@ function renderSummary(status, sources, metrics) {
   const oldestNode = partitions[0].slowest_node ? `node ${partitions[0].slowest_node}, ` : "";
   const oldestDetail = limitingSource ? `source ${limitingSource.stream}/${limitingSource.source}` : `${oldestNode}median ${formatDuration(median)}`;
   const noun = status.partition_count > partitions.length ? "Partition ranges" : "Partitions";
-  const staleCount = partitions.filter((partition) => getAge(applySourceAge(partition, sources)) > BUDGET_MS).length;
+  const staleCount = partitions.filter((partition) => getAge(applySourceAge(partition, sources)) > MAX_REPLICA_AGE_MS).length;
   const replays = status.views.filter((view) => view.state === "REPLAYING");
   const replayRate = replays.reduce((sum, view) => sum + (view.events_per_second ?? 0), 0);
   const countNodes = (...states) => status.nodes.filter((node) => states.includes(node.state)).length;
@@ -61,7 +67,7 @@ function renderSummary(status, sources, metrics) {
   const permits = `permits ${getGauge("replay_permit_workers").toFixed(1)} replay workers`;
   updateChildren(
     getElement("summary"),
-    createTile("Oldest context", formatDuration(oldest), oldestDetail, selectTone(oldest)),
+    createTile("Oldest context", formatDuration(oldest), oldestDetail, staleCount ? "bad" : selectTone(oldest, limitingSource ? BUDGET_MS : MAX_REPLICA_AGE_MS)),
     createTile(`${noun} within budget`, formatCount(partitions.length - staleCount), `of ${formatCount(partitions.length)}, on every serving replica`, staleCount ? "bad" : ""),
     createTile("Live events", formatCount(status.events_per_second), "a second"),
     createTile("Slack on this node", formatDuration(Math.max(0, 1000 * getGauge("slack_seconds"))), permits),
@@ -70,7 +76,7 @@ function renderSummary(status, sources, metrics) {
   );
   updateChildren(getElement("cluster"), `cluster ${status.cluster_id}`);
   const problemCount = status.problems.length;
-  showVerdict(problemCount ? `${problemCount} problem${problemCount > 1 ? "s" : ""}` : "Within budget", status.problems);
+  showVerdict(problemCount ? `${problemCount} problem${problemCount > 1 ? "s" : ""}` : HEALTHY_VERDICT, status.problems);
   getElement("next-step").hidden = status.views.length > 0;
   document.querySelector("main").classList.remove("outdated");
   addSample({ worst, median, source, isReplaying: replays.length > 0 });
@@ -96,6 +102,7 @@ async function refreshPage() {
     pendingStages ??= renderStages().finally(() => (pendingStages = null));
   } catch (error) {
     showOutdated(error.message);
+    addSample({ worst: Infinity, median: Infinity, source: null, isReplaying: false });
   } finally {
     clearTimeout(timer);
   }

@@ -1,13 +1,13 @@
 // The heat map, and the stages of one partition.
 import { fetchJson } from "./api.js";
 import { createBar, createElement, createNote, getElement, updateChildren } from "./dom.js";
-import { BUDGET_MS, formatDuration, selectTone } from "./format.js";
+import { BUDGET_MS, formatDuration, MAX_REPLICA_AGE_MS, selectTone } from "./format.js";
 
 const LEVELS = [
   [100, "up to 100 ms"],
   [300, "300 ms"],
-  [1000, "1 s"],
-  [BUDGET_MS, "2 s"],
+  [MAX_REPLICA_AGE_MS / 2, "500 ms"],
+  [MAX_REPLICA_AGE_MS, "1 s"],
   [Number.MAX_VALUE, "over budget"],
   [Infinity, "no watermark"],
 ];
@@ -92,7 +92,7 @@ function moveFocus(event) {
   renderHeatMap(partitions);
 }
 
-function createReplica(replica, leaderId, sourceAgeMs) {
+function createReplica(replica, leaderId, source) {
   const name = `Node ${replica.node}${replica.node === leaderId ? " · leader" : ""}`;
   const totalMs = replica.index?.age_ms;
   const heading = createElement("p", {}, name, createElement("strong", {}, formatDuration(totalMs)));
@@ -106,31 +106,31 @@ function createReplica(replica, leaderId, sourceAgeMs) {
     previousMs += shareMs;
     return [stage, shareMs];
   });
-  const bar = createBar(shares.map(([stage, shareMs]) => [stage, shareMs / Math.max(BUDGET_MS, totalMs)]));
+  const bar = createBar(shares.map(([stage, shareMs]) => [stage, shareMs / Math.max(MAX_REPLICA_AGE_MS, totalMs)]));
   const detail = shares.map(([stage, shareMs]) => `${stage} ${formatDuration(shareMs)}`).join(" · ");
-  const rest = Math.max(totalMs, sourceAgeMs) > BUDGET_MS ? "over budget" : `${formatDuration(BUDGET_MS - totalMs)} left`;
+  const remainingMs = Math.min(MAX_REPLICA_AGE_MS - totalMs, source?.remainingMs ?? Infinity);
+  const rest = remainingMs < 0 ? "over budget" : `${formatDuration(remainingMs)} left`;
   const footer = createElement("p", {}, createElement("small", {}, detail), createElement("small", {}, rest));
   return createElement("div", { className: "replica" }, heading, bar, footer);
 }
 
-function createSource(name, ageMs) {
+function createSource({ name, ageMs }) {
   const heading = createElement("p", {}, `Source ${name}`, createElement("strong", {}, formatDuration(ageMs)));
-  return createElement("div", { className: "replica" }, heading, createBar([["source", 1]]));
+  return createElement("div", { className: "replica" }, heading, createBar([["source", Math.min(1, ageMs / BUDGET_MS)]]));
 }
 
 /** Shows the selected partition's replicas, or else the oldest partition's. */
 export async function renderStages() {
   const requestedId = selectedId;
   const id = requestedId ?? sortOldestFirst(partitions)[0].id;
-  const source = findPartition(id)?.staleSource;
-  const sourceAgeMs = source ? getAge(findPartition(id)) : 0;
+  const source = findPartition(id)?.oldestSource;
   const content = await fetchJson(`v1/watermarks?partition=${id}`).then(
-    ({ replicas, leader }) => replicas.map((replica) => createReplica(replica, leader, sourceAgeMs)),
+    ({ replicas, leader }) => replicas.map((replica) => createReplica(replica, leader, source)),
     (error) => [createNote(error.message)],
   );
   if (requestedId !== selectedId) return;
   getElement("stage-subject").textContent = `partition ${id}, ${requestedId === null ? "the oldest" : "selected"}`;
-  updateChildren(getElement("stages"), ...(source ? [createSource(source, sourceAgeMs)] : []), ...content);
+  updateChildren(getElement("stages"), ...(source ? [createSource(source)] : []), ...content);
 }
 
 getElement("heat-map").addEventListener("keydown", moveFocus);

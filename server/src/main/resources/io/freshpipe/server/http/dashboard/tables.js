@@ -1,5 +1,5 @@
 import { createBadge, createBar, createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, selectTone } from "./format.js";
+import { BUDGET_MS, formatBytes, formatCount, formatDuration, selectTone } from "./format.js";
 
 const STATE_TONES = { READY: "good", UP: "good", REPLAYING: "worst", PAUSED: "caution", DRAINING: "caution", FAILED: "bad", DOWN: "bad", UNKNOWN: "bad", STARTING: "caution" };
 const createState = (state) => createBadge(state, STATE_TONES[state] ?? "");
@@ -57,8 +57,8 @@ export function renderSources(sources) {
   const rows = sources.map((source) => [
     source.stream,
     source.source,
-    createBadge(source.age_ms == null ? "no report" : formatDuration(source.age_ms), source.over_budget ? "bad" : selectTone(getSourceAge(source))),
-    source.lagging_partitions.length ? source.lagging_partitions.join(", ") : source.over_budget ? "all" : "none",
+    createBadge(source.age_ms == null ? "no report" : formatDuration(source.age_ms), source.over_budget ? "bad" : selectTone(getSourceAge(source), BUDGET_MS)),
+    !source.has_view ? "none; no view" : source.lagging_partitions.length ? source.lagging_partitions.join(", ") : source.over_budget ? "all" : "none",
   ]);
   updateChildren(getElement("sources"), createTable(["Stream", "Source", "Watermark age", "Stale partitions"], rows));
 }
@@ -76,8 +76,18 @@ export function renderTopics(topics) {
   updateChildren(getElement("topics"), createTable(["Stream", "Topic", "Initial load", "Records loaded", "Lag", "Past retention"], rows));
 }
 
-export function renderActivity({ busiest_keys, busiest_partitions, scans }) {
+function listJobs({ erasures, rekeys, split }) {
+  return [
+    ...erasures.map(({ state, count }) => [`Erasures: ${formatCount(count)}`, state]),
+    ...rekeys.map(({ stream, entity, percent }) => [`New key ${entity} of ${stream}`, percent == null ? "starting" : `${percent}% copied`]),
+    ...(split ? [[`Split to ${formatCount(split.partition_count)} partitions`, `${split.phase}${split.wait_reason ? `: ${split.wait_reason}` : ""}`]] : []),
+  ];
+}
+
+export function renderActivity(status) {
+  const { busiest_keys, busiest_partitions, scans } = status;
   const tables = [
+    [["Operations", "State"], listJobs(status)],
     [["Busiest keys", "Records/s"], busiest_keys.map((load) => [createElement("span", {}, createElement("bdi", {}, load.key), createElement("small", {}, `#${load.partition}`)), formatCount(load.records_per_second)])],
     [["Busiest partitions", "Records/s"], busiest_partitions.map((load) => [`#${load.partition}`, formatCount(load.records_per_second)])],
     [["Running jobs", "Partitions"], Object.entries(scans)],

@@ -40,7 +40,7 @@ async function loadDefinition({ name, version }) {
 }
 
 async function loadComparison(view) {
-  const result = await postJson("v1/compare", { view: view.name, versions: [findActiveView(view).version, view.version] }, "read and export roles");
+  const result = await postJson("v1/compare", { view: view.name, versions: [findActiveView(view).version, view.version] });
   if (result.error) throw new Error(result.error);
   const formatDifference = (number) => (typeof number === "number" ? number.toPrecision(4) : (JSON.stringify(number) ?? ""));
   const rows = Object.entries(result.features).map(([name, { different_keys, different_share, mean_difference, max_difference, example }]) => [
