@@ -1,9 +1,18 @@
 package io.freshpipe.core.node;
 
+import org.jspecify.annotations.Nullable;
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import java.nio.ByteBuffer;
+import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.admission.PermitBucket;
 import java.util.concurrent.TimeUnit;
 
-/** Limits the share of the event loop that large answers take, since one cannot be interrupted. */
+/**
+ * Limits the share of the event loop that large answers and costly rows take, since an evaluation
+ * cannot be interrupted. A row is costly if its evaluation takes much CPU time, as a {@code top_k}
+ * of many values does.
+ */
 final class LargeAnswerBudget {
   /** An answer up to this size never waits for the budget. */
   static final int SMALL_ANSWER_BYTES = 64 << 10;
@@ -13,9 +22,68 @@ final class LargeAnswerBudget {
   /** The cost of framing, encrypting and sending, which happen after the measurement. */
   private static final long SEND_NANOS_PER_BYTE = 2;
 
+  private static final long COSTLY_EVALUATION_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+  /** How long a row counts as costly after such an evaluation. */
+  private static final long COSTLY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private static final int MAX_SLOW_ROW_COUNT = 4096;
+
+  private final NodeClock clock;
+
+  // The rows whose evaluations are measured in CPU time, and the instant until which each is costly.
+  private final SequencedMap<RowId, Long> slowRows = new LinkedHashMap<>();
+
   private final PermitBucket bucket = new PermitBucket(TimeUnit.MILLISECONDS.toNanos(250));
 
-  LargeAnswerBudget(long nowNanos) {
+  private record RowId(int viewId, ByteBuffer rowKey) {}
+
+  /** Measures one evaluation of a row. */
+  final class Evaluation {
+    private final RowId row;
+    private final @Nullable Long costlyEndNanos;
+    private long startNanos;
+    private long startCpuNanos;
+
+    private Evaluation(RowId row) {
+      this.row = row;
+      costlyEndNanos = slowRows.isEmpty() ? null : slowRows.get(row);
+    }
+
+    boolean isRowCostly(long nowNanos) {
+      return costlyEndNanos != null && nowNanos < costlyEndNanos;
+    }
+
+    void startTimer() {
+      startNanos = clock.getMonotonicNanos();
+      // This clock is too slow for every read.
+      startCpuNanos = costlyEndNanos == null ? 0 : clock.getThreadCpuNanos();
+    }
+
+    /** {@code largeAnswerBytes} is 0 unless a large answer was written. */
+    void chargeCost(int largeAnswerBytes) {
+      long nowNanos = clock.getMonotonicNanos();
+      long cpuNanos = costlyEndNanos == null ? 0 : clock.getThreadCpuNanos() - startCpuNanos;
+      if (largeAnswerBytes > 0) {
+        bucket.charge((double) (nowNanos - startNanos + SEND_NANOS_PER_BYTE * largeAnswerBytes));
+      } else if (cpuNanos > COSTLY_EVALUATION_NANOS) {
+        bucket.charge((double) cpuNanos);
+        slowRows.putLast(row, nowNanos + COSTLY_PERIOD_NANOS);
+      } else if (costlyEndNanos == null && nowNanos - startNanos > COSTLY_EVALUATION_NANOS) {
+        // The thread may only have been descheduled, so the row is not yet costly.
+        slowRows.putLast(row, Long.MIN_VALUE);
+        if (slowRows.size() > MAX_SLOW_ROW_COUNT) {
+          slowRows.pollFirstEntry();
+        }
+      } else if (costlyEndNanos != null && !isRowCostly(nowNanos)) {
+        slowRows.remove(row);
+      }
+    }
+  }
+
+  LargeAnswerBudget(NodeClock clock) {
+    this.clock = clock;
+    long nowNanos = clock.getMonotonicNanos();
     bucket.setRate(LOOP_SHARE * TimeUnit.SECONDS.toNanos(1), nowNanos);
   }
 
@@ -23,7 +91,7 @@ final class LargeAnswerBudget {
     return bucket.computeWaitNanos(nowNanos) == 0;
   }
 
-  void chargeAnswer(long elapsedNanos, int byteCount) {
-    bucket.charge((double) (elapsedNanos + SEND_NANOS_PER_BYTE * byteCount));
+  Evaluation createEvaluation(int viewId, byte[] rowKey) {
+    return new Evaluation(new RowId(viewId, ByteBuffer.wrap(rowKey)));
   }
 }

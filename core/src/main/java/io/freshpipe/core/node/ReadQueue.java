@@ -55,7 +55,7 @@ final class ReadQueue implements ReadHandler {
   private final IdentityHashMap<PendingRead, ErasedKeyRows> erasedRows = new IdentityHashMap<>(0);
   private final Set<PendingRead> waitingReads = new LinkedHashSet<>();
 
-  // The unanswered reads that have exceeded the size of a small answer.
+  // The unanswered reads that wait for the LargeAnswerBudget.
   private final Set<PendingRead> largeReads = new HashSet<>();
 
   // In the order of their offsets, since a cached row only moves forward.
@@ -528,11 +528,13 @@ final class ReadQueue implements ReadHandler {
       return false;
     }
     boolean hasPermit = context.getLargeAnswerBudget().hasPermit(nowNanos);
-    if (!hasPermit && largeReads.contains(read)) {
+    LargeAnswerBudget.Evaluation evaluation =
+        context.getLargeAnswerBudget().createEvaluation(view.id(), key);
+    if (!hasPermit && (largeReads.contains(read) || evaluation.isRowCostly(nowNanos))) {
       return deferLargeRead(read, nowNanos);
     }
     int maxBytes = hasPermit ? WireCodec.MAX_FEATURE_BYTES : LargeAnswerBudget.SMALL_ANSWER_BYTES;
-    long startNanos = context.getNowNanos();
+    evaluation.startTimer();
     ByteWriter groupFeatures = context.takeScratchBuffer();
     composer.beginAnswer(arguments);
     for (int i = 0; i < groups.length; i++) {
@@ -542,6 +544,7 @@ final class ReadQueue implements ReadHandler {
           evaluatedAt,
           composer.getUsedFeatures(i).and(_ -> groupFeatures.getSize() <= maxBytes),
           groupFeatures)) {
+        evaluation.chargeCost(0);
         fail(
             read,
             ErrorCode.ROW_TOO_LARGE,
@@ -557,11 +560,10 @@ final class ReadQueue implements ReadHandler {
       composer.writeAnswer(groupFeatures, evaluatedAt, maxBytes, features);
     }
     int writtenBytes = Math.max(features.getSize(), groupFeatures.getSize());
-    if (writtenBytes > LargeAnswerBudget.SMALL_ANSWER_BYTES) {
-      if (!hasPermit) {
-        return deferLargeRead(read, nowNanos);
-      }
-      context.getLargeAnswerBudget().chargeAnswer(context.getNowNanos() - startNanos, writtenBytes);
+    boolean isLarge = writtenBytes > LargeAnswerBudget.SMALL_ANSWER_BYTES;
+    evaluation.chargeCost(isLarge && hasPermit ? writtenBytes : 0);
+    if (isLarge && !hasPermit) {
+      return deferLargeRead(read, nowNanos);
     }
     if (features.getSize() > WireCodec.MAX_FEATURE_BYTES) {
       fail(
@@ -593,7 +595,7 @@ final class ReadQueue implements ReadHandler {
     fail(
         read,
         ErrorCode.OVERLOADED,
-        "the key's features in view %s exceed %d bytes, and the node is at its limit for the rate of such answers"
+        "the key's features in view %s exceed %d bytes or are slow to compute, and the node is at its limit for the rate of such answers"
             .formatted(read.request().view(), LargeAnswerBudget.SMALL_ANSWER_BYTES));
     return true;
   }

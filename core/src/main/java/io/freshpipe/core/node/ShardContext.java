@@ -97,7 +97,7 @@ final class ShardContext implements PartitionHost, ServingHost {
             : services.getScheduler().addShard(runtime.eventLoop(), weight);
     HeapBudget heapBudget = services.getHeapBudget();
     RowMemory rowMemory = services.getRowMemory().createShardMemory(weight);
-    largeAnswerBudget = new LargeAnswerBudget(runtime.clock().getMonotonicNanos());
+    largeAnswerBudget = new LargeAnswerBudget(runtime.clock());
     network =
         new PeerNetwork(
             services.getNodeId(),

@@ -100,6 +100,30 @@ class LargeAnswerTest {
         .containsOnly(ErrorCode.INVALID_REQUEST, ErrorCode.OVERLOADED);
   }
 
+  @Test
+  void costlyReadsWithSmallAnswersDoNotStallTheEventLoop() {
+    applyVersion(1, "features: {total: {stream: payments, function: count, window: 1h}}");
+    assertThat(readVersion(1).features().getValue("total")).isEqualTo(1L);
+    SimulatedProcess process = fixture.cluster.findProcess(1);
+    List<Response> responses = new ArrayList<>();
+    process.getClock().setReadingNanos(300_000);
+    process.getClock().setSliceCpuNanos(20_000_000);
+
+    for (int id = 0; id <= 20; id++) {
+      byte[] key = {(byte) (id < 20 ? 'c' : 'd')};
+      process
+          .getNode()
+          .onClientRequest(
+              new Request.Read(id, 0, "notes", 1, key, 0, false, 5000), responses::add);
+    }
+
+    fixture.waitUntil(() -> responses.stream().anyMatch(response -> response.requestId() == 20));
+    process.getClock().setReadingNanos(0);
+    assertThat(responses).hasSizeLessThan(10);
+    fixture.waitUntil(() -> responses.size() == 21);
+    assertThat(responses).hasOnlyElementsOfType(Response.Context.class);
+  }
+
   private void assertRefusedBeforeItIsBuilt() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     // It measures the first read, since later ones reuse its buffer.

@@ -19,6 +19,8 @@ final class SimulatedClock implements NodeClock {
   private long stoppedNanos = Long.MAX_VALUE;
   private long sliceCpuNanos;
   private long cpuNanos;
+  private long readingNanos;
+  private long addedNanos;
   private CpuQuota quota;
   private double cpuLoad;
 
@@ -33,7 +35,8 @@ final class SimulatedClock implements NodeClock {
 
   @Override
   public long getMonotonicNanos() {
-    return originNanos
+    addedNanos += readingNanos;
+    return originNanos + addedNanos
         + (long) ((Math.min(timeline.getNowNanos(), stoppedNanos) - suspendedNanos) * rate);
   }
 
@@ -52,6 +55,11 @@ final class SimulatedClock implements NodeClock {
   @Override
   public double getCpuLoad() {
     return quota == null ? cpuLoad : quota.getLoad();
+  }
+
+  /** Advances the monotonic clock at each reading, as if the code between two were slow. */
+  void setReadingNanos(long readingNanos) {
+    this.readingNanos = readingNanos;
   }
 
   /** Sets the load of other processes, which applies without a quota. */
