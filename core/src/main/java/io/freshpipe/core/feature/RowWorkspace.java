@@ -91,6 +91,11 @@ public final class RowWorkspace {
     return byteCount > RowState.LARGE_ROW_BYTES ? byteCount : 0;
   }
 
+  /** Returns the heap of the last decoded row and of the encodings, whatever their size. */
+  public long estimateHeapBytes() {
+    return row.estimateHeapBytes() + encoding.getArray().length + sectionEncoding.getArray().length;
+  }
+
   /** Returns false if keeping the workspace would keep the memory of a large row. */
   boolean isReusable() {
     return !hasHeldLargeRow

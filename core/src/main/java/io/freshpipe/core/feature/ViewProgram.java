@@ -312,6 +312,11 @@ public final class ViewProgram {
     return workspace == null ? new RowWorkspace(this) : workspace;
   }
 
+  /** Returns a workspace that holds no memory of earlier rows. */
+  public RowWorkspace createWorkspace() {
+    return new RowWorkspace(this);
+  }
+
   /**
    * Returns a workspace for rows that are only updated and encoded, and never evaluated. It is not
    * for {@link #releaseWorkspace}.

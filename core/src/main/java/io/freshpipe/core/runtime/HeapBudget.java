@@ -53,6 +53,11 @@ public final class HeapBudget {
       return usedBytes.addAndGet(byteCount);
     }
 
+    /** Reserves the share's maximum, if nothing is reserved. */
+    public boolean tryReserveAll() {
+      return usedBytes.compareAndSet(0, maxBytes);
+    }
+
     /** Sets the part of the usage that its owner frees on a recall. Only ids need to state it. */
     public void setReleasableBytes(long byteCount) {
       releasableBytes = byteCount;

@@ -35,6 +35,8 @@ public enum HeapShare {
   RECOVERY_FOLDS(1.5, 12.5),
   REPLAY_FOLDS(3, 12.5),
   HISTORY_SCANS(0, 12.5),
+  /** The rows of a large key, which one scan at a time holds, also between its pages. */
+  LARGE_SCAN_KEY(0, 12.5),
   HISTORY_MERGES(1, 12.5);
 
   /** Large tasks and HTTP messages leave the rest of their share to small ones. */

@@ -45,16 +45,17 @@ final class Chunk {
   private final Rank startRank;
   private final long maxBytes;
   private byte @Nullable [] endKey;
-  private Rank endRank = Rank.END;
+  private Rank endRank;
   private long heapBytes;
   // The key of the last entry and its list, until an entry is removed.
   private byte @Nullable [] lastKey;
   private List<Entry> lastEntries = List.of();
 
-  Chunk(byte[] startKey, byte @Nullable [] endKey, Rank startRank, long maxBytes) {
+  Chunk(byte[] startKey, byte @Nullable [] endKey, Rank startRank, Rank endRank, long maxBytes) {
     this.startKey = startKey;
     this.endKey = endKey;
     this.startRank = startRank;
+    this.endRank = endRank;
     this.maxBytes = maxBytes;
   }
 

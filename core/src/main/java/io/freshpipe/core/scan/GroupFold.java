@@ -1,5 +1,6 @@
 package io.freshpipe.core.scan;
 
+import java.util.Objects;
 import io.freshpipe.core.feature.Projector;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
@@ -17,12 +18,17 @@ final class GroupFold {
   /** Fewer bytes of updates cost less to keep than to fold. */
   private static final int MIN_FOLDED_BYTES = 1024;
 
+  /** A larger workspace is not kept for the next key. */
+  private static final int MAX_IDLE_WORKSPACE_BYTES = 32 << 10;
+
   private final ViewProgram program;
   private final Projector projector;
-  private final RowWorkspace workspace;
   private final ExpiredFeatures expiredFeatures;
   private final long maxRowBytes;
   private final UpdateBatch batch = new UpdateBatch();
+  private RowWorkspace workspace;
+  private long workspaceBytes;
+  private final long emptyWorkspaceBytes;
   private KeyRows rows = new KeyRows();
   private byte[] lastRowKey = new byte[0];
   private KeyRows.@Nullable Row lastRow;
@@ -34,7 +40,8 @@ final class GroupFold {
     this.program = program;
     this.maxRowBytes = maxRowBytes;
     projector = program.createProjector();
-    workspace = program.acquireWorkspace();
+    workspace = program.createWorkspace();
+    emptyWorkspaceBytes = workspace.estimateHeapBytes();
     expiredFeatures = new ExpiredFeatures(program.getDefinition(), catalog);
   }
 
@@ -43,6 +50,25 @@ final class GroupFold {
     rows = newRows;
     lastRow = null;
     decoded = null;
+    if (workspaceBytes > MAX_IDLE_WORKSPACE_BYTES) {
+      releaseWorkspace();
+    }
+  }
+
+  /** Returns by how much rows have enlarged the workspace. {@link KeyRows} does not count that. */
+  long getWorkspaceBytes() {
+    return workspaceBytes;
+  }
+
+  /** Encodes the decoded row, and frees the memory that decoding has taken. */
+  void releaseWorkspace() {
+    storeRow();
+    workspace = program.createWorkspace();
+    workspaceBytes = 0;
+  }
+
+  private void measureWorkspace() {
+    workspaceBytes = Math.max(0, workspace.estimateHeapBytes() - emptyWorkspaceBytes);
   }
 
   /** Encodes the decoded row. */
@@ -74,10 +100,15 @@ final class GroupFold {
     }
     KeyRows.Row row =
         selectRow(batch.getArray(), batch.getKeyStart(0), batch.getKeyLength(0), evictionTime);
+    if (row == null) {
+      batch.clear();
+      return;
+    }
     if (row.lastSequence != sequence) {
       boolean isDecoded = decoded != null && decoded.row() == row;
       if (row.updates.getSize() > MIN_FOLDED_BYTES + (isDecoded ? 0 : row.state.length)) {
         foldUpdates(row, sequence);
+        measureWorkspace();
       }
       row.lastSequence = sequence;
       row.lastSequenceStart = row.updates.getSize();
@@ -100,12 +131,15 @@ final class GroupFold {
    */
   boolean tryWriteFeatures(
       byte[] rowKey, KeyFold.Point point, IntPredicate isFeatureUsed, ByteWriter output) {
-    KeyRows.Row row = selectRow(rowKey, 0, rowKey.length, point.evictionTime());
+    KeyRows.Row row =
+        Objects.requireNonNull(selectRow(rowKey, 0, rowKey.length, point.evictionTime()));
     RowState state = foldUpdates(row, point.sequence());
     if (state.isOversized(point.evaluatedAt())) {
+      measureWorkspace();
       return false;
     }
     workspace.writeAnswer(state, point.evaluatedAt(), isFeatureUsed, output);
+    measureWorkspace();
     if (row.lastSequence != point.sequence()) {
       row.renewedFeatures.or(row.lastRenewedFeatures);
     }
@@ -113,13 +147,15 @@ final class GroupFold {
     return true;
   }
 
-  private KeyRows.Row selectRow(byte[] array, int start, int length, long evictionTime) {
+  private KeyRows.@Nullable Row selectRow(byte[] array, int start, int length, long evictionTime) {
     if (lastRow == null
         || !Arrays.equals(lastRowKey, 0, lastRowKey.length, array, start, start + length)) {
       lastRowKey = Arrays.copyOfRange(array, start, start + length);
-      lastRow = rows.getOrCreateRow(program.getDefinition().id(), lastRowKey);
+      lastRow = rows.findOrCreateRow(program.getDefinition().id(), lastRowKey);
     }
-    lastRow.evictionTime = Math.max(lastRow.evictionTime, evictionTime);
+    if (lastRow != null) {
+      lastRow.evictionTime = Math.max(lastRow.evictionTime, evictionTime);
+    }
     return lastRow;
   }
 

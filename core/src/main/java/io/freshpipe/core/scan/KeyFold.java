@@ -1,5 +1,6 @@
 package io.freshpipe.core.scan;
 
+import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.feature.ViewProgram;
@@ -50,6 +51,12 @@ public final class KeyFold {
   private final List<GroupFold> groups;
   private final ByteWriter groupFeatures = new ByteWriter();
   private final ByteWriter answer = new ByteWriter();
+  private KeyRows rows = new KeyRows();
+  private long maxHeapBytes = Long.MAX_VALUE;
+  private long workspaceBytes;
+  private long peakHeapBytes;
+  // The size of the answers that the current call has computed.
+  private long totalAnswerBytes;
 
   /** {@code programs} has each feature group of {@code entries}, by id. */
   public KeyFold(
@@ -78,8 +85,34 @@ public final class KeyFold {
   }
 
   /** Switches to another key. The previous key's rows stay valid only after {@link #storeRows}. */
-  public void selectRows(KeyRows rows) {
-    groups.forEach(group -> group.selectRows(rows));
+  public void selectRows(KeyRows newRows) {
+    rows = newRows;
+    workspaceBytes = 0;
+    for (GroupFold group : groups) {
+      group.selectRows(rows);
+      workspaceBytes += group.getWorkspaceBytes();
+    }
+    peakHeapBytes = rows.getHeapBytes();
+  }
+
+  /** Beyond {@code byteCount} for the key's rows, a row stays decoded only while it is used. */
+  void setMaxHeapBytes(long byteCount) {
+    maxHeapBytes = byteCount;
+  }
+
+  /** Returns the most heap that the key's rows have taken, encoded and decoded. */
+  long getPeakHeapBytes() {
+    return peakHeapBytes;
+  }
+
+  private void limitHeap(GroupFold usedGroup, long previousWorkspaceBytes) {
+    workspaceBytes += usedGroup.getWorkspaceBytes() - previousWorkspaceBytes;
+    long heapBytes = rows.getHeapBytes() + workspaceBytes;
+    peakHeapBytes = Math.max(peakHeapBytes, heapBytes);
+    if (heapBytes > maxHeapBytes && usedGroup.getWorkspaceBytes() > 0) {
+      workspaceBytes -= usedGroup.getWorkspaceBytes();
+      usedGroup.releaseWorkspace();
+    }
   }
 
   void storeRows() {
@@ -90,7 +123,9 @@ public final class KeyFold {
   public void addRecord(
       RecordCursor record, long offset, boolean isBackfill, long sequence, long evictionTime) {
     for (GroupFold group : groups) {
+      long previousBytes = group.getWorkspaceBytes();
       group.addRecord(record, offset, isBackfill, sequence, evictionTime);
+      limitHeap(group, previousBytes);
     }
   }
 
@@ -102,11 +137,13 @@ public final class KeyFold {
 
   /** Returns each version's answer to a read with {@code arguments}. */
   public List<ScanRow.Answer> computeAnswers(byte[] key, ReadArguments arguments, Point point) {
+    totalAnswerBytes = 0;
     return views.stream().map(view -> computeAnswer(view, key, arguments, point)).toList();
   }
 
   /** Returns each version's answer to a decision on {@code event}. */
   List<ScanRow.Answer> computeEventAnswers(byte[] key, RecordCursor event, Point point) {
+    totalAnswerBytes = 0;
     List<ScanRow.Answer> answers = new ArrayList<>(views.size());
     for (View view : views) {
       try {
@@ -130,16 +167,31 @@ public final class KeyFold {
         view.definition().groupBy().isEmpty() ? key : RowKeys.encode(key, arguments.group());
     view.composer().beginAnswer(arguments);
     groupFeatures.truncate(0);
+    boolean isComplete = true;
     for (int index = 0; index < view.groups().size(); index++) {
-      IntPredicate isFeatureUsed = view.composer().getUsedFeatures(index);
-      if (!view.groups().get(index).tryWriteFeatures(rowKey, point, isFeatureUsed, groupFeatures)) {
-        return ScanRow.Answer.OVERSIZED;
-      }
+      IntPredicate isFeatureUsed =
+          view.composer()
+              .getUsedFeatures(index)
+              .and(_ -> groupFeatures.getSize() <= WireCodec.MAX_FEATURE_BYTES);
+      GroupFold group = view.groups().get(index);
+      long previousBytes = group.getWorkspaceBytes();
+      // Every group must select its row, since a scan learns from that which rows it needs.
+      isComplete &= group.tryWriteFeatures(rowKey, point, isFeatureUsed, groupFeatures);
+      limitHeap(group, previousBytes);
+    }
+    if (!isComplete || groupFeatures.getSize() > WireCodec.MAX_FEATURE_BYTES) {
+      return ScanRow.Answer.OVERSIZED;
     }
     answer.truncate(0);
     view.composer().writeAnswer(groupFeatures, point.evaluatedAt(), MAX_ANSWER_BYTES, answer);
-    return answer.getSize() > MAX_ANSWER_BYTES
-        ? ScanRow.Answer.OVERSIZED
-        : new ScanRow.Answer(answer.toByteArray(), false);
+    if (answer.getSize() > MAX_ANSWER_BYTES) {
+      return ScanRow.Answer.OVERSIZED;
+    }
+    totalAnswerBytes += answer.getSize();
+    if (totalAnswerBytes > WireCodec.MAX_FEATURE_BYTES) {
+      throw new MalformedDataException(
+          "one row has over " + WireCodec.MAX_FEATURE_BYTES + " bytes; select fewer views");
+    }
+    return new ScanRow.Answer(answer.toByteArray(), false);
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.scan;
 
+import org.jspecify.annotations.Nullable;
 import io.freshpipe.protocol.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -32,14 +33,26 @@ public final class KeyRows {
 
   private final Map<RowId, Row> rows = new HashMap<>(2);
   private long heapBytes;
+  private boolean isRestricted;
 
-  Row getOrCreateRow(int groupId, byte[] rowKey) {
+  /** Returns null if {@link #restrictToCurrentRows} has excluded the row. */
+  @Nullable Row findOrCreateRow(int groupId, byte[] rowKey) {
+    RowId id = new RowId(groupId, ByteBuffer.wrap(rowKey));
+    if (isRestricted) {
+      return rows.get(id);
+    }
     return rows.computeIfAbsent(
-        new RowId(groupId, ByteBuffer.wrap(rowKey)),
+        id,
         _ -> {
           heapBytes += ROW_OVERHEAD_BYTES + rowKey.length;
           return new Row();
         });
+  }
+
+  /** Empties the rows, and excludes all others from now on. */
+  void restrictToCurrentRows() {
+    isRestricted = true;
+    rows.replaceAll((_, _) -> new Row());
   }
 
   void addHeapBytes(long byteCount) {

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the rows of a {@link ScanQuery} from one replica, page by page, in bounded memory. It
  * takes one range of keys at a time through all of history, in {@link Chunk}s. One thread at a time
- * may use it. See journal/training-sets.md.
+ * may use it. A key with too many groups for that is folded once for each {@link EventBatch}. See
+ * journal/training-sets.md.
  */
 public final class PartitionScan implements Closeable {
   private static final int MAX_VIEW_COUNT = 64;
@@ -48,9 +49,14 @@ public final class PartitionScan implements Closeable {
    * @param maxRowBytes see {@link RowState#isOversized}
    */
   public record Limits(long bufferBytes, long pageBytes, long maxRowBytes) {
-    /** Returns the limit on the rows of all groups of one key. */
+    /** Returns the limit on the rows that one key needs at once. */
     long computeMaxKeyBytes() {
       return 4 * maxRowBytes;
+    }
+
+    /** Returns the heap for rows that every open scan has. */
+    long computeBaseRowBytes() {
+      return Math.min(2 * bufferBytes, computeMaxKeyBytes());
     }
   }
 
@@ -72,7 +78,7 @@ public final class PartitionScan implements Closeable {
   private ScanPass pass;
   private List<ChunkReader.Source> sources;
   private long maxPurgedSequence;
-  private Chunk chunk;
+  private Chunk chunk = new Chunk(ScanPosition.LOWEST_KEY, null, Rank.START, Rank.END, 0);
   private @Nullable ChunkReader reader;
   // The size of rowsByKey, which lacks the current key.
   private long rowBytes;
@@ -82,6 +88,10 @@ public final class PartitionScan implements Closeable {
   // No row needs the current key's records from this rank on.
   private Rank foldEndRank = Rank.END;
   private Deque<Chunk.Entry> entries = new ArrayDeque<>();
+  private @Nullable EventBatch batch;
+  // The current range of keys is read up to this rank.
+  private Rank rangeEndRank = Rank.END;
+  private boolean hasExtraHeap;
   private boolean isFinished;
 
   /** Does no I/O. Throws {@link MalformedDataException} if the query or position is invalid. */
@@ -101,6 +111,7 @@ public final class PartitionScan implements Closeable {
       programs.add(program);
     }
     fold = new KeyFold(snapshot.catalog(), views, snapshot.programs(), limits.maxRowBytes());
+    setExtraHeap(false);
     for (ScanQuery.Key selected : query.keys()) {
       selectedKeys
           .computeIfAbsent(selected.toBytes(), _ -> new ArrayList<>(1))
@@ -163,9 +174,16 @@ public final class PartitionScan implements Closeable {
         : "computing " + views + " for " + stream.name();
   }
 
-  /** Returns the heap that one key with many groups takes beyond the limits. */
-  public long estimateExcessBytes() {
-    return Math.max(0, rowBytes + keyRows.getHeapBytes() - 2 * limits.bufferBytes());
+  /** Returns whether the next slice needs {@link Limits#computeMaxKeyBytes} for a large key. */
+  boolean needsExtraHeap() {
+    return rowBytes + Math.max(keyRows.getHeapBytes(), fold.getPeakHeapBytes())
+        > limits.computeBaseRowBytes();
+  }
+
+  /** Sets whether the caller has reserved that heap. */
+  void setExtraHeap(boolean isReserved) {
+    hasExtraHeap = isReserved;
+    fold.setMaxHeapBytes(isReserved ? limits.computeMaxKeyBytes() : limits.computeBaseRowBytes());
   }
 
   /** Closes the open segment. Between two pages, there is none. */
@@ -226,15 +244,38 @@ public final class PartitionScan implements Closeable {
     }
     byte[] startKey = position.findUnfinishedKey();
     isFinished = startKey == null;
+    batch = null;
+    startRange(
+        Objects.requireNonNullElse(startKey, ScanPosition.LOWEST_KEY), null, Rank.START, Rank.END);
+  }
+
+  private void startRange(
+      byte[] startKey, byte @Nullable [] endKey, Rank startRank, Rank endRank) {
     rowsByKey.clear();
     rowBytes = 0;
-    chunk =
-        new Chunk(
-            Objects.requireNonNullElse(startKey, ScanPosition.LOWEST_KEY),
-            null,
-            Rank.START,
-            limits.bufferBytes());
+    deselectKey();
+    entries = new ArrayDeque<>();
+    rangeEndRank = endRank;
+    chunk = new Chunk(startKey, endKey, startRank, endRank, limits.bufferBytes());
     reader = isFinished ? null : createReader();
+  }
+
+  /** Starts to collect the next events of the current key that have no row yet. */
+  private void startBatch(long maxEventCount) {
+    batch = new EventBatch(maxEventCount, limits.computeMaxKeyBytes() / 2);
+    startRange(key, ScanPosition.computeSuccessor(key), position.getRank(key), Rank.END);
+  }
+
+  /** Starts to fold the key's records before {@code endRank} into the collected rows. */
+  private void startBatchFold(EventBatch collected, Rank endRank) {
+    KeyRows rows = collected.finishCollection();
+    startRange(key, ScanPosition.computeSuccessor(key), Rank.START, endRank);
+    rowsByKey.put(key, rows);
+    rowBytes = rows.getHeapBytes();
+  }
+
+  private @Nullable EventBatch findCollectingBatch() {
+    return batch != null && batch.isCollecting() ? batch : null;
   }
 
   private ChunkReader createReader() {
@@ -246,6 +287,7 @@ public final class PartitionScan implements Closeable {
     while (work < SLICE_WORK
         && reader == null
         && !isFinished
+        && (work == 0 || hasExtraHeap || !needsExtraHeap())
         && output.getSize() < limits.pageBytes()) {
       if (entries.isEmpty()) {
         work += ANSWER_WORK;
@@ -254,8 +296,15 @@ public final class PartitionScan implements Closeable {
       }
       Chunk.Entry entry = entries.removeFirst();
       work += entry.isSelected() ? 1 + ANSWER_WORK * programs.size() : 1;
+      EventBatch collecting = findCollectingBatch();
+      if (collecting != null) {
+        collectEntry(collecting, entry);
+        continue;
+      }
       foldEntry(entry);
-      if (entries.isEmpty()) {
+      if (keyRows.getHeapBytes() > limits.computeMaxKeyBytes()) {
+        restartWithFewerRows(entry.rank());
+      } else if (entries.isEmpty()) {
         finishKey();
       }
     }
@@ -263,24 +312,42 @@ public final class PartitionScan implements Closeable {
 
   private void startNextKey() {
     Map.Entry<byte[], List<Chunk.Entry>> next = chunk.pollKey();
+    EventBatch collecting = findCollectingBatch();
     if (next != null) {
       selectKey(next.getKey());
       entries = new ArrayDeque<>(next.getValue());
       foldEndRank = computeFoldEndRank();
-    } else if (chunk.getEndRank().isBefore(Rank.END)) {
+    } else if (hasLaterChunk()) {
       recordProgress(chunk.getEndKey());
       chunk =
           new Chunk(
-              chunk.getStartKey(), chunk.getEndKey(), chunk.getEndRank(), limits.bufferBytes());
+              chunk.getStartKey(),
+              chunk.getEndKey(),
+              chunk.getEndRank(),
+              rangeEndRank,
+              limits.bufferBytes());
       reader = createReader();
+    } else if (collecting != null) {
+      startBatchFold(collecting, Rank.END);
     } else if (!query.isLookup() || !tryLookUpNextKey()) {
-      position.raiseRanks(chunk.getStartKey(), chunk.getEndKey(), Rank.END);
-      startKeyRange();
+      position.raiseRanks(chunk.getStartKey(), chunk.getEndKey(), rangeEndRank);
+      if (batch != null && rangeEndRank.isBefore(Rank.END)) {
+        startBatch(batch.getMaxEventCount());
+      } else {
+        startKeyRange();
+      }
     }
   }
 
+  private boolean hasLaterChunk() {
+    return chunk.getEndRank().isBefore(rangeEndRank);
+  }
+
   private Rank computeFoldEndRank() {
-    if (query.isLookup() || chunk.getEndRank().isBefore(Rank.END)) {
+    if (!yieldedRank.isBefore(Rank.END)) {
+      return Rank.START;
+    }
+    if (query.isLookup() || hasLaterChunk()) {
       return Rank.END;
     }
     for (Chunk.Entry entry : entries.reversed()) {
@@ -301,9 +368,67 @@ public final class PartitionScan implements Closeable {
   private void selectKey(byte[] newKey) {
     key = newKey;
     yieldedRank = position.getRank(key);
-    keyRows = Objects.requireNonNullElseGet(rowsByKey.remove(key), KeyRows::new);
-    rowBytes -= keyRows.getHeapBytes();
+    KeyRows storedRows = rowsByKey.remove(key);
+    if (storedRows != null) {
+      keyRows = storedRows;
+      rowBytes -= keyRows.getHeapBytes();
+    } else if (query.isLookup()) {
+      keyRows = createLookupRows();
+    } else {
+      keyRows = batch == null ? new KeyRows() : batch.getRows();
+    }
     fold.selectRows(keyRows);
+  }
+
+  private void deselectKey() {
+    keyRows = new KeyRows();
+    fold.selectRows(keyRows);
+  }
+
+  /** Returns empty rows for the groups that the lookup reads of the current key, and no others. */
+  private KeyRows createLookupRows() {
+    KeyRows rows = new KeyRows();
+    fold.selectRows(rows);
+    long time = query.evaluatedAt();
+    for (ReadArguments arguments : Objects.requireNonNull(selectedKeys.get(key))) {
+      fold.computeAnswers(key, arguments, new KeyFold.Point(0, time, time, false));
+      if (rows.getHeapBytes() > limits.computeMaxKeyBytes()) {
+        throw createKeyLimitException();
+      }
+    }
+    rows.restrictToCurrentRows();
+    return rows;
+  }
+
+  /** Creates the rows that the entry's answers need, by computing those from no records. */
+  private void collectEntry(EventBatch collecting, Chunk.Entry entry) {
+    if (!entry.isSelected() || isDeferred(entry)) {
+      return;
+    }
+    if (!collecting.tryAddEvent()) {
+      startBatchFold(collecting, entry.rank());
+      return;
+    }
+    record.resetToStoredEvent(entry.bytes(), entry.logAppendTime(), entry.orderCap());
+    long time = pass.getMinAnswerTime();
+    fold.computeEventAnswers(key, record, new KeyFold.Point(0, time, time, false));
+  }
+
+  /** Continues with the rows of fewer events, since those up to {@code rank} exceed the limit. */
+  private void restartWithFewerRows(Rank rank) {
+    if (query.isLookup() || (batch != null && batch.getEventCount() <= 1)) {
+      throw createKeyLimitException();
+    }
+    position.raiseRanks(chunk.getStartKey(), key, chunk.getEndRank());
+    position.raiseRanks(
+        key, ScanPosition.computeSuccessor(key), new Rank(rank.sequence(), rank.offset() + 1));
+    startBatch(batch == null ? Long.MAX_VALUE : Math.max(1, batch.getEventCount() / 4));
+  }
+
+  private MalformedDataException createKeyLimitException() {
+    return new MalformedDataException(
+        "the rows of key '%s' in the selected views exceed %d bytes; select fewer views, or give the nodes a larger heap"
+            .formatted(new String(key, StandardCharsets.UTF_8), limits.computeMaxKeyBytes()));
   }
 
   private void foldEntry(Chunk.Entry entry) {
@@ -336,11 +461,6 @@ public final class PartitionScan implements Closeable {
         && fold.hasUpdatedRow(key, query.keys().getFirst().arguments())) {
       new ScanRow(entry.bytes(), rank.offset(), time, List.of()).writeTo(output);
     }
-    if (keyRows.getHeapBytes() > limits.computeMaxKeyBytes()) {
-      throw new MalformedDataException(
-          "the rows of key '%s' exceed %d bytes; give the nodes a larger heap"
-              .formatted(new String(key, StandardCharsets.UTF_8), limits.computeMaxKeyBytes()));
-    }
   }
 
   private byte[] appendOrigin(Chunk.Entry entry) {
@@ -355,14 +475,14 @@ public final class PartitionScan implements Closeable {
   }
 
   private void finishKey() {
-    if (chunk.getEndRank().isBefore(Rank.END) || query.isLookup()) {
+    if (hasLaterChunk() || query.isLookup()) {
       fold.storeRows();
       if (keyRows.getHeapBytes() > 0) {
         rowsByKey.put(key, keyRows);
         rowBytes += keyRows.getHeapBytes();
       }
     }
-    keyRows = new KeyRows();
+    deselectKey();
     boolean isOverLimit = rowBytes > limits.bufferBytes();
     if (isOverLimit || output.getSize() >= limits.pageBytes()) {
       recordProgress(ScanPosition.computeSuccessor(key));
@@ -371,6 +491,10 @@ public final class PartitionScan implements Closeable {
     while (isOverLimit && rowBytes > limits.bufferBytes() * 3 / 4 && rowsByKey.size() > 1) {
       chunk.lowerEndKey(rowsByKey.lastKey());
       removeRowsBeyondChunk();
+    }
+    if (rowBytes > limits.bufferBytes()) {
+      // The next key could be as large.
+      chunk.lowerEndKey(ScanPosition.computeSuccessor(rowsByKey.lastKey()));
     }
   }
 
@@ -382,7 +506,7 @@ public final class PartitionScan implements Closeable {
 
   /** Records that the chunk is folded for the keys below {@code endKey}. */
   private void recordProgress(byte @Nullable [] endKey) {
-    if (!query.isLookup()) {
+    if (!query.isLookup() && findCollectingBatch() == null) {
       position.raiseRanks(chunk.getStartKey(), endKey, chunk.getEndRank());
     }
   }

@@ -1,5 +1,9 @@
 package io.freshpipe.core.scan;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.UncheckedIOException;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.partition.PartitionHost;
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * polls for pages, and opens a new scan from its last position after any failure.
  */
 public final class ScanService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScanService.class);
   private static final int JOB_ID = Integer.MAX_VALUE;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long PROOF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -49,6 +54,7 @@ public final class ScanService {
   private final PartitionHost host;
   private final ViewPrograms programs;
   private final HeapBudget.Account heap;
+  private final HeapBudget.Account largeKeyHeap;
   private final PartitionScan.Limits limits;
   private final Map<Long, OpenScan> scansById = new HashMap<>();
 
@@ -57,6 +63,7 @@ public final class ScanService {
     this.host = host;
     this.programs = programs;
     heap = heapBudget.getAccount(HeapShare.HISTORY_SCANS);
+    largeKeyHeap = heapBudget.getAccount(HeapShare.LARGE_SCAN_KEY);
     long bufferBytes = heap.getMaxBytes() / BUFFERS_PER_SCAN / MIN_SCAN_COUNT;
     limits =
         new PartitionScan.Limits(Math.min(MAX_BUFFER_BYTES, bufferBytes), PAGE_BYTES, maxRowBytes);
@@ -94,7 +101,7 @@ public final class ScanService {
     Map<String, Integer> counts = new TreeMap<>();
     for (OpenScan scan : scansById.values()) {
       if (scan.task != null) {
-        counts.merge(scan.task.description, 1, Integer::sum);
+        counts.merge(scan.task.description + (scan.task.reservation.isWaiting() ? ", waiting for another scan's heap" : ""), 1, Integer::sum);
       }
     }
     return counts;
@@ -185,7 +192,7 @@ public final class ScanService {
                 ? null
                 : tryPinSnapshot(log, openNanos);
         if (snapshot != null) {
-          task = new PageTask(request, snapshot, limits);
+          task = new PageTask(request, snapshot, limits, new LargeKeyReservation(largeKeyHeap));
           startPage(task);
         } else {
           hasEnded = pollNanos - openNanos > PROOF_TIMEOUT_NANOS;
@@ -221,6 +228,7 @@ public final class ScanService {
       handle.cancel();
       heap.addBytes(-computeScanBytes());
       if (task != null) {
+        task.reservation.close();
         task.snapshot.release().run();
       }
     }
@@ -238,22 +246,38 @@ public final class ScanService {
   }
 
   /** Is submitted once for each page. */
-  private static final class PageTask implements SlicedTask<PartitionScan.Page> {
+  static final class PageTask implements SlicedTask<PartitionScan.Page> {
     private final Request.Scan request;
     private final ReplicaSnapshot snapshot;
     private final PartitionScan.Limits limits;
+    private final LargeKeyReservation reservation;
     private @Nullable PartitionScan scan;
     private volatile boolean hasStarted;
     private volatile String description = "waiting for slack";
 
-    PageTask(Request.Scan request, ReplicaSnapshot snapshot, PartitionScan.Limits limits) {
+    PageTask(Request.Scan request, ReplicaSnapshot snapshot, PartitionScan.Limits limits, LargeKeyReservation reservation) {
+      this.reservation = reservation;
       this.request = request;
       this.snapshot = snapshot;
       this.limits = limits;
     }
 
+    /** A scan changes no state, and would halt each replica in turn, so a bug fails only it. */
     @Override
     public PartitionScan.@Nullable Page runSlice() throws IOException {
+      try {
+        return runScanSlice();
+      } catch (MalformedDataException e) {
+        throw e;
+      } catch (UncheckedIOException e) {
+        throw new IOException(e.getMessage(), e);
+      } catch (RuntimeException | StackOverflowError | LinkageError e) {
+        LOGGER.error("A scan of partition {} failed", request.partition(), e);
+        throw new MalformedDataException("the scan failed with " + e, e);
+      }
+    }
+
+    private PartitionScan.@Nullable Page runScanSlice() throws IOException {
       hasStarted = true;
       if (scan == null) {
         ScanQuery query = ScanQuery.decode(request.query());
@@ -268,12 +292,17 @@ public final class ScanService {
                 query, request.position(), snapshot.limitErasures(query.erasureId()), limits);
         description = scan.describeQuery();
       }
+      boolean needsExtraHeap = scan.needsExtraHeap();
+      if (!reservation.trySetHeld(needsExtraHeap)) {
+        return null;
+      }
+      scan.setExtraHeap(needsExtraHeap);
       return scan.runSlice();
     }
 
     @Override
-    public long estimateHeapBytes() {
-      return scan == null ? 0 : scan.estimateExcessBytes();
+    public boolean isThrottled(long nowNanos) {
+      return reservation.isWaiting();
     }
 
     @Override

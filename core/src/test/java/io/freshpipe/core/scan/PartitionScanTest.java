@@ -1,5 +1,10 @@
 package io.freshpipe.core.scan;
 
+import io.freshpipe.protocol.message.HistoryId;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.core.runtime.HeapBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -81,10 +86,16 @@ class PartitionScanTest {
               Collectors.toMap(ViewDefinition::id, group -> ViewProgram.compile(group, catalog)));
   private final List<Event> events = new ArrayList<>();
   private SplittableRandom random;
+  private int shopCount = 4;
+  private long maxRowBytes = 1 << 20;
 
   @ParameterizedTest
   @EnumSource(names = {"ARRIVAL_CONTEXTS", "EVENT_TIME_CONTEXTS"})
   void yieldsEachSelectedEventOnceWithTheContextBeforeIt(ScanQuery.Kind kind) throws IOException {
+    assertContextsEqualRecomputation(kind);
+  }
+
+  private void assertContextsEqualRecomputation(ScanQuery.Kind kind) throws IOException {
     for (int seed = 0; seed < 60; seed++) {
       // The last seeds have no live event, or only a few at the end.
       createEvents(seed, seed < 40 ? 0 : 490 + seed % 2 * 110);
@@ -128,6 +139,10 @@ class PartitionScanTest {
 
   @Test
   void looksUpEachKeyOnceAtAnOffset() throws IOException {
+    assertLookupsEqualRecomputation();
+  }
+
+  private void assertLookupsEqualRecomputation() throws IOException {
     for (int seed = 0; seed < 20; seed++) {
       createEvents(seed);
       Event last = events.get(random.nextInt(events.size()));
@@ -168,6 +183,70 @@ class PartitionScanTest {
                               read, other -> other.offset() <= last.offset(), last.logAppendTime()))
                   .toList());
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ARRIVAL_CONTEXTS", "EVENT_TIME_CONTEXTS"})
+  void yieldsTheEventsOfAKeyWhoseGroupsExceedTheLimit(ScanQuery.Kind kind) throws IOException {
+    limitGroups();
+    assertContextsEqualRecomputation(kind);
+  }
+
+  @Test
+  void looksUpSomeGroupsOfAKeyWhoseGroupsExceedTheLimit() throws IOException {
+    limitGroups();
+    assertLookupsEqualRecomputation();
+  }
+
+  @Test
+  void refusesAKeyWhoseRowsForOneEventExceedTheLimit() {
+    maxRowBytes = 100;
+    createEvents(1);
+
+    assertThatThrownBy(() -> scanReplicas(createContextQuery()))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("exceed 400 bytes; select fewer views");
+  }
+
+  @Test
+  void oneScanAtATimeHoldsALargeKeyAlsoBetweenItsPages() throws IOException {
+    shopCount = 1000;
+    createEvents(1);
+    HeapBudget.Account share = new HeapBudget(1 << 30).getAccount(HeapShare.LARGE_SCAN_KEY);
+    LargeKeyReservation firstReservation = new LargeKeyReservation(share);
+    ScanService.PageTask first = createTask(createReplica(), firstReservation);
+    ScanService.PageTask second = createTask(createReplica(), new LargeKeyReservation(share));
+    while (share.getUsedBytes() == 0) {
+      assertThat(SlicedTask.runToCompletion(first).isLast()).isFalse();
+    }
+
+    while (!second.isThrottled(0)) {
+      PartitionScan.Page page = second.runSlice();
+      assertThat(page == null || !page.isLast()).isTrue();
+    }
+    firstReservation.close();
+
+    assertThat(second.isThrottled(0)).isFalse();
+    while (!SlicedTask.runToCompletion(second).isLast()) {
+      assertThat(second.isThrottled(0)).isFalse();
+    }
+    assertThat(share.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void uncheckedExceptionFailsOnlyTheScan() throws IOException {
+    createEvents(1);
+    ReplicaSnapshot replica = createReplica();
+    // A scan of this replica throws NullPointerException.
+    ReplicaSnapshot defective =
+        new ReplicaSnapshot(
+            replica.ranges(), replica.tail(), replica.offset(), () -> {}, catalog, programs, null);
+    HeapBudget.Account share = new HeapBudget(1 << 30).getAccount(HeapShare.LARGE_SCAN_KEY);
+
+    assertThatThrownBy(
+            () -> SlicedTask.runToCompletion(createTask(defective, new LargeKeyReservation(share))))
+        .isInstanceOf(MalformedDataException.class)
+        .hasCauseInstanceOf(NullPointerException.class);
   }
 
   @Test
@@ -211,6 +290,29 @@ class PartitionScanTest {
         .hasMessageContaining("0 to 600");
   }
 
+  /** The busiest key then has twice the groups that fit, and every single row fits. */
+  private void limitGroups() {
+    shopCount = 300;
+    maxRowBytes = 6000;
+  }
+
+  private static ScanQuery createContextQuery() {
+    return new ScanQuery(
+        ScanQuery.Kind.EVENT_TIME_CONTEXTS,
+        1,
+        List.of(1, 2),
+        new EventSelection(1, 0, Long.MAX_VALUE),
+        List.of());
+  }
+
+  private static ScanService.PageTask createTask(
+      ReplicaSnapshot replica, LargeKeyReservation reservation) {
+    Request.Scan request =
+        new Request.Scan(1, 0, 1, 1, 1, HistoryId.INITIAL, createContextQuery().encode(), new byte[0]);
+    return new ScanService.PageTask(
+        request, replica, new PartitionScan.Limits(10_000, 1, 1 << 20), reservation);
+  }
+
   private void createEvents(int seed) {
     createEvents(seed, 0);
   }
@@ -226,7 +328,7 @@ class PartitionScanTest {
               ? START_TIME + 500L * random.nextInt(-4, 2)
               : logAppendTime - random.nextInt(1 << random.nextInt(12));
       String card = "c-" + random.nextInt(1 << random.nextInt(6));
-      Long shop = random.nextInt(5) == 0 ? null : random.nextLong(4);
+      Long shop = random.nextInt(5) == 0 ? null : random.nextLong(shopCount);
       events.add(
           new Event(
               offset,
@@ -289,7 +391,7 @@ class PartitionScanTest {
     PartitionScan.Page page = new PartitionScan.Page(new byte[0], new byte[0], false);
     while (!page.isLast()) {
       PartitionScan.Limits limits =
-          new PartitionScan.Limits(500 << random.nextInt(9), 1 << random.nextInt(10), 1 << 20);
+          new PartitionScan.Limits(500 << random.nextInt(9), 1 << random.nextInt(10), maxRowBytes);
       try (PartitionScan scan =
           new PartitionScan(
               ScanQuery.decode(query.encode()),

@@ -1,0 +1,39 @@
+package io.freshpipe.core.scan;
+
+import io.freshpipe.core.runtime.HeapBudget;
+
+/**
+ * A scan's claim on the node's heap for the rows of a large key. It takes the whole share, so two
+ * scans never wait for each other's part. Thread-safe.
+ */
+final class LargeKeyReservation {
+  private final HeapBudget.Account share;
+  private boolean isHeld;
+  private boolean isClosed;
+  private volatile boolean isRequested;
+
+  LargeKeyReservation(HeapBudget.Account share) {
+    this.share = share;
+  }
+
+  /** Takes or releases the share. Returns false if another scan has it, or this one is closed. */
+  synchronized boolean trySetHeld(boolean isNeeded) {
+    if (isNeeded && !isHeld && !isClosed) {
+      isHeld = share.tryReserveAll();
+    } else if (!isNeeded && isHeld) {
+      isHeld = false;
+      share.setUsedBytes(0);
+    }
+    isRequested = isNeeded && !isHeld;
+    return !isRequested;
+  }
+
+  boolean isWaiting() {
+    return isRequested && share.getUsedBytes() > 0;
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    trySetHeld(false);
+  }
+}
