@@ -12,6 +12,7 @@ import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * A past answer, computed again from history.
  *
  * @param events the events in the features' windows, by ascending offset
- * @param hasEarlierEvents whether {@code events} has only the newest 10,000, or 2 MiB of them
+ * @param hasEarlierEvents whether {@code events} has only the newest 10,000, or as many as take 2
+ *     MiB as stored or 16 MiB with their fields' names
  */
 public record Explanation(
     KeyRead read,
@@ -34,6 +36,11 @@ public record Explanation(
     boolean hasEarlierEvents) {
   private static final int MAX_EVENT_COUNT = 10_000;
   private static final int MAX_EVENT_BYTES = 2 << 20;
+
+  /** A null field takes one stored byte, but has a map entry and a name in every decoded event. */
+  private static final int MAX_FIELD_BYTES = 16 << 20;
+
+  private static final int FIELD_ENTRY_BYTES = 48;
 
   /** A stored event. */
   public record Event(
@@ -104,7 +111,7 @@ public record Explanation(
     int partition =
         Partitioner.computePartition(
             view.entityId(), selectedKey.toBytes(), table.replicas().size());
-    Collector rows = new Collector();
+    Collector rows = new Collector(table.catalog());
     client
         .openScan(new PartitionKeys(partition, table.replicas().size()), query, new byte[0])
         .forEachRow(rows::addRow);
@@ -142,23 +149,43 @@ public record Explanation(
     return properties;
   }
 
-  private static final class Collector {
+  static final class Collector {
+    final Catalog catalog;
+    final Map<Integer, Long> fieldBytesByStreamId = new HashMap<>();
     // A scan that continues at another replica repeats its events.
     final TreeMap<Long, ScanRow> eventsByOffset = new TreeMap<>();
     ScanRow.Answer answer = ScanRow.Answer.OVERSIZED;
     long byteCount;
+    long fieldBytes;
     long droppedOffset;
     boolean hasEarlierEvents;
+
+    Collector(Catalog catalog) {
+      this.catalog = catalog;
+    }
+
+    private long estimateFieldBytes(ScanRow row) {
+      return fieldBytesByStreamId.computeIfAbsent(
+          RecordCursor.openRecord(row.record()).getStreamId(),
+          id ->
+              Objects.requireNonNull(catalog.findStream(id)).fields().stream()
+                  .mapToLong(field -> FIELD_ENTRY_BYTES + (long) field.name().length())
+                  .sum());
+    }
 
     void addRow(ScanRow row) {
       if (!row.answers().isEmpty()) {
         answer = row.answers().get(0);
       } else if (row.offset() > droppedOffset && eventsByOffset.put(row.offset(), row) == null) {
         byteCount += row.record().length;
+        fieldBytes += estimateFieldBytes(row);
       }
-      while (byteCount > MAX_EVENT_BYTES || eventsByOffset.size() > MAX_EVENT_COUNT) {
+      while (byteCount > MAX_EVENT_BYTES
+          || fieldBytes > MAX_FIELD_BYTES
+          || eventsByOffset.size() > MAX_EVENT_COUNT) {
         ScanRow dropped = eventsByOffset.pollFirstEntry().getValue();
         byteCount -= dropped.record().length;
+        fieldBytes -= estimateFieldBytes(dropped);
         droppedOffset = dropped.offset();
         hasEarlierEvents = true;
       }

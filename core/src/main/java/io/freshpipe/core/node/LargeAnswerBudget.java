@@ -1,12 +1,12 @@
 package io.freshpipe.core.node;
 
-import org.jspecify.annotations.Nullable;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.nio.ByteBuffer;
-import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.admission.PermitBucket;
+import io.freshpipe.core.runtime.NodeClock;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the share of the event loop that large answers and costly rows take, since an evaluation
@@ -31,7 +31,8 @@ final class LargeAnswerBudget {
 
   private final NodeClock clock;
 
-  // The rows whose evaluations are measured in CPU time, and the instant until which each is costly.
+  // The rows whose evaluations are measured in CPU time, and the instant until which each is
+  // costly.
   private final SequencedMap<RowId, Long> slowRows = new LinkedHashMap<>();
 
   private final PermitBucket bucket = new PermitBucket(TimeUnit.MILLISECONDS.toNanos(250));

@@ -1,6 +1,5 @@
 package io.freshpipe.core.scan;
 
-import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.feature.ViewProgram;
@@ -13,6 +12,7 @@ import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadArguments;
+import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.freshpipe.core.scan;
 
-import org.jspecify.annotations.Nullable;
 import io.freshpipe.protocol.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One key's rows in all feature groups of a {@link KeyFold}. */
 public final class KeyRows {

@@ -249,8 +249,7 @@ public final class PartitionScan implements Closeable {
         Objects.requireNonNullElse(startKey, ScanPosition.LOWEST_KEY), null, Rank.START, Rank.END);
   }
 
-  private void startRange(
-      byte[] startKey, byte @Nullable [] endKey, Rank startRank, Rank endRank) {
+  private void startRange(byte[] startKey, byte @Nullable [] endKey, Rank startRank, Rank endRank) {
     rowsByKey.clear();
     rowBytes = 0;
     deselectKey();

@@ -1,9 +1,5 @@
 package io.freshpipe.core.scan;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.freshpipe.protocol.MalformedDataException;
-import java.io.UncheckedIOException;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.partition.PartitionHost;
@@ -15,6 +11,7 @@ import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.view.ViewPrograms;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
@@ -22,12 +19,15 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The open scans of a shard's replicas. Each computes one page ahead, on replay permits. A client
@@ -101,7 +101,11 @@ public final class ScanService {
     Map<String, Integer> counts = new TreeMap<>();
     for (OpenScan scan : scansById.values()) {
       if (scan.task != null) {
-        counts.merge(scan.task.description + (scan.task.reservation.isWaiting() ? ", waiting for another scan's heap" : ""), 1, Integer::sum);
+        counts.merge(
+            scan.task.description
+                + (scan.task.reservation.isWaiting() ? ", waiting for another scan's heap" : ""),
+            1,
+            Integer::sum);
       }
     }
     return counts;
@@ -255,7 +259,11 @@ public final class ScanService {
     private volatile boolean hasStarted;
     private volatile String description = "waiting for slack";
 
-    PageTask(Request.Scan request, ReplicaSnapshot snapshot, PartitionScan.Limits limits, LargeKeyReservation reservation) {
+    PageTask(
+        Request.Scan request,
+        ReplicaSnapshot snapshot,
+        PartitionScan.Limits limits,
+        LargeKeyReservation reservation) {
       this.reservation = reservation;
       this.request = request;
       this.snapshot = snapshot;

@@ -88,7 +88,8 @@ class KeyFoldHeapTest {
     }
     long time = START_TIME + eventCount;
     return fold
-        .computeAnswers(KEY, ReadArguments.NONE, new KeyFold.Point(eventCount + 1, time, time, false))
+        .computeAnswers(
+            KEY, ReadArguments.NONE, new KeyFold.Point(eventCount + 1, time, time, false))
         .stream()
         .map(ScanRow.Answer::features)
         .toList();

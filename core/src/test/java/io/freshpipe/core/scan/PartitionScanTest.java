@@ -1,10 +1,5 @@
 package io.freshpipe.core.scan;
 
-import io.freshpipe.protocol.message.HistoryId;
-import io.freshpipe.protocol.message.Request;
-import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.core.runtime.HeapShare;
-import io.freshpipe.core.runtime.HeapBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,14 +9,19 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.OfflineHistory;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.ReadArguments;
+import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordWriter;
 import io.freshpipe.protocol.scan.EventSelection;
@@ -308,7 +308,8 @@ class PartitionScanTest {
   private static ScanService.PageTask createTask(
       ReplicaSnapshot replica, LargeKeyReservation reservation) {
     Request.Scan request =
-        new Request.Scan(1, 0, 1, 1, 1, HistoryId.INITIAL, createContextQuery().encode(), new byte[0]);
+        new Request.Scan(
+            1, 0, 1, 1, 1, HistoryId.INITIAL, createContextQuery().encode(), new byte[0]);
     return new ScanService.PageTask(
         request, replica, new PartitionScan.Limits(10_000, 1, 1 << 20), reservation);
   }

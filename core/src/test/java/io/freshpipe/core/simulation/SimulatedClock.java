@@ -36,7 +36,8 @@ final class SimulatedClock implements NodeClock {
   @Override
   public long getMonotonicNanos() {
     addedNanos += readingNanos;
-    return originNanos + addedNanos
+    return originNanos
+        + addedNanos
         + (long) ((Math.min(timeline.getNowNanos(), stoppedNanos) - suspendedNanos) * rate);
   }
 

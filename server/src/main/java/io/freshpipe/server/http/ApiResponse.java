@@ -17,12 +17,26 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import tools.jackson.core.JsonGenerator;
 
-/** A complete HTTP response. */
+/**
+ * A complete HTTP response.
+ *
+ * @param reportsWrite whether it has the results of events that may be stored, so that no error may
+ *     replace it
+ */
 @SuppressWarnings("ArrayRecordComponent") // The body is handed over, not copied or compared.
 record ApiResponse(
-    HttpResponseStatus status, String contentType, byte[] body, Map<String, String> headers) {
+    HttpResponseStatus status,
+    String contentType,
+    byte[] body,
+    Map<String, String> headers,
+    boolean reportsWrite) {
   static final String JSON_TYPE = "application/json";
   static final String TEXT_TYPE = "text/plain; charset=utf-8";
+
+  ApiResponse(
+      HttpResponseStatus status, String contentType, byte[] body, Map<String, String> headers) {
+    this(status, contentType, body, headers, false);
+  }
 
   /** Returns a JSON object whose properties {@code writeProperties} writes. */
   static ApiResponse createJson(
@@ -96,6 +110,10 @@ record ApiResponse(
   ApiResponse withHeader(String name, String value) {
     Map<String, String> extended = new LinkedHashMap<>(headers);
     extended.put(name, value);
-    return new ApiResponse(status, contentType, body, extended);
+    return new ApiResponse(status, contentType, body, extended, reportsWrite);
+  }
+
+  ApiResponse withReportsWrite(boolean newReportsWrite) {
+    return new ApiResponse(status, contentType, body, headers, newReportsWrite);
   }
 }

@@ -55,7 +55,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       RequestMetrics metrics,
       ConnectionLimiter connections,
       HeapBudget.Account bufferedBytes,
-      HeapBudget.Account unsentBytes) {}
+      UnsentResponses unsentResponses) {}
 
   private enum State {
     IDLE,
@@ -247,7 +247,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private void finishExchange(ChannelHandlerContext context, Exchange current, ApiResponse result) {
     current.body().releaseBytes();
-    ApiResponse response = limitUnsentBytes(result);
+    ApiResponse response = shared.unsentResponses().admitResponse(result, System.nanoTime());
     shared
         .metrics()
         .recordRequest(
@@ -258,47 +258,28 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     boolean isKeepAlive = HttpUtil.isKeepAlive(request);
     FullHttpResponse encoded = encodeResponse(response, !request.method().equals(HttpMethod.HEAD));
     HttpUtil.setKeepAlive(encoded.headers(), request.protocolVersion(), isKeepAlive);
-    int responseBytes = response.body().length;
-    shared.unsentBytes().addBytes(responseBytes);
-    ChannelFuture pendingWrite =
-        context
-            .writeAndFlush(encoded)
-            .addListener(
-                write -> {
-                  shared.unsentBytes().addBytes(-responseBytes);
-                  if (write.isSuccess() && isKeepAlive && state == State.SERVING) {
-                    state = State.IDLE;
-                    unansweredLineCount = backlog.isEmpty() ? 0 : unansweredLineCount;
-                    processBacklog(context);
-                    startRequestTimer(context);
-                  } else {
-                    context.close();
-                  }
-                });
-    // A small response is never refused. It stays unsent only behind responses that are not read.
-    if (!pendingWrite.isDone()
-        && responseBytes <= RequestBody.SMALL_BODY_BYTES
-        && shared.unsentBytes().getUsedBytes()
-            > shared.limits().computeBodyLimitBytes(shared.unsentBytes(), responseBytes)) {
-      LOGGER.warn(
-          "Closing the HTTP connection from {}: unread responses exceed the node's memory for them",
-          context.channel().remoteAddress());
-      context.close();
+    boolean isLarge = response.body().length > RequestBody.SMALL_BODY_BYTES;
+    if (isLarge) {
+      shared.unsentResponses().addResponse(context.channel(), response, System.nanoTime());
     }
-  }
-
-  /** Replaces a large response while clients have not read their earlier ones. */
-  private ApiResponse limitUnsentBytes(ApiResponse response) {
-    long maxBytes = shared.limits().computeBufferLimitBytes(shared.unsentBytes());
-    if (response.body().length <= RequestBody.SMALL_BODY_BYTES
-        || shared.unsentBytes().getUsedBytes() < maxBytes) {
-      return response;
+    ChannelFuture pendingWrite = context.writeAndFlush(encoded);
+    if (isLarge || !pendingWrite.isDone()) {
+      if (!isLarge) {
+        shared.unsentResponses().addResponse(context.channel(), response, System.nanoTime());
+      }
+      pendingWrite.addListener(_ -> shared.unsentResponses().removeResponse(context.channel()));
     }
-    return ApiException.unavailable(
-            "the node holds its limit of "
-                + maxBytes
-                + " bytes of unsent responses; resend the request")
-        .toResponse();
+    pendingWrite.addListener(
+        write -> {
+          if (write.isSuccess() && isKeepAlive && state == State.SERVING) {
+            state = State.IDLE;
+            unansweredLineCount = backlog.isEmpty() ? 0 : unansweredLineCount;
+            processBacklog(context);
+            startRequestTimer(context);
+          } else {
+            context.close();
+          }
+        });
   }
 
   /**

@@ -3,6 +3,7 @@ package io.freshpipe.server.http;
 import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.Features;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.Limits;
@@ -23,6 +24,7 @@ import io.freshpipe.server.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
@@ -64,6 +66,7 @@ final class ContextRoutes {
   private final RequestMetrics metrics;
   private final Executor workers;
   private final RequestMemory memory;
+  private final DecodedBodies bodies;
   private final HeapBudget.Account encodingBytes;
   private final Semaphore keyPermits = new Semaphore(HttpLimits.MAX_PENDING_READ_KEYS);
 
@@ -75,6 +78,7 @@ final class ContextRoutes {
       RequestMemory memory) {
     this.node = node;
     this.memory = memory;
+    bodies = new DecodedBodies(memory);
     encodingBytes = memory.getBudget().getAccount(HeapShare.UNENCODED_ANSWERS);
     clients.setMaxPendingAnswerBytes(memory.getBudget().getBytes(HeapShare.PENDING_ANSWERS));
     this.workers = workers;
@@ -96,7 +100,10 @@ final class ContextRoutes {
   }
 
   private CompletableFuture<ApiResponse> readContext(ApiRequest request) {
-    JsonObjectReader body = JsonObjectReader.parseBody(request.body(), REQUEST_PROPERTIES);
+    return bodies.parseBody(request, REQUEST_PROPERTIES, body -> readContext(request, body));
+  }
+
+  private CompletableFuture<ApiResponse> readContext(ApiRequest request, JsonObjectReader body) {
     if (body.hasProperty("write")) {
       request.roleCheck().accept(Role.WRITE);
     }
@@ -111,6 +118,20 @@ final class ContextRoutes {
     ReadOptions options =
         parseOptions(body, token.isEmpty() ? Consistency.LATEST : Consistency.SESSION)
             .withSession(session);
+    long valueCount =
+        body.countValues("request")
+            + body.countValues("write")
+            + reads.stream().mapToLong(read -> read.features().size()).sum();
+    return bodies.holdValues(
+        request, valueCount, () -> startReads(request, write, reads, options, session));
+  }
+
+  private CompletableFuture<ApiResponse> startReads(
+      ApiRequest request,
+      @Nullable DecisionEvent write,
+      List<KeyRead> reads,
+      ReadOptions options,
+      Session session) {
     if (!keyPermits.tryAcquire(reads.size())) {
       throw ApiException.unavailable(
           "the node is at its limit of "
@@ -123,7 +144,7 @@ final class ContextRoutes {
                 write == null
                     ? clients.selectClient().read(keys, options)
                     : decideOnEvent(write, keys, options))
-        .thenComposeAsync(context -> scheduleEncoding(context, session), request.executor())
+        .thenComposeAsync(context -> encodeOrRefuse(context, session), request.executor())
         .whenComplete((_, _) -> keyPermits.release(reads.size()));
   }
 
@@ -144,6 +165,52 @@ final class ContextRoutes {
               metrics.recordDecision(write.stream(), context);
               return context;
             });
+  }
+
+  /** An event may be stored, so an answer that cannot be encoded still has the write's result. */
+  CompletableFuture<ApiResponse> encodeOrRefuse(DecisionContext context, Session session) {
+    return CompletableFuture.completedFuture(context)
+        .thenCompose(_ -> scheduleEncoding(context, session))
+        .exceptionallyCompose(
+            failure ->
+                mayBeStored(context) && failure.getCause() instanceof ApiException refusal
+                    ? CompletableFuture.completedFuture(
+                        encodeContext(refuseReads(context, refusal), session, _ -> {}))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean mayBeStored(DecisionContext context) {
+    WriteResult write = context.write();
+    return write != null && write.status() != WriteStatus.REJECTED;
+  }
+
+  private static DecisionContext refuseReads(DecisionContext context, ApiException refusal) {
+    ReadCause cause =
+        refusal.toResponse().status().equals(HttpResponseStatus.BAD_REQUEST)
+            ? ReadCause.INVALID_REQUEST
+            : ReadCause.UNAVAILABLE;
+    List<ReadResult> results = new ArrayList<>();
+    for (ReadResult result : context.results()) {
+      results.add(
+          result.status() == ReadStatus.REFUSED || result.status() == ReadStatus.SKIPPED
+              ? result
+              : new ReadResult(
+                  result.view(),
+                  result.version(),
+                  result.key(),
+                  ReadStatus.REFUSED,
+                  OptionalLong.empty(),
+                  0,
+                  0,
+                  result.partition(),
+                  result.nodeId(),
+                  Features.EMPTY,
+                  cause,
+                  refusal.getMessage(),
+                  result.group(),
+                  false));
+    }
+    return new DecisionContext(results, context.waitedMillis(), context.write());
   }
 
   /** Encodes a large answer on a worker, so that it delays no other connection. */
@@ -243,7 +310,7 @@ final class ContextRoutes {
       DecisionContext context, Session session, LongConsumer heapCounter) {
     WriteResult write = context.write();
     // An error response has no write result, so it must mean that nothing was stored.
-    boolean mayBeStored = write != null && write.status() != WriteStatus.REJECTED;
+    boolean mayBeStored = mayBeStored(context);
     for (ReadResult result : mayBeStored ? List.<ReadResult>of() : context.results()) {
       if (result.cause() == ReadCause.UNKNOWN_VIEW) {
         throw ApiException.notFound(String.valueOf(result.error()));
@@ -254,31 +321,32 @@ final class ContextRoutes {
     }
     ReadStatus status = context.getStatus();
     return ApiResponse.createJson(
-        status == ReadStatus.REFUSED
-            ? HttpResponseStatus.SERVICE_UNAVAILABLE
-            : HttpResponseStatus.OK,
-        heapCounter,
-        json -> {
-          json.writeStringProperty("status", status.name());
-          writeBound(json, context.getStalenessBoundMillis());
-          json.writeNumberProperty("waited_ms", context.waitedMillis());
-          context.results().stream()
-              .filter(result -> result.status() == ReadStatus.REFUSED)
-              .findFirst()
-              .ifPresent(result -> json.writeStringProperty("error", result.error()));
-          json.writeStringProperty("session_token", session.toToken());
-          if (write != null) {
-            json.writeName("write");
-            EventRoutes.writeResult(json, write, null);
-          }
-          json.writeArrayPropertyStart("results");
-          for (ReadResult result : context.results()) {
-            metrics.recordRead(result.status().name());
-            result.stalenessBoundMillis().ifPresent(metrics::recordBound);
-            writeResult(json, result, write != null);
-          }
-          json.writeEndArray();
-        });
+            status == ReadStatus.REFUSED
+                ? HttpResponseStatus.SERVICE_UNAVAILABLE
+                : HttpResponseStatus.OK,
+            heapCounter,
+            json -> {
+              json.writeStringProperty("status", status.name());
+              writeBound(json, context.getStalenessBoundMillis());
+              json.writeNumberProperty("waited_ms", context.waitedMillis());
+              context.results().stream()
+                  .filter(result -> result.status() == ReadStatus.REFUSED)
+                  .findFirst()
+                  .ifPresent(result -> json.writeStringProperty("error", result.error()));
+              json.writeStringProperty("session_token", session.toToken());
+              if (write != null) {
+                json.writeName("write");
+                EventRoutes.writeResult(json, write, null);
+              }
+              json.writeArrayPropertyStart("results");
+              for (ReadResult result : context.results()) {
+                metrics.recordRead(result.status().name());
+                result.stalenessBoundMillis().ifPresent(metrics::recordBound);
+                writeResult(json, result, write != null);
+              }
+              json.writeEndArray();
+            })
+        .withReportsWrite(mayBeStored);
   }
 
   static void writeResult(JsonGenerator json, ReadResult result, boolean hasWrite) {

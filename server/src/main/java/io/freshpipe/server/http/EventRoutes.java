@@ -216,22 +216,23 @@ final class EventRoutes {
     boolean needsResend =
         results.stream().anyMatch(result -> result.status() == WriteStatus.UNKNOWN);
     return ApiResponse.createJson(
-        needsResend ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.OK,
-        json -> {
-          json.writeArrayPropertyStart("results");
-          for (int index = 0; index < results.size(); index++) {
-            WriteResult result = results.get(index);
-            metrics.recordEvent(stream, result.status().name());
-            writeResult(
-                json,
-                result,
-                sourceWrite != null && result.status() == WriteStatus.UNKNOWN
-                    ? sourceWrite.listPendingPartitions(index)
-                    : null);
-          }
-          json.writeEndArray();
-          json.writeStringProperty("session_token", session.toToken());
-        });
+            needsResend ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.OK,
+            json -> {
+              json.writeArrayPropertyStart("results");
+              for (int index = 0; index < results.size(); index++) {
+                WriteResult result = results.get(index);
+                metrics.recordEvent(stream, result.status().name());
+                writeResult(
+                    json,
+                    result,
+                    sourceWrite != null && result.status() == WriteStatus.UNKNOWN
+                        ? sourceWrite.listPendingPartitions(index)
+                        : null);
+              }
+              json.writeEndArray();
+              json.writeStringProperty("session_token", session.toToken());
+            })
+        .withReportsWrite(true);
   }
 
   static void writeResult(

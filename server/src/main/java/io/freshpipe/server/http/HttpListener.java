@@ -47,7 +47,7 @@ final class HttpListener implements AutoCloseable {
             metrics,
             new ConnectionLimiter(limits.maxConnections()),
             limits.heapBudget().getAccount(HeapShare.HTTP_BODIES),
-            limits.heapBudget().getAccount(HeapShare.HTTP_RESPONSES));
+            new UnsentResponses(limits, limits.heapBudget().getAccount(HeapShare.HTTP_RESPONSES)));
     channels = new DefaultChannelGroup(eventLoops.next(), true);
     Channel listener =
         PauseGuard.bindListener(

@@ -84,7 +84,7 @@ public final class HttpServer implements AutoCloseable {
     new EventRoutes(node, clients, metrics, memory).addRoutes(router);
     new SourceRoutes(node, client).addRoutes(router);
     new RejectedRoutes(node, client, workers, memory).addRoutes(router);
-    new ScanRoutes(client).addRoutes(router);
+    new ScanRoutes(client, workers, memory).addRoutes(router);
     new PartitionRoutes(client).addRoutes(router);
     new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
     ages.addRoutes(router, workers);

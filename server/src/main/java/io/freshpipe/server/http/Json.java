@@ -21,27 +21,31 @@ final class Json {
   static final int MAX_NESTING_DEPTH = 64;
   static final int MAX_NUMBER_LENGTH = 1000;
 
-  static final JsonMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  // Threads that create a parser for each event would contend for the default pool.
-                  .recyclerPool(JsonRecyclerPools.threadLocalPool())
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder()
-                          .maxNestingDepth(MAX_NESTING_DEPTH)
-                          .maxNumberLength(MAX_NUMBER_LENGTH)
-                          .build())
-                  .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-                  .enable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
-                  .build())
-          // The exceptions of RequestMemory must pass through a serializer unchanged.
-          .disable(SerializationFeature.WRAP_EXCEPTIONS)
-          .build();
+  static final JsonMapper MAPPER = createMapper(StreamReadConstraints.DEFAULT_MAX_TOKEN_COUNT);
 
   private static final int MAX_QUOTED_LENGTH = 100;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   private Json() {}
+
+  static JsonMapper createMapper(long maxTokenCount) {
+    return JsonMapper.builder(
+            JsonFactory.builder()
+                // Threads that create a parser for each event would contend for the default pool.
+                .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                .streamReadConstraints(
+                    StreamReadConstraints.builder()
+                        .maxNestingDepth(MAX_NESTING_DEPTH)
+                        .maxNumberLength(MAX_NUMBER_LENGTH)
+                        .maxTokenCount(maxTokenCount)
+                        .build())
+                .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+                .enable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
+                .build())
+        // The exceptions of RequestMemory must pass through a serializer unchanged.
+        .disable(SerializationFeature.WRAP_EXCEPTIONS)
+        .build();
+  }
 
   /** Returns the index of the first byte after a UTF-8 byte-order mark, or 0 if there is none. */
   static int skipByteOrderMark(byte[] bytes) {

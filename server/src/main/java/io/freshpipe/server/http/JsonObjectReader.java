@@ -21,8 +21,14 @@ final class JsonObjectReader {
   /** Bounds the tree that is built, which takes many times the size of its text. */
   private static final int MAX_DOCUMENT_BYTES = 2 << 20;
 
+  /** Counts names, values and brackets. */
+  static final long MAX_TOKEN_COUNT = 500_000;
+
+  /** A map or its entry, without the characters. */
+  static final long HEAP_BYTES_PER_VALUE = 128;
+
   private static final ObjectReader TREE_READER =
-      Json.MAPPER
+      Json.createMapper(MAX_TOKEN_COUNT)
           .reader()
           .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
@@ -106,6 +112,19 @@ final class JsonObjectReader {
     value.forEachEntry(
         (key, member) -> members.put(key, Json.MAPPER.treeToValue(member, Object.class)));
     return members;
+  }
+
+  /** Returns the number of values in a property, at any depth. */
+  long countValues(String name) {
+    return hasProperty(name) ? countValues(object.get(name)) : 0;
+  }
+
+  private static long countValues(JsonNode value) {
+    long count = 1;
+    for (JsonNode member : value) {
+      count += countValues(member);
+    }
+    return count;
   }
 
   void checkObject(String name) {

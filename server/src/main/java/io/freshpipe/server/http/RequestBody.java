@@ -95,16 +95,20 @@ final class RequestBody {
     reservedBytes += count;
     long limitBytes = limits.computeBodyLimitBytes(bufferedBytes, newLength);
     if (bufferedBytes.addBytes(count) > limitBytes) {
-      throw ApiException.unavailable(
-          "the node holds its limit of "
-              + limitBytes
-              + " bytes of request bodies; nothing was applied, so resend the request");
+      throw createLimitException(limitBytes);
     }
     if (newLength > bytes.length) {
       bytes =
           Arrays.copyOf(
               bytes, Math.clamp(2L * bytes.length, (int) newLength, limits.maxBodyBytes()));
     }
+  }
+
+  static ApiException createLimitException(long limitBytes) {
+    return ApiException.unavailable(
+        "the node holds its limit of "
+            + limitBytes
+            + " bytes of request bodies; nothing was applied, so resend the request");
   }
 
   private void checkLength(long bodyLength) {

@@ -12,9 +12,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The routes that scan history: for a past answer, and for a comparison of versions. */
@@ -26,14 +29,20 @@ final class ScanRoutes {
       List.of("view", "version", "key", "offset", "evaluated_at", "features", "request");
 
   private final FreshpipeClient client;
+  private final Executor workers;
+  private final RequestMemory memory;
+  private final DecodedBodies bodies;
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_COUNT);
 
   private interface Job {
     ApiResponse computeResponse() throws InterruptedException, ExecutionException;
   }
 
-  ScanRoutes(FreshpipeClient client) {
+  ScanRoutes(FreshpipeClient client, Executor workers, RequestMemory memory) {
     this.client = client;
+    this.workers = workers;
+    this.memory = memory;
+    bodies = new DecodedBodies(memory);
   }
 
   void addRoutes(Router router) {
@@ -42,18 +51,38 @@ final class ScanRoutes {
   }
 
   private CompletableFuture<ApiResponse> explainAnswer(ApiRequest request) {
-    JsonObjectReader body = JsonObjectReader.parseBody(request.body(), PROPERTIES);
+    return bodies.parseBody(request, PROPERTIES, body -> explainAnswer(request, body));
+  }
+
+  private CompletableFuture<ApiResponse> explainAnswer(ApiRequest request, JsonObjectReader body) {
     KeyRead read = ContextRoutes.parseRead(body, false);
     long offset = body.getOffset("offset");
     long evaluatedAt = body.getTime("evaluated_at");
     Map<String, @Nullable Object> fields =
         body.hasProperty("request") ? body.getMap("request") : Collections.emptyMap();
-    return startJob(
+    Job job =
         () -> {
           Map<String, Object> properties =
               client.explain(read, offset, evaluatedAt, fields).toProperties();
-          return ApiResponse.createJson(json -> properties.forEach(json::writePOJOProperty));
-        });
+          return encodeResponse(json -> properties.forEach(json::writePOJOProperty));
+        };
+    return bodies.holdValues(
+        request, body.countValues("request") + read.features().size(), () -> startJob(job));
+  }
+
+  private ApiResponse encodeResponse(Consumer<JsonGenerator> writeProperties)
+      throws InterruptedException, ExecutionException {
+    return memory
+        .runRequest(
+            RequestBody.SMALL_BODY_BYTES,
+            workers,
+            reservation ->
+                CompletableFuture.completedFuture(
+                    ApiResponse.createPresizedJson(reservation::addBytes, writeProperties)),
+            () ->
+                CompletableFuture.<ApiResponse>failedFuture(
+                    ApiException.unavailable(RequestMemory.TIMEOUT_REASON)))
+        .get();
   }
 
   private CompletableFuture<ApiResponse> compareVersions(ApiRequest request) {
@@ -73,7 +102,7 @@ final class ScanRoutes {
         () -> {
           ObjectNode result =
               new VersionComparison(_ -> {}).compareVersions(client, view, versions, sampleSize);
-          return ApiResponse.createJson(json -> result.forEachEntry(json::writePOJOProperty));
+          return encodeResponse(json -> result.forEachEntry(json::writePOJOProperty));
         });
   }
 
@@ -108,6 +137,7 @@ final class ScanRoutes {
   private static ApiException convertFailure(Throwable failure) {
     boolean isInvalid =
         failure instanceof IllegalArgumentException
+            || failure instanceof RequestMemory.LimitException
             || (failure instanceof HistoryScan.ScanException scan
                 && scan.getCode() == ErrorCode.INVALID_REQUEST);
     String message = String.valueOf(failure.getMessage());
