@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecentIdsTest {
   private static final long NOW = 1_799_323_200_000L;
@@ -54,6 +55,18 @@ class RecentIdsTest {
     assertThat(containsCopy(firstTime + 5000, true, NOW)).isTrue();
     ids.selectSendTime(firstTime + 600_000);
     assertThat(containsCopy(firstTime + 600_000, true, NOW)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ids are kept for 2 minutes of the log's time, not of a topic's",
+      withExceptions = AssertionError.class)
+  void findsARestampedResendThatIsReadMinutesAfterItsFirstCopy() {
+    selectIdentity("c-1", "p-1");
+    ids.addRecord(NOW, true, NOW);
+
+    ids.selectSendTime(NOW + 2000);
+    assertThat(containsCopy(NOW + 2000, true, NOW + 600_000)).isTrue();
   }
 
   @Test

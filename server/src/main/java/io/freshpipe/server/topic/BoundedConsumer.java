@@ -10,6 +10,7 @@ import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.FetchSessionHandler;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.internals.ConsumerMetadata;
 import org.apache.kafka.clients.consumer.internals.ConsumerNetworkClient;
@@ -117,11 +118,12 @@ final class BoundedConsumer implements AutoCloseable {
   }
 
   /** Every assigned partition must have a position. */
-  Fetch<byte[], byte[]> pollRecords(Duration timeout) {
+  Fetch<byte[], byte[]> pollRecords(Brokers.View view, Duration timeout) {
     metadata.maybeThrowBootstrapFatalException();
     Timer timer = Time.SYSTEM.timer(timeout);
     Fetch<byte[], byte[]> fetch;
     do {
+      adoptLeaders(view);
       offsetFetcher.validatePositionsIfNeeded();
       fetch = fetcher.collectFetch();
       if (fetch.isEmpty()) {
@@ -140,15 +142,28 @@ final class BoundedConsumer implements AutoCloseable {
     return offsetFetcher.beginningOffsets(partitions, Time.SYSTEM.timer(OFFSETS_TIMEOUT));
   }
 
-  Map<TopicPartition, Long> fetchEndOffsets(Collection<TopicPartition> partitions) {
-    return offsetFetcher.endOffsets(partitions, Time.SYSTEM.timer(OFFSETS_TIMEOUT));
-  }
-
   @Override
   public void close() {
     Utils.closeQuietly(fetcher, "fetcher");
     Utils.closeQuietly(client, "network client");
     metrics.close();
+  }
+
+  /**
+   * The consumer's own metadata may come from a fenced broker, which still claims its partitions.
+   */
+  private void adoptLeaders(Brokers.View view) {
+    for (TopicPartition partition : subscriptions.assignedPartitionsList()) {
+      Brokers.Leader leader = view.leaders().get(partition.partition());
+      if (leader != null && leader.epoch() > metadata.currentLeader(partition).epoch.orElse(-1)) {
+        metadata.updatePartitionLeadership(
+            Map.of(
+                partition,
+                new Metadata.LeaderIdAndEpoch(
+                    Optional.of(leader.brokerId()), Optional.of(leader.epoch()))),
+            view.brokers());
+      }
+    }
   }
 
   private int sendFetches() {

@@ -1,5 +1,6 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.core.topic.TopicState.LoadRange;
 import io.freshpipe.protocol.message.SourcePart;
 import io.freshpipe.server.topic.Brokers.Leader;
 import io.freshpipe.server.topic.Brokers.View;
@@ -13,7 +14,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -24,7 +27,8 @@ import org.apache.kafka.common.Node;
  * <p>A leader's end offset alone proves nothing: the leader may be deposed without knowing it, and
  * the topic may have a new partition. But a broker knows its own leaderships before it acknowledges
  * a record. So the offsets count only if every broker that any broker considers to be up answers,
- * and none knows a newer leader or partition.
+ * and none knows a newer leader or partition. A fenced broker's view never changes, so the brokers
+ * of a view that a leader epoch shows to be older than another are ignored.
  */
 final class EndOffsetProber {
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -73,7 +77,8 @@ final class EndOffsetProber {
     }
     if (nowNanos - discoveryNanos > DISCOVERY_INTERVAL_NANOS) {
       // The known brokers may all be cut off from those that have started since.
-      if (discovery.state() == Future.State.SUCCESS) {
+      if (discovery.state() == Future.State.SUCCESS
+          && !discovery.resultNow().isOlderThan(getView())) {
         discovery
             .resultNow()
             .brokers()
@@ -83,6 +88,26 @@ final class EndOffsetProber {
       discovery = brokers.fetchBootstrapView();
     }
     return runRound();
+  }
+
+  /** Returns the newest leaders that any broker has named. */
+  View getView() {
+    return new View(topicId, Map.copyOf(leaders), List.copyOf(knownBrokers.values()));
+  }
+
+  /**
+   * Returns the readable offsets of all of the topic's partitions, from the last probe's leaders.
+   */
+  CompletableFuture<Map<Integer, LoadRange>> fetchRanges() {
+    List<CompletableFuture<Map<Integer, LoadRange>>> responses =
+        askLeaders(_ -> true, brokers::fetchRanges);
+    return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              Map<Integer, LoadRange> ranges = new HashMap<>();
+              responses.forEach(response -> ranges.putAll(response.join()));
+              return ranges;
+            });
   }
 
   /**
@@ -128,7 +153,8 @@ final class EndOffsetProber {
   }
 
   private CompletableFuture<EndOffsets> runRound() {
-    List<CompletableFuture<Map<Integer, Long>>> offsets = requestOffsets();
+    List<CompletableFuture<Map<Integer, Long>>> offsets =
+        askLeaders(this::isOwnPartition, brokers::fetchEndOffsets);
     List<CompletableFuture<View>> views =
         knownBrokers.values().stream().map(brokers::fetchView).toList();
     return CompletableFuture.allOf(
@@ -137,17 +163,19 @@ final class EndOffsetProber {
         .thenCompose(this::checkElections);
   }
 
-  private List<CompletableFuture<Map<Integer, Long>>> requestOffsets() {
+  private <T> List<CompletableFuture<T>> askLeaders(
+      IntPredicate isSelected,
+      BiFunction<Node, Map<Integer, Integer>, CompletableFuture<T>> sendRequest) {
     Map<Integer, Map<Integer, Integer>> epochsByBroker = new TreeMap<>();
     leaders.forEach(
         (partition, leader) -> {
-          if (isOwnPartition(partition)) {
+          if (isSelected.test(partition)) {
             epochsByBroker
                 .computeIfAbsent(leader.brokerId(), _ -> new TreeMap<>())
                 .put(partition, leader.epoch());
           }
         });
-    List<CompletableFuture<Map<Integer, Long>>> offsets = new ArrayList<>();
+    List<CompletableFuture<T>> offsets = new ArrayList<>();
     epochsByBroker.forEach(
         (brokerId, epochs) -> {
           Node broker = knownBrokers.get(brokerId);
@@ -155,7 +183,7 @@ final class EndOffsetProber {
               broker == null
                   ? CompletableFuture.failedFuture(
                       new KafkaException("Kafka partitions " + epochs.keySet() + " have no leader"))
-                  : brokers.fetchEndOffsets(broker, epochs));
+                  : sendRequest.apply(broker, epochs));
         });
     return offsets;
   }
@@ -197,7 +225,9 @@ final class EndOffsetProber {
   private void adoptViews(List<View> views) {
     knownBrokers.clear();
     for (View view : views) {
-      view.brokers().forEach(broker -> knownBrokers.put(broker.id(), broker));
+      if (views.stream().noneMatch(view::isOlderThan)) {
+        view.brokers().forEach(broker -> knownBrokers.put(broker.id(), broker));
+      }
       if (!view.topicId().equals(topicId)) {
         topicId = view.topicId();
         leaders.clear();

@@ -1,11 +1,13 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.core.topic.TopicState.LoadRange;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -104,6 +106,45 @@ final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
   @Override
   public CompletableFuture<Map<Integer, Long>> fetchEndOffsets(
       Node broker, Map<Integer, Integer> epochsByPartition) {
+    // The committed end offset stops at an open transaction, and omits acknowledged records behind
+    // it.
+    return listOffsets(
+        broker,
+        epochsByPartition,
+        ListOffsetsRequest.LATEST_TIMESTAMP,
+        IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, LoadRange>> fetchRanges(
+      Node broker, Map<Integer, Integer> epochsByPartition) {
+    return listOffsets(
+            broker,
+            epochsByPartition,
+            ListOffsetsRequest.EARLIEST_TIMESTAMP,
+            IsolationLevel.READ_COMMITTED)
+        .thenCombine(
+            listOffsets(
+                broker,
+                epochsByPartition,
+                ListOffsetsRequest.LATEST_TIMESTAMP,
+                IsolationLevel.READ_COMMITTED),
+            (starts, ends) -> {
+              Map<Integer, LoadRange> ranges = new HashMap<>();
+              ends.forEach(
+                  (partition, end) ->
+                      ranges.put(
+                          partition,
+                          new LoadRange(Objects.requireNonNull(starts.get(partition)), end)));
+              return ranges;
+            });
+  }
+
+  private CompletableFuture<Map<Integer, Long>> listOffsets(
+      Node broker,
+      Map<Integer, Integer> epochsByPartition,
+      long timestamp,
+      IsolationLevel isolation) {
     ListOffsetsTopic request = new ListOffsetsTopic().setName(topic);
     epochsByPartition.forEach(
         (partition, epoch) ->
@@ -113,12 +154,10 @@ final class KafkaBrokers implements Brokers, Executor, AutoCloseable {
                     new ListOffsetsPartition()
                         .setPartitionIndex(partition)
                         .setCurrentLeaderEpoch(epoch)
-                        .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)));
-    // The committed end offset stops at an open transaction, and omits acknowledged records behind
-    // it.
+                        .setTimestamp(timestamp)));
     return sendRequest(
             broker,
-            ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
+            ListOffsetsRequest.Builder.forConsumer(true, isolation)
                 .setTargetTimes(List.of(request)))
         .thenApply(response -> readOffsets(broker, (ListOffsetsResponse) response));
   }

@@ -1,7 +1,6 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.core.topic.TopicPosition;
-import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -27,6 +25,7 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
   // By assigned partition, where the consumer continues.
   private final Map<Integer, Long> offsets = new HashMap<>();
   private final FetchedBatches batches = new FetchedBatches();
+  private Brokers.View newestView = new Brokers.View("", Map.of(), List.of());
   private @Nullable BoundedConsumer openConsumer;
 
   KafkaCursor(Map<String, Object> properties, String topic) {
@@ -70,7 +69,7 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
     batches.startPoll(offsets);
     Fetch<byte[], byte[]> fetch;
     try {
-      fetch = getConsumer().pollRecords(timeout);
+      fetch = getConsumer().pollRecords(newestView, timeout);
     } catch (OffsetOutOfRangeException e) {
       throw new MissingPositionException(findNewOffsets(e));
     }
@@ -111,21 +110,8 @@ final class KafkaCursor implements TopicCursor, AutoCloseable {
   }
 
   @Override
-  public Map<Integer, TopicState.LoadRange> fetchRanges(int partitionCount) {
-    List<TopicPartition> partitions =
-        IntStream.range(0, partitionCount)
-            .mapToObj(index -> new TopicPartition(topic, index))
-            .toList();
-    Map<TopicPartition, Long> starts = getConsumer().fetchStartOffsets(partitions);
-    Map<Integer, TopicState.LoadRange> ranges = new HashMap<>();
-    getConsumer()
-        .fetchEndOffsets(partitions)
-        .forEach(
-            (partition, end) ->
-                ranges.put(
-                    partition.partition(),
-                    new TopicState.LoadRange(Objects.requireNonNull(starts.get(partition)), end)));
-    return ranges;
+  public void followLeaders(Brokers.View view) {
+    newestView = view;
   }
 
   @Override

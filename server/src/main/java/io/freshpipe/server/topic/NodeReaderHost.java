@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class NodeReaderHost implements ReaderHost {
   private final FreshpipeClient client;
   private final AtomicInteger failedStoreCount = new AtomicInteger();
   private final Set<Integer> progressingPartitions = ConcurrentHashMap.newKeySet();
+  private volatile boolean isReporting = true;
   private long unpaidNanos;
   private long unpaidBytes;
   private long parserBytes;
@@ -86,7 +88,14 @@ final class NodeReaderHost implements ReaderHost {
 
   @Override
   public void reportProgress(SourceProgress progress) {
-    var _ = client.reportSource(stream.id(), stream.getTopic().getSourceName(), progress);
+    if (isReporting) {
+      var _ = client.reportSource(stream.id(), stream.getTopic().getSourceName(), progress);
+    }
+  }
+
+  /** Any thread may call this. */
+  void setReporting(boolean newIsReporting) {
+    isReporting = newIsReporting;
   }
 
   @Override
@@ -175,7 +184,8 @@ final class NodeReaderHost implements ReaderHost {
     }
     if (findCurrentStream() == null) {
       throw new SchemaPendingException(
-          "the stream no longer reads this topic", new CompletableFuture<>());
+          "the stream no longer reads this topic",
+          new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.SECONDS));
     }
   }
 

@@ -27,7 +27,8 @@ final class ReaderStartup {
                 prober
                     .fetchEndOffsets(nowNanos)
                     .thenComposeAsync(
-                        ends -> startTopic(context, stored.orElse(null), ends), context.thread()),
+                        ends -> selectState(context, prober, stored.orElse(null), ends),
+                        context.thread()),
             context.thread());
   }
 
@@ -44,13 +45,24 @@ final class ReaderStartup {
         : CompletableFuture.failedFuture(new IllegalStateException(waitReason));
   }
 
-  private static CompletableFuture<TopicState> startTopic(
-      ReaderContext context, @Nullable TopicState stored, EndOffsetProber.EndOffsets ends) {
+  private static CompletableFuture<TopicState> selectState(
+      ReaderContext context,
+      EndOffsetProber prober,
+      @Nullable TopicState stored,
+      EndOffsetProber.EndOffsets ends) {
     if (stored != null && (stored.topicId().equals(ends.topicId()) || ends.topicId().isEmpty())) {
       return CompletableFuture.completedFuture(stored);
     }
-    Map<Integer, LoadRange> ranges =
-        new HashMap<>(context.cursor().fetchRanges(ends.partitionCount()));
+    return prober
+        .fetchRanges()
+        .thenComposeAsync(ranges -> startTopic(context, stored, ends, ranges), context.thread());
+  }
+
+  private static CompletableFuture<TopicState> startTopic(
+      ReaderContext context,
+      @Nullable TopicState stored,
+      EndOffsetProber.EndOffsets ends,
+      Map<Integer, LoadRange> ranges) {
     if (stored != null && !stored.hasUnknownStart()) {
       // All records of a topic that was created after the start belong to the stream.
       ranges.replaceAll((_, range) -> new LoadRange(0, range.end()));

@@ -66,6 +66,11 @@ final class ReaderThread {
     return status;
   }
 
+  /** A reader that does not report shows whether its part has another working reader. */
+  void setReporting(boolean isReporting) {
+    host.setReporting(isReporting);
+  }
+
   void stopReading() {
     isStopped = true;
   }

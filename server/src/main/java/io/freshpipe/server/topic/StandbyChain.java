@@ -12,6 +12,13 @@ import java.util.function.ToLongFunction;
 final class StandbyChain {
   // By distance from the own part, minus 1.
   private final List<StandbyRule> rules = new ArrayList<>();
+  private List<SourcePart> selectedParts = List.of();
+  private List<SourcePart> endedParts = List.of();
+
+  /** Returns the parts that the last {@link #selectParts} omitted, but the one before it had. */
+  List<SourcePart> getEndedParts() {
+    return endedParts;
+  }
 
   /** Returns the parts that the node reads as a standby. See {@link StandbyRule#updateClaims}. */
   List<SourcePart> selectParts(
@@ -37,6 +44,8 @@ final class StandbyChain {
         break;
       }
     }
+    endedParts = selectedParts.stream().filter(part -> !parts.contains(part)).toList();
+    selectedParts = parts;
     return parts;
   }
 }

@@ -5,9 +5,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when a node also reads the part after its own: when only that part's claims have stopped,
  * as they do if its node leads but cannot reach Kafka. A standby's own claims hide whether the
- * other reader has recovered, so it ends after a lease, and starts again within the budget if need
- * be. A part makes no claim before its initial load has ended, so there its stored positions show
- * whether it is read, and the standby stays until the first claim.
+ * other reader has recovered, so it ends after a lease. Its reader then runs on without claims, and
+ * resumes them after a short silence. A part makes no claim before its initial load has ended, so
+ * there its stored positions show whether it is read, and the standby stays until the first claim.
  */
 final class StandbyRule {
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
@@ -15,6 +15,9 @@ final class StandbyRule {
 
   /** A reader stores its positions once a second, and may first have to connect. */
   private static final long LOAD_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Several probe intervals, so a working reader claims within it. */
+  private static final long RESUME_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private boolean hasHadLease;
   private long lastOwnClaim;
@@ -51,7 +54,7 @@ final class StandbyRule {
         || (isLoading && nextOffsetSum != lastNextOffsetSum)
         || isOwnPartSilent) {
       silenceStartNanos = nowNanos;
-    } else if (nowNanos - silenceStartNanos > (isLoading ? LOAD_SILENCE_NANOS : SILENCE_NANOS)) {
+    } else if (nowNanos - silenceStartNanos > selectSilenceNanos(isLoading, nowNanos)) {
       leaseEndNanos = nowNanos + LEASE_NANOS;
     }
     hasHadLease |= leaseEndNanos - nowNanos > 0;
@@ -60,5 +63,15 @@ final class StandbyRule {
     lastNextClaim = nextClaim;
     lastNextOffsetSum = nextOffsetSum;
     return leaseEndNanos - nowNanos > 0;
+  }
+
+  private long selectSilenceNanos(boolean isLoading, long nowNanos) {
+    if (isLoading) {
+      return LOAD_SILENCE_NANOS;
+    }
+    long sinceLeaseNanos = nowNanos - leaseEndNanos;
+    return hasHadLease && sinceLeaseNanos >= 0 && sinceLeaseNanos < 2 * SILENCE_NANOS
+        ? RESUME_SILENCE_NANOS
+        : SILENCE_NANOS;
   }
 }

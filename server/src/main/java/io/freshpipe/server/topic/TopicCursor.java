@@ -1,7 +1,6 @@
 package io.freshpipe.server.topic;
 
 import io.freshpipe.core.topic.TopicPosition;
-import io.freshpipe.core.topic.TopicState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +43,6 @@ interface TopicCursor {
   List<Entry> pollEntries(Map<Integer, TopicPosition> positions, Duration timeout)
       throws MissingPositionException;
 
-  /** Returns the readable offsets of every partition, blocking. */
-  Map<Integer, TopicState.LoadRange> fetchRanges(int partitionCount);
+  /** Leaves every leader that is older than those of {@code view}. */
+  void followLeaders(Brokers.View view);
 }

@@ -144,6 +144,9 @@ final class TopicReader {
       termination = CompletableFuture.completedFuture(null);
     }
     endOffsets = ends.offsets();
+    Brokers.View view = prober.getView();
+    context.cursor().followLeaders(view);
+    context.gapCursor().followLeaders(view);
     endOffsets
         .keySet()
         .forEach(

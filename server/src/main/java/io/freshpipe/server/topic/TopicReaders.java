@@ -122,14 +122,20 @@ public final class TopicReaders {
     SourceWatermarks claims = services.node().getSourceWatermarks();
     SourceWatermarks.SourceId id =
         new SourceWatermarks.SourceId(stream.id(), stream.getTopic().getSourceName());
-    renewReader(stream, part)
-        .standbys()
+    StandbyChain standbys = renewReader(stream, part).standbys();
+    standbys
         .selectParts(
             part,
             other -> claims.getClaimedMillis(id, other),
             other -> sumStoredOffsets(stream, other),
             updateNanos)
         .forEach(other -> renewReader(stream, other));
+    for (SourcePart ended : standbys.getEndedParts()) {
+      RunningReader reader = readers.get(new ReaderId(TopicKey.of(stream), ended));
+      if (reader != null && reader.assignedNanos() != updateNanos) {
+        reader.thread().setReporting(false);
+      }
+    }
     if (part.index() == 0 && stream.getTopic().hasOpenLoad()) {
       endLoadIfStored(stream);
     }
@@ -174,13 +180,17 @@ public final class TopicReaders {
   }
 
   private RunningReader renewReader(StreamSchema stream, SourcePart part) {
-    return Objects.requireNonNull(
-        readers.compute(
-            new ReaderId(TopicKey.of(stream), part),
-            (_, running) ->
-                running == null
-                    ? new RunningReader(startReader(stream, part), new StandbyChain(), updateNanos)
-                    : new RunningReader(running.thread(), running.standbys(), updateNanos)));
+    RunningReader reader =
+        Objects.requireNonNull(
+            readers.compute(
+                new ReaderId(TopicKey.of(stream), part),
+                (_, running) ->
+                    running == null
+                        ? new RunningReader(
+                            startReader(stream, part), new StandbyChain(), updateNanos)
+                        : new RunningReader(running.thread(), running.standbys(), updateNanos)));
+    reader.thread().setReporting(true);
+    return reader;
   }
 
   private ReaderThread startReader(StreamSchema stream, SourcePart part) {

@@ -53,6 +53,10 @@ final class SimulatedKafka implements Brokers {
   }
 
   final List<LoggedRecord> records = new ArrayList<>();
+
+  /** Counts the polls that a deposed leader would have answered as out of range. */
+  int outOfRangeCount;
+
   private final VirtualTime time;
   private final SplittableRandom random;
   private final List<Partition> partitions = new ArrayList<>();
@@ -60,6 +64,7 @@ final class SimulatedKafka implements Brokers {
   // By partition, where the faulty broker's log ended when it was deposed.
   private final Map<Integer, Integer> deposedEnds = new HashMap<>();
   private int faultyId = NO_BROKER;
+  private int stoppedId = NO_BROKER;
   // The faulty broker, or one that only the readers cannot reach.
   private int silentId = NO_BROKER;
 
@@ -114,6 +119,28 @@ final class SimulatedKafka implements Brokers {
     partition.log.subList(0, partition.startOffset).forEach(record -> record.isDeleted = true);
   }
 
+  /** Deposes the first partition's leader for good. It still answers, from its former metadata. */
+  void fenceLeader() {
+    faultyId = partitions.getFirst().leader.brokerId();
+    moveLeaderships();
+  }
+
+  /** Stops a healthy broker cleanly, which all but the faulty one learn. */
+  void stopBroker() {
+    stoppedId = selectHealthyBroker();
+    silentId = stoppedId;
+    partitions.forEach(partition -> electLeader(partition, partition.leader.epoch() + 1));
+  }
+
+  private void moveLeaderships() {
+    for (Partition partition : partitions) {
+      if (partition.leader.brokerId() == faultyId) {
+        deposedEnds.put(partitions.indexOf(partition), partition.log.size());
+        electLeader(partition, partition.leader.epoch() + 1);
+      }
+    }
+  }
+
   /** Moves a broker's leaderships without its knowledge. It still claims them, if it answers. */
   void deposeBroker(long durationMillis) {
     if (faultyId != NO_BROKER) {
@@ -121,12 +148,7 @@ final class SimulatedKafka implements Brokers {
     }
     faultyId = random.nextInt(BROKER_COUNT);
     silentId = random.nextBoolean() ? NO_BROKER : random.nextInt(BROKER_COUNT);
-    for (Partition partition : partitions) {
-      if (partition.leader.brokerId() == faultyId) {
-        deposedEnds.put(partitions.indexOf(partition), partition.log.size());
-        electLeader(partition, partition.leader.epoch() + 1);
-      }
-    }
+    moveLeaderships();
     time.scheduleTask(
         durationMillis,
         () -> {
@@ -191,6 +213,24 @@ final class SimulatedKafka implements Brokers {
         });
   }
 
+  @Override
+  public CompletableFuture<Map<Integer, TopicState.LoadRange>> fetchRanges(
+      Node broker, Map<Integer, Integer> epochsByPartition) {
+    return fetchEndOffsets(broker, epochsByPartition)
+        .thenApply(
+            ends ->
+                ends.keySet().stream()
+                    .collect(
+                        Collectors.toMap(
+                            index -> index,
+                            index ->
+                                new TopicState.LoadRange(
+                                    partitions.get(index).startOffset,
+                                    Math.min(
+                                        ends.get(index),
+                                        partitions.get(index).getStableOffset())))));
+  }
+
   /** Elects a leader that lacks the newest {@code recordCount} records. */
   void truncatePartition(int index, int recordCount) {
     Partition partition = partitions.get(index);
@@ -206,6 +246,8 @@ final class SimulatedKafka implements Brokers {
   TopicCursor openCursor() {
     boolean followsDeposedLeader = random.nextBoolean();
     return new TopicCursor() {
+      private View newestView = new View("", Map.of(), List.of());
+
       @Override
       public List<Entry> pollEntries(Map<Integer, TopicPosition> positions, Duration timeout)
           throws MissingPositionException {
@@ -215,6 +257,12 @@ final class SimulatedKafka implements Brokers {
           int start = (int) positions.get(index).offset();
           if (start < partition.startOffset) {
             throw new MissingPositionException(Map.of(index, (long) partition.startOffset));
+          }
+          Leader leader = newestView.leaders().get(index);
+          if (followsDeposedLeader
+              && (leader == null || leader.brokerId() == faultyId)
+              && start > deposedEnds.getOrDefault(index, start)) {
+            outOfRangeCount++;
           }
           int end = Math.min(partition.getStableOffset(), start + random.nextInt(20));
           end = followsDeposedLeader ? Math.min(end, deposedEnds.getOrDefault(index, end)) : end;
@@ -231,16 +279,8 @@ final class SimulatedKafka implements Brokers {
       }
 
       @Override
-      public Map<Integer, TopicState.LoadRange> fetchRanges(int partitionCount) {
-        return IntStream.range(0, partitionCount)
-            .boxed()
-            .collect(
-                Collectors.toMap(
-                    index -> index,
-                    index ->
-                        new TopicState.LoadRange(
-                            partitions.get(index).startOffset,
-                            partitions.get(index).getStableOffset())));
+      public void followLeaders(View view) {
+        newestView = view;
       }
     };
   }
@@ -269,6 +309,9 @@ final class SimulatedKafka implements Brokers {
   }
 
   private int selectHealthyBroker() {
+    if (stoppedId != NO_BROKER) {
+      return IntStream.range(0, BROKER_COUNT).filter(id -> id != faultyId && id != stoppedId).sum();
+    }
     return faultyId == NO_BROKER
         ? random.nextInt(BROKER_COUNT)
         : (faultyId + random.nextInt(1, BROKER_COUNT)) % BROKER_COUNT;
@@ -284,7 +327,7 @@ final class SimulatedKafka implements Brokers {
         partitions.stream()
             .collect(Collectors.toMap(partitions::indexOf, partition -> partition.leader)),
         IntStream.range(0, BROKER_COUNT)
-            .filter(id -> id != faultyId)
+            .filter(id -> id != faultyId && id != stoppedId)
             .mapToObj(SimulatedKafka::createNode)
             .toList());
   }

@@ -51,6 +51,28 @@ class StandbyRuleTest {
     assertThat(parts).extracting(SourcePart::index).containsExactly(1, 2);
   }
 
+  @Test
+  void resumesWithinHalfASecondIfThePartIsStillSilentAfterALease() {
+    StandbyChain chain = new StandbyChain();
+    long standbyClaim = 1;
+    int endCount = 0;
+    for (long millis = 100; millis < 40_000; millis += 100) {
+      List<Long> claims = List.of(millis, standbyClaim);
+      if (!chain
+          .selectParts(
+              new SourcePart(0, 2),
+              part -> claims.get(part.index()),
+              _ -> 0,
+              TimeUnit.MILLISECONDS.toNanos(millis))
+          .isEmpty()) {
+        standbyClaim = millis;
+      }
+      endCount += chain.getEndedParts().size();
+      assertThat(millis - standbyClaim).isLessThanOrEqualTo(millis < 2000 ? 1200 : 500);
+    }
+    assertThat(endCount).isEqualTo(3);
+  }
+
   private static long computeInterruptedClaim(long millis) {
     return millis > 2000 && millis < 5000 ? 2000 : millis;
   }

@@ -230,6 +230,32 @@ class TopicSimulationTest {
   }
 
   @Test
+  void ignoresTheBrokersThatOnlyAFencedOneLists() {
+    startSimulation(1, true);
+    time.runFor(1000);
+    kafka.fenceLeader();
+    time.runFor(1000);
+    kafka.stopBroker();
+    isProducing = false;
+    EndOffsetProber prober = processes.getFirst().prober;
+    time.runFor(5000);
+    assertThat(prober.getView().brokers()).hasSize(1);
+  }
+
+  @Test
+  void asksNoFencedBrokerForTheRecordsThatItLacks() {
+    startSimulation(1, true);
+    time.runFor(1000);
+    kafka.fenceLeader();
+    for (int i = 0; i < 10; i++) {
+      processes.add(new ReaderProcess(PARTS.getFirst()));
+      time.runFor(1000);
+    }
+    assertThat(host.store.listStates().getFirst().getPosition(0).offset()).isGreaterThan(400);
+    assertThat(kafka.outOfRangeCount).isZero();
+  }
+
+  @Test
   void needsSlackOnlyForTheInitialLoad() {
     startSimulation(1, false);
     time.runFor(2000);
