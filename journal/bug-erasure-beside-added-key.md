@@ -10,6 +10,9 @@
 
 Limiting an erasure to the keys that preceded it was rejected: the rekey would make an erased key's history readable by that key.
 
+**Open.** A covered event that arrives after the erasure, but during the rekey, is stored only with the surrogate. Its retry with a new time counts for the key if the rekey has ended by then.
+A masked alias needs the key's partition, which the surrogate does not give. `RekeyLimitsTest` has an expected failure.
+
 **Cost.** Adding a key of an entity with erasures rewrites all history once. So does the upgrade of a cluster that has done that, and has had no batch since.
 A scan's row has a list after its origin, which release 0.3.0 ignores.
 

@@ -135,6 +135,27 @@ class RekeyLimitsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The event was stored with the surrogate, so the erased key gets no alias of it",
+      withExceptions = AssertionFailedError.class)
+  void retryOfAnEventThatArrivedErasedDuringTheRekeyDoesNotCount() {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("card", "c"));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    test.runCommand(1, new AdminCommand.Erase("ip", "ip-1", false, 1, 2));
+    test.timeline.runFor(SECOND);
+    writeEvent(2, Map.of("card", "c"));
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntilReady("ips", 1);
+
+    writeEvent(2, Map.of("card", "c", "event_time", test.timeline.getWallMillis()));
+
+    assertThat(test.readKey(client, new KeyRead("ips", "ip-1")).features().getValue("amounts"))
+        .isEqualTo(List.of());
+  }
+
+  @Test
   void statusSaysThatAnUrgentErasureWaitsForARekey() {
     startCluster(3, 1);
     writeEvent(1, Map.of("card", "c"));
