@@ -17,8 +17,12 @@ import org.apache.commons.io.FilenameUtils;
 
 /** A Parquet, JSON Lines or CSV file, which appears only once it is complete. */
 final class OutputFile {
-  /** Matches the text that a spreadsheet would evaluate, apart from numbers. */
-  private static final String FORMULA_PATTERN = "(?s)^\\s*(=.|[-+@].*[(|!*])";
+  /**
+   * Matches the text that a spreadsheet would evaluate, apart from numbers. One that does not split
+   * at commas ignores this file's quoting, and starts a cell at a semicolon, tab or line break.
+   */
+  private static final String FORMULA_PATTERN =
+      "(?s)(^|[;\\t\\r\\n])[\\s\"]*(=.|[-+@](.*[(|!*&]|([^;\\t\\r\\n]*\\W)?[A-Za-z]{1,3}[$]?\\d+\\b))";
 
   /** A file format, by extension. */
   enum Format {
@@ -143,16 +147,17 @@ final class OutputFile {
   }
 
   /** CSV cannot mark a cell as text without changing its value. */
-  private static void checkFormulas(WorkDatabase database, List<Column> columns, String source)
+  private void checkFormulas(WorkDatabase database, List<Column> columns, String source)
       throws SQLException {
     String cases =
         columns.stream()
-            .filter(column -> column.sqlType().equals("VARCHAR"))
+            .filter(column -> column.sqlType().startsWith("VARCHAR"))
             .map(
                 column ->
                     "WHEN regexp_matches(%s, '%s') THEN %s"
                         .formatted(
-                            column.expression(),
+                            convertColumn(
+                                column, column.conversion().formatted(column.expression())),
                             FORMULA_PATTERN,
                             WorkDatabase.quoteText(column.name())))
             .collect(Collectors.joining(" "));

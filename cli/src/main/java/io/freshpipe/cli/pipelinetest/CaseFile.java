@@ -44,7 +44,11 @@ record CaseFile(@JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL) List<
   static CaseFile readFile(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       Object document =
-          new Load(LoadSettings.builder().setLabel(file.toString()).build())
+          new Load(
+                  LoadSettings.builder()
+                      .setLabel(file.toString())
+                      .setSchema(new CaseSchema())
+                      .build())
               .loadFromInputStream(input);
       return JsonMapper.builder()
           .enable(

@@ -81,7 +81,10 @@ final class CaseRunner {
     return failures;
   }
 
-  /** Returns a record for each key of each event that is no duplicate. */
+  /**
+   * Returns a record for each key of each event that is no duplicate, if the events arrive at their
+   * times.
+   */
   private static List<RecordCursor> encodeEvents(
       StreamSchema stream, List<Map<String, @Nullable Object>> events) {
     InputMapping mapping = new InputMapping(stream);
@@ -98,7 +101,9 @@ final class CaseRunner {
                 List.of(record.getEntityId(), record.decodeKey(), record.decodeEventId()),
                 _ -> new ArrayList<>());
         if (times.stream()
-            .noneMatch(time -> RecordTimes.areCopyTimes(time, record.getTimeMillis()))) {
+            .noneMatch(
+                time ->
+                    Math.abs(time - record.getTimeMillis()) <= RecordTimes.RESEND_WINDOW_MILLIS)) {
           times.add(record.getTimeMillis());
           records.add(record);
         }
@@ -137,7 +142,7 @@ final class CaseRunner {
     List<RecordCursor> records = new ArrayList<>();
     for (StreamSchema.KeyBinding binding : stream.keys()) {
       Object key = values[binding.fieldIndex()];
-      if (key != null) {
+      if (key != null && !key.equals("")) {
         ByteWriter record = new ByteWriter();
         writer.writeRecord(
             stream.id(),

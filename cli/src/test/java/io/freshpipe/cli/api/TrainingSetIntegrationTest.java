@@ -440,9 +440,10 @@ class TrainingSetIntegrationTest {
     assertThat(obstacle.getParent()).doesNotExist();
   }
 
-  @Test
-  void csvIsRefusedForAFormula() throws Exception {
-    ObjectNode label = eventsById.get("old-0").deepCopy().put("remark", "=1+1");
+  @ParameterizedTest
+  @ValueSource(strings = {"=1+1", "shop;=SUM(1+1);", "a\t=1+1", "a\n=1+1", "+A1&B1", "-2+B1"})
+  void csvIsRefusedForAFormula(String remark) throws Exception {
+    ObjectNode label = eventsById.get("old-0").deepCopy().put("remark", remark);
     String labels = fixture.writeFile("formula.jsonl", label.toString());
     Path output = directory.resolve("formula.csv");
     assertThat(

@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,32 @@ class TestCommandTest {
       throws IOException {
     assertThat(runCases(CASES.replace(original, replacement))).isEqualTo(1);
     assertThat(output.toString()).contains(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          shop: b, amount: 4 | shop: a, amount: ~
+          shop: b, amount: 4 | shop: a, amount: NULL
+          10:30:00Z, card: 7, shop: b | 10:01:00Z, event_id: 1, card: 7, shop: a
+          ratio: null | ratio: ~
+          """)
+  void givesWhatAClusterGives(String original, String replacement) throws IOException {
+    assertThat(runCases(CASES.replace(original, replacement))).as("%s", output).isZero();
+  }
+
+  @Test
+  void readsYamlBooleansAndKeepsLeadingZeros() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("scalars.yaml"),
+            "cases: [{name: a, reads: [], events: {s: [{a: TRUE, b: False, c: 007, d: 0x1F, e: 1.5, f: 'NULL'}]}}]");
+
+    assertThat(CaseFile.readFile(file).cases().getFirst().events().get("s"))
+        .containsExactly(
+            Map.of("a", true, "b", false, "c", "007", "d", "0x1F", "e", 1.5, "f", "NULL"));
   }
 
   private int runCases(String cases) throws IOException {
