@@ -176,6 +176,9 @@ class AsyncClient:
     ) -> Explanation:
         """Computes `result` again from history. `request` is that of its read.
 
+        Add the fields that a decision took from its event. A feature that uses a request field which
+        `request` does not name is in `incomplete_features`.
+
         Each node in turn gets `timeout_ms`. Raises NodeError if none of up to three answers.
         """
         _check_timeout(timeout_ms)

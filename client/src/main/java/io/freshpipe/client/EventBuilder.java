@@ -157,12 +157,7 @@ public final class EventBuilder {
       @Nullable Object[] values, ToLongBiFunction<String, String> timeParser) {
     boolean hasConvertedValue = false;
     try {
-      InputProperty time = mapping.getEventTime();
-      begin(
-          InputValues.toText(schema.eventIdField(), convertRequired(mapping.getEventId(), values)),
-          time.isStoredAsTime()
-              ? (Long) convertRequired(time, values)
-              : parseTimeField(time.name(), convertRequired(time, values), timeParser));
+      begin(convertId(values), convertTime(values, timeParser));
       for (int i = 0; i < isPresent.length; i++) {
         Object value = convertField(i, values[i]);
         hasConvertedValue |=
@@ -182,8 +177,8 @@ public final class EventBuilder {
    * key.
    */
   List<EncodedEvent.KeyRecord> encodeValidFields(@Nullable Object[] values) {
-    begin("", encoder.getClusterTimeMillis());
-    recordWriter.beginEvent(new byte[0], eventTime);
+    begin(findValidId(values), findValidTime(values));
+    recordWriter.beginEvent(eventId.getBytes(StandardCharsets.UTF_8), eventTime);
     for (int i = 0; i < isPresent.length; i++) {
       try {
         setValue(i, convertField(i, values[i]));
@@ -195,6 +190,36 @@ public final class EventBuilder {
       }
     }
     return encodeRecords(schema.keys().size());
+  }
+
+  private String findValidId(@Nullable Object[] values) {
+    try {
+      String id = convertId(values);
+      Limits.checkText(schema.eventIdField(), id, Limits.MAX_EVENT_ID_BYTES);
+      return id;
+    } catch (IllegalArgumentException e) {
+      return "";
+    }
+  }
+
+  /** An event without a readable time is taken to happen now. */
+  private long findValidTime(@Nullable Object[] values) {
+    try {
+      return convertTime(values, InputTimes::toEpochMillis);
+    } catch (InvalidInputException e) {
+      return encoder.getClusterTimeMillis();
+    }
+  }
+
+  private String convertId(@Nullable Object[] values) {
+    return InputValues.toText(schema.eventIdField(), convertRequired(mapping.getEventId(), values));
+  }
+
+  private long convertTime(@Nullable Object[] values, ToLongBiFunction<String, String> timeParser) {
+    InputProperty time = mapping.getEventTime();
+    return time.isStoredAsTime()
+        ? (Long) convertRequired(time, values)
+        : parseTimeField(time.name(), convertRequired(time, values), timeParser);
   }
 
   /** Only {@link #clearEmptyKeys} turns an empty string of a string field into null. */

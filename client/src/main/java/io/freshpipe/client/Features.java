@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import java.util.BitSet;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.ScalarValues;
@@ -87,7 +88,7 @@ public final class Features {
 
   /**
    * Returns the features whose window has an event that was left out, because its {@code value} or
-   * {@code where} could not be evaluated, and the derived features that use them.
+   * {@code where} could not be evaluated, and the derived features that use them. In an explanation, also those that need expired events or a request field that was not passed.
    */
   public List<String> getIncompleteFeatures() {
     return decode().incompleteFeatures();
@@ -118,10 +119,12 @@ public final class Features {
       if (!selectedNames.isEmpty()) {
         values.keySet().retainAll(new HashSet<>(selectedNames));
       }
-      List<String> incompleteFeatures =
-          reader.hasRemaining() && reader.readByte() == ValueTag.INCOMPLETE_FEATURES
-              ? reader.readList(() -> names.get(reader.readVarInt()))
-              : List.of();
+      // A past answer has one list for failed events, and one for expired events.
+      BitSet incompleteIndexes = new BitSet();
+      while (reader.hasRemaining() && reader.readByte() == ValueTag.INCOMPLETE_FEATURES) {
+        reader.readList(reader::readVarInt).forEach(incompleteIndexes::set);
+      }
+      List<String> incompleteFeatures = incompleteIndexes.stream().mapToObj(names::get).toList();
       result =
           new Decoded(
               Collections.unmodifiableMap(values),

@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import static io.freshpipe.protocol.record.InputRules.normalizeName;
 import io.freshpipe.client.InputProperty.Role;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -227,16 +228,5 @@ public final class InputMapping {
     return schema.keys().stream().anyMatch(key -> key.fieldIndex() == index)
         ? Role.KEY
         : Role.VALUE;
-  }
-
-  private static String normalizeName(String name) {
-    StringBuilder normalized = new StringBuilder(name.length());
-    for (int i = 0; i < name.length(); i++) {
-      char character = name.charAt(i);
-      if ("_-\t\r\n\uFEFF".indexOf(character) < 0 && !Character.isSpaceChar(character)) {
-        normalized.append(character);
-      }
-    }
-    return normalized.toString().toLowerCase(Locale.ROOT);
   }
 }

@@ -31,14 +31,6 @@ public record InputProperty(int index, String name, FieldType type, Role role) {
     if (value == null || (role == Role.KEY && value.equals(""))) {
       return null;
     }
-    return switch (type) {
-      case STRING -> InputValues.toText(name, value);
-      case LONG ->
-          isStoredAsTime()
-              ? InputTimes.toEpochMillis(name, value)
-              : InputValues.toLong(name, value);
-      case DOUBLE -> InputValues.toDouble(name, value);
-      case BOOLEAN -> InputValues.toBoolean(name, value);
-    };
+    return isStoredAsTime() ? InputTimes.toEpochMillis(name, value) : InputValues.convertValue(name, type, value);
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.record.InputRules;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -51,7 +52,7 @@ public final class InputTimes {
 
   /** Returns whether {@link #toEpochMillis} reads {@code text} as a number. */
   public static boolean isNumber(String text) {
-    return InputValues.isDecimal(text);
+    return InputRules.isDecimal(text);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.record.KeyFields;
 import java.time.Duration;
 
@@ -18,7 +19,7 @@ public final class Limits {
   public static final int MAX_FEATURE_NAME_BYTES = 128;
 
   /** The limit on the strings in one view's request fields together. */
-  public static final int MAX_REQUEST_STRING_BYTES = 8192;
+  public static final int MAX_REQUEST_STRING_BYTES = ReadArguments.MAX_REQUEST_STRING_BYTES;
 
   /** The limit on the encoded features of all of a decision's keys. */
   public static final int MAX_DECISION_BYTES = 16 << 20;

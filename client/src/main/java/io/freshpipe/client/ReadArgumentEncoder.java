@@ -1,5 +1,7 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.EventRequestFields;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -30,6 +32,30 @@ public final class ReadArgumentEncoder {
             : convertGroup(view, read.group()),
         convertRequest(view, request),
         read.features());
+  }
+
+  /**
+   * Adds the request fields that {@code event} has as properties which its stream does not store.
+   * The nodes take the others from its record. Throws like {@link #encode}.
+   */
+  public static ReadArguments addUnstoredFields(
+      ReadArguments arguments, ViewDefinition view, EncodedEvent event, Catalog catalog) {
+    EncodedEvent.Input input = event.getInput();
+    StreamSchema stream = event.findStream(catalog);
+    if (view.request().isEmpty() || input == null || stream == null) {
+      return arguments;
+    }
+    EventRequestFields storedFields = new EventRequestFields(stream);
+    List<StreamSchema.Field> fields =
+        view.request().stream()
+            .filter(field -> !arguments.request().containsKey(field.name()) && !storedFields.isStored(field.name()))
+            .toList();
+    if (fields.isEmpty()) {
+      return arguments;
+    }
+    Map<String, @Nullable Object> values = new LinkedHashMap<>(arguments.request());
+    addFields(view, fields, input.properties(), values);
+    return new ReadArguments(arguments.group(), values, arguments.features());
   }
 
   /** Returns an error if {@code read} selects a feature that {@code view} lacks. */
@@ -80,20 +106,31 @@ public final class ReadArgumentEncoder {
     if (view.request().isEmpty() || request.isEmpty()) {
       return ReadArguments.NONE.request();
     }
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    addFields(view, view.request(), request, values);
+    return values;
+  }
+
+  private static void addFields(
+      ViewDefinition view, List<StreamSchema.Field> fields, Map<String, ? extends @Nullable Object> properties, Map<String, @Nullable Object> values) {
     InputMapping mapping =
         new InputMapping(
-            new StreamSchema(
-                0, view.name(), 0, view.request(), List.of(), "event_id", "event_time", List.of()));
-    @Nullable Object[] inputs = mapping.matchNames(request).values();
-    Map<String, @Nullable Object> values = new LinkedHashMap<>();
-    for (InputProperty field : mapping.getProperties().subList(0, view.request().size())) {
-      if (inputs[field.index()] != null || request.containsKey(field.name())) {
+            new StreamSchema(0, view.name(), 0, fields, List.of(), "event_id", "event_time", List.of()));
+    @Nullable Object[] inputs = mapping.matchNames(properties).values();
+    Set<@Nullable String> nullNames = new HashSet<>();
+    properties.forEach(
+        (name, value) -> {
+          if (value == null) {
+            nullNames.add(mapping.findMatchedName(name));
+          }
+        });
+    for (InputProperty field : mapping.getProperties().subList(0, fields.size())) {
+      if (inputs[field.index()] != null || nullNames.contains(field.name())) {
         values.put(field.name(), field.convertValue(inputs[field.index()]));
       }
     }
     checkStrings(
         "the text of the request fields", values.values(), Limits.MAX_REQUEST_STRING_BYTES);
-    return values;
   }
 
   private static void checkStrings(

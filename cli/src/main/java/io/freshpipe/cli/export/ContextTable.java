@@ -1,5 +1,6 @@
 package io.freshpipe.cli.export;
 
+import io.freshpipe.client.StoredKeys;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
@@ -36,7 +37,12 @@ final class ContextTable {
   private final String name;
 
   /** A view version, with the output column of each value of its answers. */
-  record View(ViewDefinition definition, List<OutputFile.Column> columns) {
+  record View(ViewDefinition definition, List<OutputFile.Column> columns, Catalog catalog) {
+    /** A decision reads the key "7" of a long field for "007", at no position that history has. */
+    boolean readsOtherKey(String key) {
+      return !key.equals(StoredKeys.findStoredKey(catalog, definition, key));
+    }
+
     static View create(ViewDefinition view, String prefix, Catalog catalog) {
       List<FieldType> types = new ArrayList<>(ViewScopes.analyzeResultTypes(view, catalog));
       ViewScopes.compileDerived(view, List.copyOf(types))
@@ -53,7 +59,7 @@ final class ContextTable {
             !isList ? "%s" : (type.equals(TEXT_LIST_TYPE) ? "%s::JSON::" : "%s::") + type;
         columns.add(new OutputFile.Column(prefix + "__" + feature, stored, type, conversion));
       }
-      return new View(view, columns);
+      return new View(view, columns, catalog);
     }
   }
 
@@ -147,20 +153,22 @@ final class ContextTable {
         JoinHashes.hashRecord(event, event.getArray(), event.getKeyStart(), event.getKeyLength()));
     BitSet incompleteColumns = new BitSet();
     int firstIndex = 0;
+    String eventKey = event.decodeKey();
     for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
       List<OutputFile.Column> columns = views.get(viewIndex).columns();
       ScanRow.Answer answer = row.answers().get(viewIndex);
+      boolean isUnknown = answer.isOversized() || views.get(viewIndex).readsOtherKey(eventKey);
       ByteReader input = new ByteReader(answer.features());
       for (int index = 0; index < columns.size(); index++) {
-        if (answer.features().length == 0) {
+        if (isUnknown || answer.features().length == 0) {
           output.writeNull();
-          incompleteColumns.set(firstIndex + index, answer.isOversized());
+          incompleteColumns.set(firstIndex + index, isUnknown);
         } else if (!tryCopyValue(input, columns.get(index), output)) {
           output.writeNull();
           incompleteColumns.set(firstIndex + index);
         }
       }
-      while (input.hasRemaining() && input.readByte() == ValueTag.INCOMPLETE_FEATURES) {
+      while (!isUnknown && input.hasRemaining() && input.readByte() == ValueTag.INCOMPLETE_FEATURES) {
         for (int count = input.readVarInt(); count > 0; count--) {
           incompleteColumns.set(firstIndex + input.readVarInt());
         }

@@ -1,5 +1,9 @@
 package io.freshpipe.cli.api;
 
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.json.JsonMapper;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static io.freshpipe.cli.api.ClusterFixture.createPayment;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,13 +91,139 @@ final class DecisionIntegrationTest extends SharedClusterTest {
     assertThat(rejected.at("/results/0/features/count_1d").asInt(-1)).isZero();
   }
 
+  @Test
+  void requestFieldsFollowTheInputRulesAndPastAnswersMarkUnknownOnes() throws Exception {
+    applyPipeline(
+        """
+        streams:
+          orders: {retention: 35d, fields: {card_id: string, amountMinor: long, fee: double, agent: string}, keys: {card: card_id}}
+        views:
+          order_fields:
+            version: 1
+            entity: card
+            request: {amount_minor: long, event_id: string, fee: long, agent: string, score: double}
+            features: {order_count: {stream: orders, function: count, window: 1h}}
+            derived: {amount: request.amount_minor, id: request.event_id, whole_fee: request.fee,
+              agent_length: length(request.agent), risk: request.score * 2}
+        """);
+    ObjectNode event = createPayment("o-1", now, "fields").put("amount_minor", 1250).put("fee", 30).put("agent", "x".repeat(9000)).put("Score", "0.75");
+
+    JsonNode result = decideOnEvent("orders", event, "order_fields");
+
+    assertThat(result.path("features"))
+        .hasToString("{\"order_count\":0,\"amount\":1250,\"id\":\"o-1\",\"whole_fee\":30,\"agent_length\":null,\"risk\":1.5}");
+    assertThat(result.at("/feature_errors/agent_length").asString()).contains("8192 bytes");
+    JsonNode row = buildTrainingRows("orders", "order_fields").getFirst();
+    for (String name : List.of("amount", "id", "whole_fee")) {
+      assertThat(row.path("order_fields__" + name)).isEqualTo(result.path("features").path(name));
+    }
+    assertThat(row.path("incomplete_features")).map(JsonNode::asString).containsExactly("order_fields__agent_length", "order_fields__risk");
+    ObjectNode query = ((ObjectNode) result).retain("view", "key", "offset", "evaluated_at");
+    query.putObject("request").put("amount_minor", 1250).put("fee", 30).putNull("Agent");
+    assertThat(fixture.callRoute(1, "POST", "/v1/explain", query.toString()).json().path("incomplete_features"))
+        .map(JsonNode::asString).containsExactly("id", "risk");
+  }
+
+  @Test
+  void rejectedEventIsReadByItsOwnTimeAndId() throws Exception {
+    applyPipeline(
+        """
+        views:
+          card_day:
+            version: 1
+            entity: card
+            group_by: ["date_trunc('day', event_time, 'UTC')"]
+            request: {event_time: long, event_id: string}
+            features: {payment_count: {stream: payments, function: count, window: 30d}}
+            derived: {paid_at: request.event_time, id: request.event_id}
+        """);
+    long eventTime = now - Duration.ofDays(3).toMillis();
+    fixture.writePayments(createPayment("d-1", eventTime, "days"));
+
+    JsonNode result = decideOnEvent("payments", createPayment("d-2", eventTime, "days").put("amount", 12.5), "card_day");
+
+    assertThat(result.path("features")).hasToString("{\"payment_count\":1,\"paid_at\":%d,\"id\":\"d-2\"}", eventTime);
+  }
+
+  @Test
+  void groupComesFromAnyStreamOfAVersionAndItsErrorIsReported() throws Exception {
+    String pipeline =
+        """
+        streams:
+          sales: {retention: 35d, fields: {card_id: string, code: string}, keys: {card: card_id}}
+          refunds: {retention: 35d, fields: {card_id: string, code: string}, keys: {card: card_id}}
+        views:
+          by_code:
+            version: %d
+            entity: card
+            group_by: ["CAST(code AS BIGINT)"]
+            features:
+              sale_count: {stream: sales, function: count, window: 1h}
+              %s
+        """;
+    applyPipeline(pipeline.formatted(1, ""));
+    decideOnEvent("sales", createPayment("s-1", now, "codes").put("code", "5411"), "by_code");
+    applyPipeline(pipeline.formatted(2, "refund_count: {stream: refunds, function: count, window: 1h}"));
+    fixture.runSuccessfully("promote", "by_code", "2");
+
+    JsonNode valid = decideOnEvent("refunds", createPayment("f-1", now, "codes").put("code", "5411"), "by_code");
+    JsonNode failed = decideOnEvent("refunds", createPayment("f-2", now + 1, "codes").put("code", "5411x"), "by_code");
+    JsonNode absent = decideOnEvent("refunds", createPayment("f-3", now + 2, "codes"), "by_code");
+
+    assertThat(valid.path("features")).hasToString("{\"sale_count\":1,\"refund_count\":0}");
+    assertThat(List.of(failed, absent)).map(result -> result.path("status").asString()).containsOnly("SKIPPED");
+    assertThat(failed.path("error").asString()).contains("group_by part CAST(code AS BIGINT)");
+    assertThat(absent.has("error")).isFalse();
+    List<JsonNode> rows = buildTrainingRows("refunds", "by_code");
+    assertThat(rows).map(row -> row.path("by_code__sale_count").toString()).containsExactly("1", "null", "null");
+    assertThat(rows).map(row -> row.path("incomplete_features").size()).containsExactly(0, 2, 0);
+  }
+
+  @Test
+  void trainingRowIsIncompleteIfTheDecisionReadAConvertedKey() throws Exception {
+    applyPipeline(
+        """
+        streams:
+          transfers: {retention: 35d, fields: {card_id: string}, keys: {account: card_id}}
+          account_changes: {retention: 35d, fields: {card_id: long}, keys: {account: card_id}}
+        views:
+          accounts: {version: 1, entity: account, features: {change_count: {stream: account_changes, function: count, window: 1h}}}
+        """);
+    decideOnEvent("transfers", createPayment("t-1", now, "007"), "accounts");
+    decideOnEvent("transfers", createPayment("t-2", now + 1, "7"), "accounts");
+
+    assertThat(buildTrainingRows("transfers", "accounts")).map(row -> row.path("incomplete_features").size()).containsExactly(1, 0);
+  }
+
+  private static void applyPipeline(String text) throws Exception {
+    fixture.runSuccessfully("apply", fixture.writeFile("added.yaml", text), "--wait");
+  }
+
+  private static JsonNode decideOnEvent(String stream, Object event, String view) throws Exception {
+    Answer answer = decide(1, stream, event, "", view);
+    assertThat(answer.status()).as("%s", answer).isEqualTo(200);
+    return answer.json().at("/results/0");
+  }
+
+  private static List<JsonNode> buildTrainingRows(String stream, String view) throws Exception {
+    Path output = Path.of(fixture.writeFile(stream + ".jsonl", ""));
+    Files.delete(output);
+    fixture.runSuccessfully("training-set", stream, "--view", view, "--output", output.toString());
+    return Files.readAllLines(output).stream().map(JsonMapper.shared()::readTree).toList();
+  }
+
   private static Answer decide(int nodeId, Object event, String writeOptions, String view)
+      throws Exception {
+    return decide(nodeId, "payments", event, writeOptions, view);
+  }
+
+  private static Answer decide(int nodeId, String stream, Object event, String writeOptions, String view)
       throws Exception {
     return fixture.callRoute(
         nodeId,
         "POST",
         "/v1/context",
-        "{\"reads\":[{\"view\":\"%s\"}],\"write\":{\"stream\":\"payments\",\"event\":%s%s},\"timeout_ms\":20000}"
-            .formatted(view, event, writeOptions));
+        "{\"reads\":[{\"view\":\"%s\"}],\"write\":{\"stream\":\"%s\",\"event\":%s%s},\"timeout_ms\":20000}"
+            .formatted(view, stream, event, writeOptions));
   }
 }

@@ -18,6 +18,10 @@ record BoundArguments(
     this(ReadArgumentEncoder.encode(view, read, options.request()), view.groupBy(), view.request());
   }
 
+  BoundArguments withValues(ReadArguments newValues) {
+    return new BoundArguments(newValues, groupBy, request);
+  }
+
   boolean matchesView(ViewDefinition view) {
     return groupBy.equals(view.groupBy()) && request.equals(view.request());
   }

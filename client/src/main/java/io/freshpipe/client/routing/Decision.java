@@ -86,8 +86,8 @@ final class Decision {
     return createEmptyResult(read, ReadStatus.REFUSED, partition, cause, error);
   }
 
-  static ReadResult createSkippedResult(KeyRead read) {
-    return createEmptyResult(read, ReadStatus.SKIPPED, UNKNOWN_PARTITION, null, null);
+  static ReadResult createSkippedResult(KeyRead read, @Nullable String error) {
+    return createEmptyResult(read, ReadStatus.SKIPPED, UNKNOWN_PARTITION, null, error);
   }
 
   private static ReadResult createEmptyResult(
@@ -243,6 +243,9 @@ final class Decision {
     BoundArguments arguments;
     try {
       arguments = new BoundArguments(view, read, options);
+      if (write != null) {
+        arguments = write.addUnstoredFields(arguments, view);
+      }
     } catch (IllegalArgumentException e) {
       errorsByInvalidRead.put(read, "in a read of view '" + read.view() + "', " + e.getMessage());
       return;
@@ -375,7 +378,7 @@ final class Decision {
 
   private ReadResult refuseUnroutedRead(KeyRead read) {
     if (isStarted && read.hasNullKeyPart() && findView(read) != null && !isInvalid(read)) {
-      return createSkippedResult(read);
+      return createSkippedResult(read, null);
     }
     if (isSessionReset) {
       return createRefusal(

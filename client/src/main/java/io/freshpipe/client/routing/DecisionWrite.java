@@ -65,6 +65,10 @@ final class DecisionWrite implements RecordListener {
       return Objects.requireNonNullElse(findRecord(initialRecord.entity()), initialRecord).bytes();
     }
 
+    BoundArguments addUnstoredFields(BoundArguments arguments, ViewDefinition view) {
+      return DecisionWrite.this.addUnstoredFields(arguments, view);
+    }
+
     /**
      * Returns whether the key has acknowledged the event, and a {@code latest} read predates that.
      */
@@ -162,6 +166,12 @@ final class DecisionWrite implements RecordListener {
       records = encoder.encodeValidFields(current);
       recordsChangedAt = context.scheduler().getNow();
     }
+  }
+
+  /** Throws {@link IllegalArgumentException} if a property of the event does not fit {@code view}. */
+  BoundArguments addUnstoredFields(BoundArguments arguments, ViewDefinition view) {
+    return arguments.withValues(
+        ReadArgumentEncoder.addUnstoredFields(arguments.values(), view, event, context.routing().getTable().catalog()));
   }
 
   /** Returns {@code read} with the event's key if it omits its own. */

@@ -90,6 +90,7 @@ final class PendingRead {
   // What the session had observed when the event was first sent.
   private long firstSendOffset;
   private boolean hasNullGroup;
+  private @Nullable String groupError;
   private boolean isRowTooLarge;
   private boolean wasShed;
   private boolean hasEnded;
@@ -449,7 +450,7 @@ final class PendingRead {
     bestAnswer = selectAnswer(now);
     ReadResult result;
     if (hasNullGroup) {
-      result = Decision.createSkippedResult(read);
+      result = Decision.createSkippedResult(read, groupError);
     } else if (refusal != null) {
       result = Decision.createRefusal(read, partition, refusal.cause(), refusal.error());
     } else {
@@ -560,6 +561,9 @@ final class PendingRead {
         boolean isOutdated =
             failure.code() == ErrorCode.UNKNOWN_VIEW
                 && failure.metadataVersion() < context.routing().getTable().metadataVersion();
+        if (failure.code() == ErrorCode.NULL_GROUP && !failure.message().isEmpty()) {
+          groupError = failure.message();
+        }
         onFailure(nodeId, isOutdated ? ErrorCode.UNAVAILABLE : failure.code(), now);
       }
     }
@@ -650,7 +654,8 @@ final class PendingRead {
   /** Prepares the next attempts for a version that was promoted with other request fields. */
   private void bindArgumentsAgain(int nodeId, ViewDefinition view) {
     try {
-      arguments = new BoundArguments(view, read, options);
+      BoundArguments bound = new BoundArguments(view, read, options);
+      arguments = eventRecord == null ? bound : eventRecord.addUnstoredFields(bound, view);
       errorsByNode.put(nodeId, "its version " + view.version() + " has other request fields");
     } catch (IllegalArgumentException e) {
       errorsByNode.put(nodeId, String.valueOf(e.getMessage()));

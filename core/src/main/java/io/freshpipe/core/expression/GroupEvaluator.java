@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
  * Evaluates a view's {@code group_by} on the events of one stream. Used by one thread at a time.
  */
 public final class GroupEvaluator {
+  public static final String TEXT_LIMIT_ERROR =
+      "the group's text exceeds the limit of " + ViewDefinition.MAX_GROUP_STRING_BYTES + " bytes";
+
   private final List<CompiledExpression> parts;
   private final Value value = new Value();
   private final ByteWriter rowKey = new ByteWriter(0);
   private long failedEventCount;
+  private int failedPartIndex;
 
   public GroupEvaluator(List<CompiledExpression> parts) {
     this.parts = parts;
@@ -29,7 +33,8 @@ public final class GroupEvaluator {
     rowKey.truncate(0);
     RowKeys.writePrefix(keyArray, keyStart, keyLength, rowKey);
     int stringBytes = 0;
-    for (CompiledExpression part : parts) {
+    for (int index = 0; index < parts.size(); index++) {
+      CompiledExpression part = parts.get(index);
       part.evaluate(event, value);
       if (value.isNull()) {
         return null;
@@ -37,6 +42,7 @@ public final class GroupEvaluator {
       stringBytes += part.getType() == FieldType.STRING ? value.getStringLength() : 0;
       if (value.isError() || stringBytes > ViewDefinition.MAX_GROUP_STRING_BYTES) {
         failedEventCount++;
+        failedPartIndex = index;
         return null;
       }
       RowKeys.writePart(part.getType(), value, rowKey);
@@ -47,5 +53,10 @@ public final class GroupEvaluator {
   /** Returns the number of events that had no group for a reason other than a null part. */
   public long getFailedEventCount() {
     return failedEventCount;
+  }
+
+  /** Returns the error of the last call, which has raised {@link #getFailedEventCount}. */
+  public String describeFailure(List<ViewDefinition.GroupPart> groupBy) {
+    return "group_by part %s: %s".formatted(groupBy.get(failedPartIndex).expression(), value.isError() ? value.getError() : TEXT_LIMIT_ERROR);
   }
 }

@@ -54,6 +54,7 @@ public final class AnswerComposer implements FieldValues {
   // The selected slots, and those that their expressions name.
   private final BitSet usedSlots = new BitSet();
   private final BitSet incompleteSlots = new BitSet();
+  private final BitSet unknownRequestSlots = new BitSet();
   // Whether a whole answer is the features of one group, as they are.
   private final boolean isIdentity;
   private boolean selectsAll;
@@ -126,9 +127,22 @@ public final class AnswerComposer implements FieldValues {
     if (!selectsAll || !arguments.features().isEmpty()) {
       selectFeatures(arguments.features());
     }
+    unknownRequestSlots.clear();
     for (int slot = firstRequestSlot; slot < values.length; slot++) {
       StreamSchema.Field field = definition.request().get(slot - firstRequestSlot);
       loadRequestField(field, arguments.request().get(field.name()), values[slot]);
+    }
+  }
+
+  /**
+   * Like {@link #beginAnswer}, for a past answer. Its read may have had a request field that {@code
+   * arguments} does not name, so the derived features that use one are incomplete.
+   */
+  public void beginPastAnswer(ReadArguments arguments) {
+    beginAnswer(arguments);
+    for (int slot = firstRequestSlot; slot < values.length; slot++) {
+      String name = definition.request().get(slot - firstRequestSlot).name();
+      unknownRequestSlots.set(slot, !arguments.request().containsKey(name));
     }
   }
 
@@ -159,6 +173,8 @@ public final class AnswerComposer implements FieldValues {
       StreamSchema.Field field, @Nullable Object input, Value result) {
     if (input == null) {
       result.setNull();
+    } else if (input instanceof ReadArguments.InvalidValue invalid) {
+      result.setError(invalid.reason());
     } else if (input instanceof Long number && field.type() == FieldType.DOUBLE) {
       result.setDouble(number.doubleValue());
     } else if (result.setObject(input) != field.type()) {
@@ -224,6 +240,7 @@ public final class AnswerComposer implements FieldValues {
 
   private void readGroups(ByteWriter groupFeatures) {
     incompleteSlots.clear();
+    incompleteSlots.or(unknownRequestSlots);
     ByteReader input = new ByteReader(groupFeatures.getArray(), 0, groupFeatures.getSize());
     for (int group = 0; group < groupIds.size(); group++) {
       for (int slot = firstSlots[group]; slot < firstSlots[group + 1]; slot++) {

@@ -290,6 +290,11 @@ public final class ViewProgram {
     return rowKey == null ? null : rowKey.toByteArray();
   }
 
+  /** Returns the evaluator of {@code group_by} for a stream that the program uses. */
+  public GroupEvaluator createGroupEvaluator(int streamId) {
+    return new GroupEvaluator(Objects.requireNonNull(findStream(streamId)).groupParts);
+  }
+
   public Projector createProjector() {
     return new Projector(streams);
   }

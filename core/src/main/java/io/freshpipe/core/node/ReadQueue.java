@@ -482,7 +482,7 @@ final class ReadQueue implements ReadHandler {
     try {
       arguments =
           EventArguments.completeArguments(
-              read.request(), view, groups[0].getProgram(), context.getCatalog());
+              read.request(), view, groups, context.getCatalog());
     } catch (EventArguments.ArgumentException e) {
       fail(read, e.code, String.valueOf(e.getMessage()));
       return true;

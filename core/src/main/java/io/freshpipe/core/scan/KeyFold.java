@@ -1,5 +1,6 @@
 package io.freshpipe.core.scan;
 
+import io.freshpipe.protocol.record.ValueTag;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.feature.ViewProgram;
@@ -43,7 +44,7 @@ public final class KeyFold {
   private record View(
       ViewDefinition definition,
       AnswerComposer composer,
-      ViewProgram program,
+      List<ViewProgram> programs,
       List<GroupFold> groups) {}
 
   private final Catalog catalog;
@@ -78,7 +79,7 @@ public final class KeyFold {
           new View(
               view,
               ComposerCompiler.compile(entry, catalog),
-              Objects.requireNonNull(programs.get(entry.listGroupIds().getFirst())),
+              entry.listGroupIds().stream().map(id -> Objects.requireNonNull(programs.get(id))).toList(),
               viewGroups));
     }
     groups = List.copyOf(groupsById.values());
@@ -149,23 +150,34 @@ public final class KeyFold {
       try {
         ReadArguments arguments =
             EventArguments.addEventArguments(
-                ReadArguments.NONE, event, view.definition(), view.program(), catalog);
+                ReadArguments.NONE, event, point.evaluatedAt(), view.definition(), view.programs(), catalog);
         answers.add(computeAnswer(view, key, arguments, point));
       } catch (EventArguments.ArgumentException e) {
         if (e.code != ErrorCode.NULL_GROUP) {
           throw new MalformedDataException(String.valueOf(e.getMessage()), e);
         }
-        answers.add(ScanRow.Answer.NO_GROUP);
+        String error = String.valueOf(e.getMessage());
+        answers.add(error.isEmpty() ? ScanRow.Answer.NO_GROUP : createErrorAnswer(view.definition(), error));
       }
     }
     return answers;
+  }
+
+  /** Only the first feature has the error's text, so that the answer stays small. */
+  private static ScanRow.Answer createErrorAnswer(ViewDefinition view, String error) {
+    ByteWriter features = new ByteWriter();
+    for (int index = 0; index < view.features().size() + view.derived().size(); index++) {
+      features.writeByte(ValueTag.ERROR);
+      features.writeString(index == 0 ? error : "");
+    }
+    return new ScanRow.Answer(features.toByteArray(), false);
   }
 
   private ScanRow.Answer computeAnswer(
       View view, byte[] key, ReadArguments arguments, Point point) {
     byte[] rowKey =
         view.definition().groupBy().isEmpty() ? key : RowKeys.encode(key, arguments.group());
-    view.composer().beginAnswer(arguments);
+    view.composer().beginPastAnswer(arguments);
     groupFeatures.truncate(0);
     boolean isComplete = true;
     for (int index = 0; index < view.groups().size(); index++) {

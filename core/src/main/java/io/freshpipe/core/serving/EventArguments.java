@@ -1,5 +1,9 @@
 package io.freshpipe.core.serving;
 
+import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.protocol.message.EventRequestFields;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.RecordValidator;
@@ -33,22 +37,23 @@ public final class EventArguments {
 
   private EventArguments() {}
 
-  /** {@code program} is that of any feature group of {@code view}. */
+  /** {@code groups} are all feature groups of {@code view}. */
   public static ReadArguments completeArguments(
-      Request.Read read, ViewDefinition view, ViewProgram program, Catalog catalog)
+      Request.Read read, ViewDefinition view, RowStore[] groups, Catalog catalog)
       throws ArgumentException {
     ReadEvent event = read.event();
     return event == null || !needsArguments(view)
         ? read.arguments()
-        : addEventArguments(read.arguments(), event.openRecord(), view, program, catalog);
+        : addEventArguments(read.arguments(), event.openRecord(), Long.MAX_VALUE, view, Arrays.stream(groups).map(RowStore::getProgram).toList(), catalog);
   }
 
-  /** Like {@link #completeArguments}, for the event {@code record}. */
+  /** Like {@link #completeArguments}, for the event {@code record}, which was accepted at {@code acceptedTime}. */
   public static ReadArguments addEventArguments(
       ReadArguments readArguments,
       RecordCursor record,
+ long acceptedTime,
       ViewDefinition view,
-      ViewProgram program,
+      List<ViewProgram> programs,
       Catalog catalog)
       throws ArgumentException {
     if (!needsArguments(view)) {
@@ -64,38 +69,49 @@ public final class EventArguments {
       // One of the catalogs may be outdated.
       throw new ArgumentException(ErrorCode.UNAVAILABLE, "the read's event is invalid: " + problem);
     }
-    ReadArguments arguments = readArguments.withEventFields(view, stream, record);
-    if (view.groupBy().isEmpty() || !arguments.group().isEmpty()) {
-      return arguments;
-    }
-    List<Object> group =
-        Arrays.stream(program.getStreamIds()).anyMatch(id -> id == stream.id())
-            ? evaluateGroup(program, record)
-            : selectFieldsByName(view, stream, record);
-    if (group == null) {
-      throw new ArgumentException(
-          ErrorCode.NULL_GROUP, "the event has no group in view " + view.name());
-    }
-    return new ReadArguments(group, arguments.request(), arguments.features());
+    return new ReadArguments(
+        view.groupBy().isEmpty() || !readArguments.group().isEmpty() ? readArguments.group() : findGroup(view, programs, stream, record),
+        view.request().isEmpty() ? readArguments.request() : new EventRequestFields(stream).completeRequest(readArguments.request(), view, record, acceptedTime),
+        readArguments.features());
   }
 
   public static boolean needsArguments(ViewDefinition view) {
     return !view.request().isEmpty() || !view.groupBy().isEmpty();
   }
 
-  private static @Nullable List<Object> evaluateGroup(ViewProgram program, RecordCursor record) {
-    byte[] rowKey = program.findRowKey(record);
-    return rowKey == null ? null : RowKeys.decodeGroup(rowKey);
+  /** A version that reuses features has several programs, each for some of its streams. */
+  private static List<Object> findGroup(
+      ViewDefinition view, List<ViewProgram> programs, StreamSchema stream, RecordCursor record) throws ArgumentException {
+    for (ViewProgram program : programs) {
+      if (program.usesStream(stream.id())) {
+        return evaluateGroup(view, program.createGroupEvaluator(stream.id()), record);
+      }
+    }
+    return selectFieldsByName(view, stream, record);
+  }
+
+  private static List<Object> evaluateGroup(ViewDefinition view, GroupEvaluator evaluator, RecordCursor record) throws ArgumentException {
+    ByteWriter rowKey = evaluator.findRowKey(record.getArray(), record.getKeyStart(), record.getKeyLength(), record);
+    if (rowKey == null) {
+      throw new ArgumentException(ErrorCode.NULL_GROUP, evaluator.getFailedEventCount() == 0 ? "" : evaluator.describeFailure(view.groupBy()));
+    }
+    return RowKeys.decodeGroup(rowKey.toByteArray());
   }
 
   /** The parts are compiled only for the view's own streams. */
-  private static @Nullable List<Object> selectFieldsByName(
+  private static List<Object> selectFieldsByName(
       ViewDefinition view, StreamSchema stream, RecordCursor record) throws ArgumentException {
     List<Object> group = new ArrayList<>();
+    int stringBytes = 0;
     for (ViewDefinition.GroupPart part : view.groupBy()) {
-      Object value = ScalarValues.getField(record, findFieldIndex(view, part, stream), part.type());
+      int fieldIndex = findFieldIndex(view, part, stream);
+      Object value = ScalarValues.getField(record, fieldIndex, part.type());
       if (value == null) {
-        return null;
+        throw new ArgumentException(ErrorCode.NULL_GROUP, "");
+      }
+      stringBytes += value instanceof String ? record.getStringLength(fieldIndex) : 0;
+      if (stringBytes > ViewDefinition.MAX_GROUP_STRING_BYTES) {
+        throw new ArgumentException(ErrorCode.NULL_GROUP, GroupEvaluator.TEXT_LIMIT_ERROR);
       }
       group.add(value);
     }

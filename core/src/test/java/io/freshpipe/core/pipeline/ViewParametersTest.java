@@ -1,5 +1,6 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.protocol.message.EventRequestFields;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,11 +76,11 @@ class ViewParametersTest {
     event.reset(bytes.getArray(), 0, bytes.getSize());
     event.next();
 
-    ReadArguments arguments =
-        new ReadArguments(List.of(), Map.of("merchant", "other"), List.of())
-            .withEventFields(catalog.views().getFirst().definition(), catalog.findStream(1), event);
+    Map<String, Object> request =
+        new EventRequestFields(catalog.findStream(1))
+            .completeRequest(Map.of("merchant", "other"), catalog.views().getFirst().definition(), event, 5000);
 
-    assertThat(arguments.request().values()).containsExactly("c", "other", 5000L, null);
+    assertThat(request).isEqualTo(Map.of("card", "c", "merchant", "other", "event_time", 5000L));
   }
 
   private static Catalog applyView(Catalog catalog, String properties) {

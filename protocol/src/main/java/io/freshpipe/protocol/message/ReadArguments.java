@@ -31,25 +31,11 @@ public record ReadArguments(
   /** The limit on the length of each collection. */
   public static final int MAX_ELEMENTS = 2048;
 
-  /**
-   * Fills each request field of {@code view} that {@link #request} does not name from the field of
-   * {@code event} with that name, or from its time.
-   */
-  public ReadArguments withEventFields(
-      ViewDefinition view, StreamSchema stream, FieldValues event) {
-    if (view.request().isEmpty()) {
-      return this;
-    }
-    Map<String, @Nullable Object> values = new LinkedHashMap<>();
-    for (StreamSchema.Field field : view.request()) {
-      values.put(
-          field.name(),
-          request.containsKey(field.name())
-              ? request.get(field.name())
-              : findEventValue(field.name(), stream, event));
-    }
-    return new ReadArguments(group, values, features);
-  }
+  /** The limit on the text of all request fields together. */
+  public static final int MAX_REQUEST_STRING_BYTES = 8192;
+
+  /** A request field's value that breaks the input rules. It exists only within a node. */
+  public record InvalidValue(String reason) {}
 
   public void writeTo(ByteWriter output) {
     writeGroup(group, output);
@@ -99,17 +85,5 @@ public record ReadArguments(
           "a read's argument has " + count + " elements; the limit is " + MAX_ELEMENTS);
     }
     return count;
-  }
-
-  private static @Nullable Object findEventValue(
-      String name, StreamSchema stream, FieldValues event) {
-    for (int i = 0; i < stream.fields().size(); i++) {
-      if (stream.fields().get(i).name().equalsIgnoreCase(name)) {
-        return ScalarValues.getField(event, i, stream.fields().get(i).type());
-      }
-    }
-    return name.equalsIgnoreCase(stream.eventTimeField()) || name.equalsIgnoreCase("event_time")
-        ? event.getTimeMillis()
-        : null;
   }
 }

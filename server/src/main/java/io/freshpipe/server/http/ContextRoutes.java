@@ -385,6 +385,8 @@ final class ContextRoutes {
       json.writeStringProperty("cause", cause.name());
       json.writeStringProperty(
           result.status() == ReadStatus.REFUSED ? "error" : "warning", result.error());
+    } else if (result.error() != null) {
+      json.writeStringProperty("error", result.error());
     }
     json.writeEndObject();
   }

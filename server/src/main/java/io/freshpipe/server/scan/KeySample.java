@@ -1,5 +1,6 @@
 package io.freshpipe.server.scan;
 
+import io.freshpipe.protocol.message.EventRequestFields;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
 import io.freshpipe.core.expression.RowKeys;
@@ -86,9 +87,14 @@ final class KeySample {
       return;
     }
     Map<String, @Nullable Object> request = new HashMap<>();
-    versions.forEach(
-        version ->
-            request.putAll(ReadArguments.NONE.withEventFields(version, stream, event).request()));
+    EventRequestFields eventFields = new EventRequestFields(stream);
+    for (ViewDefinition version : versions) {
+      Map<String, @Nullable Object> values = eventFields.completeRequest(ReadArguments.NONE.request(), version, event, Long.MAX_VALUE);
+      for (StreamSchema.Field field : version.request()) {
+        Object value = values.get(field.name());
+        request.put(field.name(), value instanceof ReadArguments.InvalidValue ? null : value);
+      }
+    }
     List<Object> group =
         versions.getFirst().groupBy().isEmpty() ? List.of() : RowKeys.decodeGroup(rowKey);
     ScanQuery.Key key =
