@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import java.time.Instant;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -111,7 +112,9 @@ public final class EncodedEvent {
     return new EncodedEvent(List.of(), 0, error, 0, null, null, false, false, null);
   }
 
-  static EncodedEvent createExpired(String error) {
+  static EncodedEvent createExpired(StreamSchema stream, long eventTime, long expiryTime) {
+    String error =
+        stream.eventTimeField() + " " + Instant.ofEpochMilli(eventTime) + " is older than the stream's retention, which starts at " + Instant.ofEpochMilli(expiryTime);
     return new EncodedEvent(List.of(), 0, error, 0, null, null, false, true, null);
   }
 

@@ -124,10 +124,7 @@ public final class EventBuilder {
       checkTimeNotInFuture(clusterTime);
       long retentionStart = encoder.computeExpiryTime(schema, clusterTime);
       if (eventTime < retentionStart) {
-        return EncodedEvent.createExpired(
-            describeTimeError(
-                "is older than the stream's retention, which starts at "
-                    + Instant.ofEpochMilli(retentionStart)));
+        return EncodedEvent.createExpired(schema, eventTime, retentionStart);
       }
       clearEmptyKeys();
       recordWriter.beginEvent(eventId.getBytes(StandardCharsets.UTF_8), eventTime);

@@ -92,6 +92,13 @@ public final class EventEncoder {
         return event;
       }
       Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
+      StreamSchema current = catalog.findStream(layout.getSchema().id());
+      if (current != null && current.retentionMillis() < layout.getSchema().retentionMillis() && layout.matchesCatalog(catalog)) {
+        long expiryTime = current.computeExpiryTime(getClusterTimeMillis());
+        if (event.getEventTime() < expiryTime) {
+          return EncodedEvent.createExpired(current, event.getEventTime(), expiryTime);
+        }
+      }
       if (layout.matchesCatalog(catalog)
           && !(input == null
               ? layout.lacksIdentityField(catalog)

@@ -233,7 +233,7 @@ public final class BackupRepository {
     HistoryId sourceId = point.metadata().history().getCurrentId();
     for (UploadHistory history : UploadHistory.listHistories(store).intact()) {
       if (history.metadata().history().isValid(sourceId)) {
-        return point.withTopics(
+        return point.withRetentionsOf(history.metadata().catalog()).withTopics(
             point.topics().stream()
                 .map(
                     state ->

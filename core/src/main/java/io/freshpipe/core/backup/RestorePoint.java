@@ -1,5 +1,6 @@
 package io.freshpipe.core.backup;
 
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.RejectedStoreService;
@@ -75,6 +76,25 @@ public record RestorePoint(
     return new HistoryId(
         metadata.version() + 1,
         UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits());
+  }
+
+  /**
+   * Adopts each retention that {@code later}, a newer catalog of the source, has extended. The
+   * former one would expire events before an operator could repeat that {@code apply}.
+   */
+  RestorePoint withRetentionsOf(Catalog later) {
+    Catalog catalog = metadata.catalog();
+    List<StreamSchema> streams =
+        catalog.streams().stream().map(stream -> extendRetention(stream, later.findStream(stream.id()))).toList();
+    return new RestorePoint(store, metadata.withCatalog(catalog.withStreams(streams)), topics, logs, completeTime, invalidRecordsKey);
+  }
+
+  private static StreamSchema extendRetention(StreamSchema stream, @Nullable StreamSchema later) {
+    if (later == null || later.retentionMillis() <= stream.retentionMillis()) {
+      return stream;
+    }
+    StreamSchema extended = stream.withRetention(later.retentionMillis(), later.retentionGrowth());
+    return later.minAcceptedTime() > 0 && later.minAcceptedTime() < stream.minAcceptedTime() ? extended.restartRetention(later.minAcceptedTime()) : extended;
   }
 
   RestorePoint withTopics(List<TopicState> newTopics) {

@@ -200,14 +200,23 @@ public record ClusterMetadata(
     return withHistory(MetadataVersions.withRestoreEpoch(version, restoreEpoch), history);
   }
 
+  /** Keeps the version, so it is only for a state that is about to be restored. */
+  public ClusterMetadata withCatalog(Catalog newCatalog) {
+    return copyMetadata(version, history, newCatalog);
+  }
+
   ClusterMetadata withHistory(long newVersion, ClusterHistory newHistory) {
+    return copyMetadata(newVersion, newHistory, catalog);
+  }
+
+  private ClusterMetadata copyMetadata(long newVersion, ClusterHistory newHistory, Catalog newCatalog) {
     return new ClusterMetadata(
         newVersion,
         clusterId,
         nodes,
         metadataPlacement,
         partitions,
-        catalog,
+        newCatalog,
         replayedEventCounts,
         recentCommands,
         featureLevel,

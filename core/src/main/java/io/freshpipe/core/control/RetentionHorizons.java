@@ -38,6 +38,14 @@ final class RetentionHorizons {
   private final MinEventTimeRepair minEventTimeRepair = new MinEventTimeRepair();
   private long scanDeadlineNanos = Long.MIN_VALUE;
 
+  /** Returns {@code applied} with the earliest event time of each stream that {@code previous} lacks. */
+  static Catalog recordNewStreams(Catalog previous, Catalog applied, long timeMillis) {
+    return applied.withStreams(
+        applied.streams().stream()
+            .map(stream -> previous.findStream(stream.id()) == null ? stream.withMinAcceptedTime(stream.computeExpiryTime(timeMillis) - CLOCK_ERROR_MILLIS) : stream)
+            .toList());
+  }
+
   /**
    * Returns {@code catalog} with the horizons that are due at {@code timeMillis}, or null if none
    * is. A time of 0 is unknown.
@@ -69,7 +77,8 @@ final class RetentionHorizons {
               && !isRetentionSuspended(catalog, stream);
       if (isDue || checkPremature(stream, timeMillis)) {
         raisedNanosByStreamId.put(stream.id(), nowNanos);
-        streams.add(stream.withRetentionHorizon(horizon));
+        // The clocks that set a premature horizon may also have set the earliest accepted time.
+        streams.add((isDue ? stream : stream.withMinAcceptedTime(0)).withRetentionHorizon(horizon));
       } else {
         streams.add(stream);
       }

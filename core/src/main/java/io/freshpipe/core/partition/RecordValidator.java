@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import java.util.Objects;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -76,6 +77,17 @@ public final class RecordValidator {
       recordCount++;
     }
     return recordCount;
+  }
+
+  /** Returns whether one of the valid records is an event that is older than its retention. */
+  static boolean hasExpiredEvent(RecordCursor record, Catalog catalog, long nowMillis) {
+    while (record.next()) {
+      StreamSchema stream = Objects.requireNonNull(catalog.findStream(record.getStreamId()));
+      if (record.getEntityId() != RejectedFormat.ENTITY_ID && record.getTimeMillis() < stream.computeExpiryTime(nowMillis)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static @Nullable String findProblem(

@@ -83,6 +83,10 @@ final class WriteValidator {
               .formatted(write.recordCount, request.origins().size()));
       return false;
     }
+    if (mayPrecedeShorterRetention(write)) {
+      guard.failWrite(write, ErrorCode.STALE_CATALOG, "an event is older than its stream's retention, which may have changed since metadata version " + request.metadataVersion());
+      return false;
+    }
     write.validatedVersion = host.getMetadataVersion();
     write.validatedPartitionCount = host.getPartitionCount();
     write.arrivalIndex = log.getGroup().getLastIndex();
@@ -92,6 +96,15 @@ final class WriteValidator {
       return true;
     }
     return forwardWrite(write);
+  }
+
+  /** Only the client rejects an expired event, so that all of its keys have one result. */
+  private boolean mayPrecedeShorterRetention(PendingWrite write) {
+    if (write.request.hasCopies() || write.request.metadataVersion() >= host.getMetadataVersion()) {
+      return false;
+    }
+    write.resetCursor(cursor);
+    return RecordValidator.hasExpiredEvent(cursor, host.getCatalog(), host.getClusterClock().getTimeMillis());
   }
 
   /** Passes on or refuses the writes whose hold has ended or timed out. */

@@ -34,6 +34,10 @@ final class MinEventTimes {
   private static long computeTime(
       ViewDefinition view, Feature feature, Catalog original, Catalog catalog, long timeMillis) {
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
+    if (stream.retainsAllEventsAt(timeMillis)) {
+      // All replicas have every event, and a longer retention can still admit earlier ones.
+      return 0;
+    }
     Feature identity = feature.toIdentity();
     int retainedField = ViewScopes.findRetainedField(feature, stream);
     // Nothing would evict an expired event from a feature with no window. A new stream has none.

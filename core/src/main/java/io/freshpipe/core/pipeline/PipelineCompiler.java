@@ -1,5 +1,7 @@
 package io.freshpipe.core.pipeline;
 
+import java.util.stream.Stream;
+import java.time.Instant;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -130,6 +132,11 @@ public final class PipelineCompiler {
               + stream.name()
               + " to "
               + formatDuration(stream.retentionMillis()));
+      long expiryTime = stream.computeExpiryTime(options.timeMillis());
+      if (expiryTime > options.timeMillis() - stream.retentionMillis()) {
+        changes.add(
+            "stream %s still refuses events before %s, since earlier ones may have expired".formatted(stream.name(), Instant.ofEpochMilli(expiryTime)));
+      }
     }
     if (stream.rejectsUnknownFields() != previous.rejectsUnknownFields()) {
       changes.add("changed on_unknown_field of stream " + stream.name());
@@ -159,7 +166,8 @@ public final class PipelineCompiler {
   private void applyView(YamlValue value) {
     Catalog catalog = buildCatalog();
     int previousErrorCount = diagnostics.getErrorCount();
-    ViewDefinition view = new ViewCompiler(catalog, value, diagnostics).compile();
+    ViewCompiler compiler = new ViewCompiler(catalog, value, diagnostics, Map.of());
+    ViewDefinition view = compiler.compile();
     if (diagnostics.getErrorCount() > previousErrorCount) {
       return;
     }
@@ -181,9 +189,9 @@ public final class PipelineCompiler {
     String label = "view " + view.name() + " version " + view.version();
     ViewEntry existing = catalog.findView(view.name(), view.version());
     if (existing == null) {
-      requireUnreserved(value, view);
+      ViewDefinition added = matchReservation(value, view, compiler);
       changes.add("added " + label);
-      views.add(startReplay(view, active == null));
+      views.add(startReplay(added, active == null));
       return;
     }
     requireUnchanged(value, existing.definition(), view);
@@ -258,7 +266,8 @@ public final class PipelineCompiler {
             .equals(stored);
   }
 
-  private void requireUnreserved(YamlValue value, ViewDefinition view) {
+  /** Returns {@code view}, or its dropped version, which may have taken windows from a former retention. */
+  private ViewDefinition matchReservation(YamlValue value, ViewDefinition view, ViewCompiler compiler) {
     List<Long> reservedHashes =
         original.droppedVersions().stream()
             .filter(
@@ -268,16 +277,24 @@ public final class PipelineCompiler {
                         && view.version() <= dropped.version())
             .map(DroppedVersion::definitionHash)
             .toList();
-    if (!reservedHashes.isEmpty()
-        && !reservedHashes.contains(DefinitionHashes.computeHash(view))
-        && !reservedHashes.contains(DefinitionHashes.computeSchemaHash(view, buildCatalog()))) {
-      throw createVersionError(
-          value,
-          view,
-          reservedHashes.equals(List.of(0L))
-              ? "is among the numbers whose definitions were dropped too long ago to compare"
-              : "was dropped with another definition, and a version number keeps its meaning");
+    if (reservedHashes.isEmpty()) {
+      return view;
     }
+    Catalog catalog = buildCatalog();
+    return Stream.concat(Stream.of(view), compiler.compileForFormerRetentions())
+        .filter(
+            candidate ->
+                reservedHashes.contains(DefinitionHashes.computeHash(candidate))
+                    || reservedHashes.contains(DefinitionHashes.computeSchemaHash(candidate, catalog)))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                createVersionError(
+                    value,
+                    view,
+                    reservedHashes.equals(List.of(0L))
+                        ? "is among the numbers whose definitions were dropped too long ago to compare"
+                        : "was dropped with another definition, and a version number keeps its meaning"));
   }
 
   private RuntimeException createVersionError(YamlValue value, ViewDefinition view, String reason) {

@@ -24,6 +24,13 @@ final class RetentionChange {
     if (retentionMillis > stream.retentionMillis()) {
       Set<Long> formerMillis = new TreeSet<>(growth == null ? List.of() : growth.formerMillis());
       formerMillis.add(stream.retentionMillis());
+      if (stream.retainsAllEventsAt(options.timeMillis()) && !hasMinEventTime(stream, catalog)) {
+        long startTime = options.timeMillis() - retentionMillis;
+        return stream
+            .withRetention(retentionMillis, new RetentionGrowth(startTime, List.copyOf(formerMillis)))
+            .restartRetention(Math.min(stream.minAcceptedTime(), startTime));
+      }
+      // Replicas delete expired events at different times, so none may count, or match a resend.
       return stream.withRetention(
           retentionMillis,
           new RetentionGrowth(
@@ -49,6 +56,13 @@ final class RetentionChange {
     return stream
         .withRetention(retentionMillis, growth)
         .withRetentionHorizon(stream.retentionHorizon() == 0 ? 0 : horizon);
+  }
+
+  /** Returns whether a feature ignores early events, as after an apply under fast clocks. */
+  private static boolean hasMinEventTime(StreamSchema stream, Catalog catalog) {
+    return catalog.groups().stream()
+        .flatMap(group -> group.definition().features().stream())
+        .anyMatch(feature -> feature.streamId() == stream.id() && feature.minEventTime() > 0);
   }
 
   private static void requireWindowsWithin(

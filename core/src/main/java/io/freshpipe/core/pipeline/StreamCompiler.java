@@ -118,7 +118,8 @@ final class StreamCompiler {
             topic.equals(StreamTopic.NONE) ? null : topic,
             existing == null ? LegacyOrder.NONE : existing.legacyOrder(),
             readRejectsUnknownFields(),
-            existing == null ? null : existing.retentionGrowth());
+            existing == null ? null : existing.retentionGrowth(),
+ existing == null ? 0 : existing.minAcceptedTime());
     YamlValue retention = section.findValue("retention");
     return retention == null
         ? stream

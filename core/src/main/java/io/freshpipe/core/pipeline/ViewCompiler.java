@@ -1,5 +1,6 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.protocol.catalog.RetentionGrowth;
 import static io.freshpipe.core.expression.Suggestions.quoteText;
 import static io.freshpipe.core.expression.Suggestions.suggestName;
 import static io.freshpipe.core.pipeline.PipelineCompiler.formatDuration;
@@ -35,8 +36,12 @@ final class ViewCompiler {
   private static final int MAX_FEATURES = 1024;
   private static final int MAX_LIST_LENGTH = 1000;
   private static final int DEFAULT_BUCKET_COUNT = 30;
+  private static final int MAX_RETENTION_COMBINATIONS = 256;
 
   private final Catalog catalog;
+  private final Map<Integer, Long> retentionsByStreamId;
+  // For each extended stream whose retention is a feature's window, the values that it has had.
+  private final Map<Integer, List<Long>> possibleRetentions = new TreeMap<>();
   private final Diagnostics diagnostics;
   private final YamlValue.Section section;
   private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -48,7 +53,9 @@ final class ViewCompiler {
     KEEP
   }
 
-  ViewCompiler(Catalog catalog, YamlValue view, Diagnostics diagnostics) {
+  /** {@code retentionsByStreamId} replaces the retentions from which features take their windows. */
+  ViewCompiler(Catalog catalog, YamlValue view, Diagnostics diagnostics, Map<Integer, Long> retentionsByStreamId) {
+    this.retentionsByStreamId = retentionsByStreamId;
     this.catalog = catalog;
     this.diagnostics = diagnostics;
     section = view.readSection("version", "entity", "group_by", "request", "features", "derived");
@@ -75,6 +82,29 @@ final class ViewCompiler {
         derived,
         compileGroupBy(),
         request);
+  }
+
+  /** Returns what the text meant under each combination of retentions. It follows {@link #compile}. */
+  Stream<ViewDefinition> compileForFormerRetentions() {
+    List<Map<Integer, Long>> combinations = List.of(Map.of());
+    for (Map.Entry<Integer, List<Long>> stream : possibleRetentions.entrySet()) {
+      List<Map<Integer, Long>> extended = new ArrayList<>();
+      for (Map<Integer, Long> combination : combinations) {
+        for (long millis : stream.getValue()) {
+          extended.add(new TreeMap<>(combination));
+          extended.getLast().put(stream.getKey(), millis);
+        }
+      }
+      combinations = extended.subList(0, Math.min(extended.size(), MAX_RETENTION_COMBINATIONS));
+    }
+    return combinations.stream()
+        .flatMap(
+            retentions -> {
+              Diagnostics errors = new Diagnostics();
+              List<ViewDefinition> views = new ArrayList<>();
+              errors.runStep(() -> views.add(new ViewCompiler(catalog, section.value(), errors, retentions).compile()));
+              return errors.getErrorCount() == 0 ? views.stream() : Stream.empty();
+            });
   }
 
   private KeyBinding resolveEntity(YamlValue value) {
@@ -170,9 +200,13 @@ final class ViewCompiler {
 
   /** Returns the stream's retention, or the one with which this version was first applied. */
   private long findRetentionWindow(String featureName, StreamSchema stream) {
-    if (stream.retentionGrowth() == null) {
+    RetentionGrowth growth = stream.retentionGrowth();
+    if (growth == null) {
       return stream.retentionMillis();
     }
+    possibleRetentions.put(
+        stream.id(),
+        Stream.concat(Stream.of(stream.retentionMillis()), growth.formerMillis().stream().filter(millis -> millis < stream.retentionMillis())).toList());
     ViewEntry existing =
         catalog.findView(
             section.value().getName(),
@@ -183,7 +217,7 @@ final class ViewCompiler {
         .mapToLong(ViewDefinition.Feature::windowMillis)
         .filter(stream::hasHadRetention)
         .findFirst()
-        .orElse(stream.retentionMillis());
+        .orElse(retentionsByStreamId.getOrDefault(stream.id(), stream.retentionMillis()));
   }
 
   private long resolveWindow(

@@ -317,12 +317,13 @@ final class VersionRulesTest {
     return metadata.catalog().findView("cards", version).definition();
   }
 
+  /** The streams may then have expired events. */
   private void raiseHorizon(long horizon) {
     Catalog catalog = metadata.catalog();
     setCatalog(
         catalog.withStreams(
             catalog.streams().stream()
-                .map(stream -> stream.withRetentionHorizon(horizon))
+                .map(stream -> stream.withMinAcceptedTime(0).withRetentionHorizon(horizon))
                 .toList()));
   }
 

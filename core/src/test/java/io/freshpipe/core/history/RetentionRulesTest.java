@@ -32,6 +32,14 @@ class RetentionRulesTest {
   }
 
   @Test
+  void outdatedCatalogKeepsAnEventThatALongerRetentionHasAdmitted() throws IOException {
+    sealEvents(TestEvent.create("a", "1", START_MILLIS, "open"));
+    Catalog catalog = createCatalog("function: count, window: 1h", START_MILLIS + 1);
+
+    assertThat(purgeRecords(catalog.withStreams(List.of(catalog.findStream(1).withMinAcceptedTime(START_MILLIS + 2))))).containsExactly(1L);
+  }
+
+  @Test
   void keepsTheRecordThatClearsAValue() throws IOException {
     sealEvents(
         TestEvent.create("a", "1", START_MILLIS - 2, "open"),

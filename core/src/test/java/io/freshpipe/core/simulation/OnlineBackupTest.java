@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -353,6 +354,19 @@ class OnlineBackupTest {
         .isNull();
     assertThat(new TopicStore(List.of(held)).applyCommand(AddedFieldHold.createRelease(held)))
         .isEqualTo(createTopic(7));
+  }
+
+  @Test
+  void restoreAdoptsARetentionThatWasExtendedAfterTheBackup() throws IOException {
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    original.test.applyPipeline(1, "streams: {payments: {retention: 90d, fields: {card: string}, keys: {card: card}}}");
+    original.runSeconds(3);
+    long now = original.test.timeline.getWallMillis();
+
+    var restored = repository.readRestorePoint(id).metadata().catalog().findStream(1);
+
+    assertThat(restored.computeExpiryTime(now)).isEqualTo(now - Duration.ofDays(90).toMillis());
+    assertThat(restored.retentionHorizon()).isLessThan(restored.computeExpiryTime(now));
   }
 
   @Test

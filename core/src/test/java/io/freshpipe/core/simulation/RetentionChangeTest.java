@@ -1,5 +1,8 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.client.WriteResult;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,6 +89,70 @@ class RetentionChangeTest {
             test.timeline.getWallMillis() - getCatalog().findStream("payments").retentionHorizon())
         .isBetween(TimeUnit.MINUTES.toMillis(119), TimeUnit.MINUTES.toMillis(121));
     assertThat(tryWriteEvent(test.timeline.getWallMillis() - 3_700_000)).isFalse();
+  }
+
+  @Test
+  void longerRetentionOfAYoungStreamAcceptsEarlierEvents() {
+    long eventTime = test.timeline.getWallMillis() - TimeUnit.DAYS.toMillis(30);
+    applyVersion("7d", 1, COUNT.formatted("1h"));
+    test.timeline.runFor(5 * SECOND);
+    String lastTime = "total: {stream: payments, function: last, value: event_time}";
+    applyVersion("7d", 2, lastTime);
+
+    applyVersion("90d", 3, COUNT.formatted("90d"));
+
+    assertThat(tryWriteEvent(eventTime)).isTrue();
+    test.timeline.runFor(10 * SECOND);
+    assertThat(tryWriteEvent(eventTime)).isTrue();
+    assertThat(readTotal(2)).isEqualTo(eventTime);
+    assertThat(readTotal(3)).isEqualTo(1L);
+    applyVersion("90d", 4, COUNT.formatted("80d"));
+    assertThat(readTotal(4)).isEqualTo(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Replicas may differ in the expired events, which nothing tells from later ones of that age",
+      withExceptions = AssertionError.class)
+  void longerRetentionOfAnOlderStreamAcceptsEarlierEvents() {
+    applyVersion("20s", 1, COUNT.formatted("10s"));
+    test.timeline.runFor(10 * SECOND);
+
+    applyVersion("10m", 1, COUNT.formatted("10s"));
+
+    assertThat(tryWriteEvent(test.timeline.getWallMillis() - 300_000)).isTrue();
+  }
+
+  @Test
+  void clientWithTheFormerCatalogCannotWritePastAShorterRetention() {
+    applyVersion("30d", 1, COUNT.formatted("1h"));
+    test.timeline.runFor(5 * SECOND);
+    SimulatedClient client = test.connectClient();
+    test.runCommand(1, new AdminCommand.Apply(PIPELINE.formatted("1h", 1, COUNT.formatted("1h")), 0, false, false, true));
+    long now = test.timeline.getWallMillis();
+
+    assertThat(
+            test.writeEvents(
+                client,
+                "payments",
+                List.of(
+                    Map.of("event_id", "old", "event_time", now - 3_700_000, "card", "c"),
+                    Map.of("event_id", "new", "event_time", now, "card", "c"))))
+        .extracting(WriteResult::status)
+        .containsExactly(WriteStatus.REJECTED, WriteStatus.ACCEPTED);
+  }
+
+  @Test
+  void droppedVersionReturnsWithTheWindowOfItsRetention() {
+    String feature = "upper: {stream: payments, function: last, value: upper(card)}";
+    applyVersion("1h", 1, COUNT.formatted("1h"));
+    applyVersion("1h", 2, feature);
+    test.runCommand(1, new AdminCommand.Drop("totals", 2));
+    applyVersion("2h", 1, COUNT.formatted("1h"));
+
+    applyVersion("3h", 2, feature);
+
+    assertThat(getCatalog().findView("totals", 2).definition().features().getFirst().windowMillis()).isEqualTo(3_600_000L);
   }
 
   private void applyVersion(String retention, int version, String features) {

@@ -39,6 +39,7 @@ final class SimulatedCluster implements AutoCloseable {
   private final IntUnaryOperator shardCounts;
   private final Timeline timeline = new Timeline();
   private final SimulatedNetwork network;
+  private final int maxFeatureLevel;
   private final LogObserver observer = new LogObserver(timeline);
   private final List<SimulatedMachine> machines = new ArrayList<>();
 
@@ -77,6 +78,16 @@ final class SimulatedCluster implements AutoCloseable {
       IntUnaryOperator shardCounts,
       ObjectStorage storage,
       RestorePoint restorePoint) {
+    this(random, shape, machineNumbers, shardCounts, storage, restorePoint, FeatureLevels.SUPPORTED.max());
+  }
+
+  /** Founds a cluster whose nodes announce no feature level above {@code maxFeatureLevel}. */
+  static SimulatedCluster createAtFeatureLevel(RandomGenerator random, Shape shape, int maxFeatureLevel) {
+    return new SimulatedCluster(random, shape, IntUnaryOperator.identity(), _ -> 0, null, null, maxFeatureLevel);
+  }
+
+  private SimulatedCluster(RandomGenerator random, Shape shape, IntUnaryOperator machineNumbers, IntUnaryOperator shardCounts, ObjectStorage storage, RestorePoint restorePoint, int maxFeatureLevel) {
+    this.maxFeatureLevel = maxFeatureLevel;
     objectStorage =
         storage == null
             ? null
@@ -124,7 +135,7 @@ final class SimulatedCluster implements AutoCloseable {
         isIndexNode ? NodeRole.INDEX : NodeRole.REPLICA,
         new VersionRange(
             FeatureLevels.SUPPORTED.min(),
-            FeatureLevels.SUPPORTED.max() + (runsNextRelease ? 1 : 0)),
+            maxFeatureLevel + (runsNextRelease ? 1 : 0)),
         bootIds.apply(nodeId));
   }
 

@@ -1,5 +1,9 @@
 package io.freshpipe.core.simulation;
 
+import org.junit.jupiter.api.Test;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.core.control.FeatureLevels;
+import java.util.SplittableRandom;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,7 +42,9 @@ class YoungStreamPromotionTest {
   })
   void promotionRequiresForceOnlyIfAnEventHasExpired(
       String stream, long remainingSeconds, boolean isReloaded, Status expected) {
-    try (DirectedCluster test = new DirectedCluster(3, 2)) {
+    // From the next level on, a feature of a young stream has no earliest event time.
+    SimulatedCluster.Shape shape = new SimulatedCluster.Shape(3, 0, 2, Timeline.MILLISECOND, 1L << 30, 1L << 30, 3_600_000, LogTuning.DEFAULT);
+    try (DirectedCluster test = new DirectedCluster(SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), shape, FeatureLevels.FOURTH - 1))) {
       test.applyPipeline(1, PIPELINE.formatted(1, "note"));
       test.waitUntilReady("cards", 1);
       long eventTime = test.timeline.getWallMillis() - RETENTION_MILLIS + remainingSeconds * 1000;
@@ -59,6 +65,22 @@ class YoungStreamPromotionTest {
 
       assertThat(test.runCommand(1, new AdminCommand.Promote("cards", 2)).status())
           .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void featureOfAYoungStreamHasAnEventThatHasJustLeftTheRetention() {
+    try (DirectedCluster test = new DirectedCluster(3, 2)) {
+      test.applyPipeline(1, PIPELINE.formatted(1, "note"));
+      test.waitUntilReady("cards", 1);
+      long eventTime = test.timeline.getWallMillis() - RETENTION_MILLIS + 5000;
+      test.writeEvents(test.connectClient(), "payments", List.of(Map.of("event_id", "a", "event_time", eventTime, "card", "c")));
+      test.timeline.runFor(10 * SECOND);
+      test.applyPipeline(1, PIPELINE.formatted(2, "card"));
+      test.waitUntilReady("cards", 2);
+
+      assertThat(test.runCommand(1, new AdminCommand.Promote("cards", 2)).status()).isEqualTo(Status.OK);
+      assertThat(test.readKey(test.connectClient(), new KeyRead("cards", 2, "c")).features().getValue("text")).isEqualTo("c");
     }
   }
 

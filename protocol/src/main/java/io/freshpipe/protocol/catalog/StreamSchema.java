@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param legacyOrder null in metadata from before 0.3.0, until its migration is committed
  * @param rejectsUnknownFields whether a property that is no field makes an event invalid
  * @param retentionGrowth null if the retention was never extended
+ * @param minAcceptedTime the stream has never accepted an earlier event time. It is 0 if unknown, as for a stream from before feature level 4, and in a client's catalog.
  */
 public record StreamSchema(
     int id,
@@ -36,7 +37,8 @@ public record StreamSchema(
     @Nullable StreamTopic topic,
     @Nullable LegacyOrder legacyOrder,
     boolean rejectsUnknownFields,
-    @Nullable RetentionGrowth retentionGrowth) {
+    @Nullable RetentionGrowth retentionGrowth,
+    long minAcceptedTime) {
   /** Creates a stream with the default options. */
   public StreamSchema(
       int id,
@@ -62,7 +64,8 @@ public record StreamSchema(
         null,
         LegacyOrder.NONE,
         false,
-        null);
+        null,
+        0);
   }
 
   /** Returns the entity of an event's first key that is not null, or 0. */
@@ -133,7 +136,8 @@ public record StreamSchema(
         topic,
         legacyOrder,
         rejectsUnknownFields,
-        retentionGrowth);
+        retentionGrowth,
+        minAcceptedTime);
   }
 
   /**
@@ -169,7 +173,8 @@ public record StreamSchema(
         topic,
         legacyOrder,
         rejectsUnknownFields,
-        retentionGrowth);
+        retentionGrowth,
+        minAcceptedTime);
   }
 
   public StreamSchema withLegacyOrder(LegacyOrder newOrder) {
@@ -188,7 +193,8 @@ public record StreamSchema(
         topic,
         newOrder,
         rejectsUnknownFields,
-        retentionGrowth);
+        retentionGrowth,
+        minAcceptedTime);
   }
 
   public StreamSchema withTopic(StreamTopic newTopic) {
@@ -207,7 +213,8 @@ public record StreamSchema(
         newTopic,
         legacyOrder,
         rejectsUnknownFields,
-        retentionGrowth);
+        retentionGrowth,
+        minAcceptedTime);
   }
 
   public StreamSchema withRejectsUnknownFields(boolean rejects) {
@@ -226,7 +233,8 @@ public record StreamSchema(
         topic,
         legacyOrder,
         rejects,
-        retentionGrowth);
+        retentionGrowth,
+        minAcceptedTime);
   }
 
   public StreamSchema withRetention(long newRetentionMillis, @Nullable RetentionGrowth growth) {
@@ -245,7 +253,32 @@ public record StreamSchema(
         topic,
         legacyOrder,
         rejectsUnknownFields,
-        growth);
+        growth,
+        minAcceptedTime);
+  }
+
+  public StreamSchema withMinAcceptedTime(long time) {
+    return withRetentionTimes(retentionHorizon, firstHorizon, time);
+  }
+
+  /** Resets the horizon of a stream that has no expired event, so that it keeps those from {@code time}. */
+  public StreamSchema restartRetention(long time) {
+    return withRetentionTimes(0, 0, time);
+  }
+
+  private StreamSchema withRetentionTimes(long horizon, long newFirstHorizon, long newMinAcceptedTime) {
+    return new StreamSchema(id, name, retentionMillis, fields, keys, eventIdField, eventTimeField, sources, rejectsInvalidBatch, horizon, newFirstHorizon, topic, legacyOrder, rejectsUnknownFields, retentionGrowth, Math.max(0, newMinAcceptedTime));
+  }
+
+  /** Returns false while the horizon is known to precede every accepted event. */
+  public boolean mayHaveExpiredEvents() {
+    return retentionHorizon > minAcceptedTime;
+  }
+
+  /** Returns whether no event has expired, and none would under a horizon for {@code timeMillis}. */
+  public boolean retainsAllEventsAt(long timeMillis) {
+    long ageMillis = computeExpiryTime(timeMillis) - minAcceptedTime;
+    return minAcceptedTime > 0 && !mayHaveExpiredEvents() && ageMillis >= 0 && ageMillis <= computeHorizonMarginMillis();
   }
 
   /** Returns the oldest event time that is retained, and accepted, at {@code timeMillis}. */

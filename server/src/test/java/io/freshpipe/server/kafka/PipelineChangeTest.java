@@ -173,7 +173,8 @@ class PipelineChangeTest {
             null,
             LegacyOrder.NONE,
             false,
-            null);
+            null,
+            0);
     return new Catalog(List.of(stream), List.of(), 1);
   }
 }
