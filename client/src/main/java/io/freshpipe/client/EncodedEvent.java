@@ -1,12 +1,12 @@
 package io.freshpipe.client;
 
-import java.time.Instant;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordOrigin;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +114,11 @@ public final class EncodedEvent {
 
   static EncodedEvent createExpired(StreamSchema stream, long eventTime, long expiryTime) {
     String error =
-        stream.eventTimeField() + " " + Instant.ofEpochMilli(eventTime) + " is older than the stream's retention, which starts at " + Instant.ofEpochMilli(expiryTime);
+        stream.eventTimeField()
+            + " "
+            + Instant.ofEpochMilli(eventTime)
+            + " is older than the stream's retention, which starts at "
+            + Instant.ofEpochMilli(expiryTime);
     return new EncodedEvent(List.of(), 0, error, 0, null, null, false, true, null);
   }
 

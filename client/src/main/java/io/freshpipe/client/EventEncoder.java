@@ -93,7 +93,9 @@ public final class EventEncoder {
       }
       Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
       StreamSchema current = catalog.findStream(layout.getSchema().id());
-      if (current != null && current.retentionMillis() < layout.getSchema().retentionMillis() && layout.matchesCatalog(catalog)) {
+      if (current != null
+          && current.retentionMillis() < layout.getSchema().retentionMillis()
+          && layout.matchesCatalog(catalog)) {
         long expiryTime = current.computeExpiryTime(getClusterTimeMillis());
         if (event.getEventTime() < expiryTime) {
           return EncodedEvent.createExpired(current, event.getEventTime(), expiryTime);

@@ -1,12 +1,12 @@
 package io.freshpipe.client;
 
-import java.util.BitSet;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.record.ValueTag;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -88,7 +88,8 @@ public final class Features {
 
   /**
    * Returns the features whose window has an event that was left out, because its {@code value} or
-   * {@code where} could not be evaluated, and the derived features that use them. In an explanation, also those that need expired events or a request field that was not passed.
+   * {@code where} could not be evaluated, and the derived features that use them. In an
+   * explanation, also those that need expired events or a request field that was not passed.
    */
   public List<String> getIncompleteFeatures() {
     return decode().incompleteFeatures();

@@ -1,6 +1,7 @@
 package io.freshpipe.client;
 
 import static io.freshpipe.protocol.record.InputRules.normalizeName;
+
 import io.freshpipe.client.InputProperty.Role;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -10,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

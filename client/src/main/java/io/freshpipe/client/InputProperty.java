@@ -31,6 +31,8 @@ public record InputProperty(int index, String name, FieldType type, Role role) {
     if (value == null || (role == Role.KEY && value.equals(""))) {
       return null;
     }
-    return isStoredAsTime() ? InputTimes.toEpochMillis(name, value) : InputValues.convertValue(name, type, value);
+    return isStoredAsTime()
+        ? InputTimes.toEpochMillis(name, value)
+        : InputValues.convertValue(name, type, value);
   }
 }

@@ -5,8 +5,8 @@ import io.freshpipe.protocol.record.InputRules;
 import java.time.temporal.TemporalAccessor;
 
 /**
- * Converts input values to field types by the {@link InputRules}, for every input path. A conversion that would lose
- * information throws {@link InvalidInputException}.
+ * Converts input values to field types by the {@link InputRules}, for every input path. A
+ * conversion that would lose information throws {@link InvalidInputException}.
  */
 final class InputValues {
   private InputValues() {}

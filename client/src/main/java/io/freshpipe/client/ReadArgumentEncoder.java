@@ -1,10 +1,10 @@
 package io.freshpipe.client;
 
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.message.EventRequestFields;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.EventRequestFields;
 import io.freshpipe.protocol.message.ReadArguments;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,7 +48,10 @@ public final class ReadArgumentEncoder {
     EventRequestFields storedFields = new EventRequestFields(stream);
     List<StreamSchema.Field> fields =
         view.request().stream()
-            .filter(field -> !arguments.request().containsKey(field.name()) && !storedFields.isStored(field.name()))
+            .filter(
+                field ->
+                    !arguments.request().containsKey(field.name())
+                        && !storedFields.isStored(field.name()))
             .toList();
     if (fields.isEmpty()) {
       return arguments;
@@ -112,10 +115,14 @@ public final class ReadArgumentEncoder {
   }
 
   private static void addFields(
-      ViewDefinition view, List<StreamSchema.Field> fields, Map<String, ? extends @Nullable Object> properties, Map<String, @Nullable Object> values) {
+      ViewDefinition view,
+      List<StreamSchema.Field> fields,
+      Map<String, ? extends @Nullable Object> properties,
+      Map<String, @Nullable Object> values) {
     InputMapping mapping =
         new InputMapping(
-            new StreamSchema(0, view.name(), 0, fields, List.of(), "event_id", "event_time", List.of()));
+            new StreamSchema(
+                0, view.name(), 0, fields, List.of(), "event_id", "event_time", List.of()));
     @Nullable Object[] inputs = mapping.matchNames(properties).values();
     Set<@Nullable String> nullNames = new HashSet<>();
     properties.forEach(

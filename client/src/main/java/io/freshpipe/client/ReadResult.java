@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param nodeId the node that answered, or {@link NodeAddress#NO_NODE}
  * @param features empty if {@code REFUSED} or {@code SKIPPED}
  * @param cause null if {@code FRESH} or {@code SKIPPED}
- * @param error describes {@code cause}, and names the partition and the stage or source. If {@code SKIPPED}, it is null unless a part of the event's group has failed.
+ * @param error describes {@code cause}, and names the partition and the stage or source. If {@code
+ *     SKIPPED}, it is null unless a part of the event's group has failed.
  * @param group the parts of the key that follow {@code key}
  * @param beforeWrite whether the answer is at the position just before the decision's event
  */

@@ -168,7 +168,9 @@ final class ContextTable {
           incompleteColumns.set(firstIndex + index);
         }
       }
-      while (!isUnknown && input.hasRemaining() && input.readByte() == ValueTag.INCOMPLETE_FEATURES) {
+      while (!isUnknown
+          && input.hasRemaining()
+          && input.readByte() == ValueTag.INCOMPLETE_FEATURES) {
         for (int count = input.readVarInt(); count > 0; count--) {
           incompleteColumns.set(firstIndex + input.readVarInt());
         }

@@ -1,9 +1,5 @@
 package io.freshpipe.cli.api;
 
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.json.JsonMapper;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static io.freshpipe.cli.api.ClusterFixture.createPayment;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +8,8 @@ import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +19,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 @Timeout(120)
 final class DecisionIntegrationTest extends SharedClusterTest {
@@ -106,22 +106,35 @@ final class DecisionIntegrationTest extends SharedClusterTest {
             derived: {amount: request.amount_minor, id: request.event_id, whole_fee: request.fee,
               agent_length: length(request.agent), risk: request.score * 2}
         """);
-    ObjectNode event = createPayment("o-1", now, "fields").put("amount_minor", 1250).put("fee", 30).put("agent", "x".repeat(9000)).put("Score", "0.75");
+    ObjectNode event =
+        createPayment("o-1", now, "fields")
+            .put("amount_minor", 1250)
+            .put("fee", 30)
+            .put("agent", "x".repeat(9000))
+            .put("Score", "0.75");
 
     JsonNode result = decideOnEvent("orders", event, "order_fields");
 
     assertThat(result.path("features"))
-        .hasToString("{\"order_count\":0,\"amount\":1250,\"id\":\"o-1\",\"whole_fee\":30,\"agent_length\":null,\"risk\":1.5}");
+        .hasToString(
+            "{\"order_count\":0,\"amount\":1250,\"id\":\"o-1\",\"whole_fee\":30,\"agent_length\":null,\"risk\":1.5}");
     assertThat(result.at("/feature_errors/agent_length").asString()).contains("8192 bytes");
     JsonNode row = buildTrainingRows("orders", "order_fields").getFirst();
     for (String name : List.of("amount", "id", "whole_fee")) {
       assertThat(row.path("order_fields__" + name)).isEqualTo(result.path("features").path(name));
     }
-    assertThat(row.path("incomplete_features")).map(JsonNode::asString).containsExactly("order_fields__agent_length", "order_fields__risk");
+    assertThat(row.path("incomplete_features"))
+        .map(JsonNode::asString)
+        .containsExactly("order_fields__agent_length", "order_fields__risk");
     ObjectNode query = ((ObjectNode) result).retain("view", "key", "offset", "evaluated_at");
     query.putObject("request").put("amount_minor", 1250).put("fee", 30).putNull("Agent");
-    assertThat(fixture.callRoute(1, "POST", "/v1/explain", query.toString()).json().path("incomplete_features"))
-        .map(JsonNode::asString).containsExactly("id", "risk");
+    assertThat(
+            fixture
+                .callRoute(1, "POST", "/v1/explain", query.toString())
+                .json()
+                .path("incomplete_features"))
+        .map(JsonNode::asString)
+        .containsExactly("id", "risk");
   }
 
   @Test
@@ -140,9 +153,12 @@ final class DecisionIntegrationTest extends SharedClusterTest {
     long eventTime = now - Duration.ofDays(3).toMillis();
     fixture.writePayments(createPayment("d-1", eventTime, "days"));
 
-    JsonNode result = decideOnEvent("payments", createPayment("d-2", eventTime, "days").put("amount", 12.5), "card_day");
+    JsonNode result =
+        decideOnEvent(
+            "payments", createPayment("d-2", eventTime, "days").put("amount", 12.5), "card_day");
 
-    assertThat(result.path("features")).hasToString("{\"payment_count\":1,\"paid_at\":%d,\"id\":\"d-2\"}", eventTime);
+    assertThat(result.path("features"))
+        .hasToString("{\"payment_count\":1,\"paid_at\":%d,\"id\":\"d-2\"}", eventTime);
   }
 
   @Test
@@ -163,19 +179,27 @@ final class DecisionIntegrationTest extends SharedClusterTest {
         """;
     applyPipeline(pipeline.formatted(1, ""));
     decideOnEvent("sales", createPayment("s-1", now, "codes").put("code", "5411"), "by_code");
-    applyPipeline(pipeline.formatted(2, "refund_count: {stream: refunds, function: count, window: 1h}"));
+    applyPipeline(
+        pipeline.formatted(2, "refund_count: {stream: refunds, function: count, window: 1h}"));
     fixture.runSuccessfully("promote", "by_code", "2");
 
-    JsonNode valid = decideOnEvent("refunds", createPayment("f-1", now, "codes").put("code", "5411"), "by_code");
-    JsonNode failed = decideOnEvent("refunds", createPayment("f-2", now + 1, "codes").put("code", "5411x"), "by_code");
+    JsonNode valid =
+        decideOnEvent("refunds", createPayment("f-1", now, "codes").put("code", "5411"), "by_code");
+    JsonNode failed =
+        decideOnEvent(
+            "refunds", createPayment("f-2", now + 1, "codes").put("code", "5411x"), "by_code");
     JsonNode absent = decideOnEvent("refunds", createPayment("f-3", now + 2, "codes"), "by_code");
 
     assertThat(valid.path("features")).hasToString("{\"sale_count\":1,\"refund_count\":0}");
-    assertThat(List.of(failed, absent)).map(result -> result.path("status").asString()).containsOnly("SKIPPED");
+    assertThat(List.of(failed, absent))
+        .map(result -> result.path("status").asString())
+        .containsOnly("SKIPPED");
     assertThat(failed.path("error").asString()).contains("group_by part CAST(code AS BIGINT)");
     assertThat(absent.has("error")).isFalse();
     List<JsonNode> rows = buildTrainingRows("refunds", "by_code");
-    assertThat(rows).map(row -> row.path("by_code__sale_count").toString()).containsExactly("1", "null", "null");
+    assertThat(rows)
+        .map(row -> row.path("by_code__sale_count").toString())
+        .containsExactly("1", "null", "null");
     assertThat(rows).map(row -> row.path("incomplete_features").size()).containsExactly(0, 2, 0);
   }
 
@@ -192,7 +216,9 @@ final class DecisionIntegrationTest extends SharedClusterTest {
     decideOnEvent("transfers", createPayment("t-1", now, "007"), "accounts");
     decideOnEvent("transfers", createPayment("t-2", now + 1, "7"), "accounts");
 
-    assertThat(buildTrainingRows("transfers", "accounts")).map(row -> row.path("incomplete_features").size()).containsExactly(1, 0);
+    assertThat(buildTrainingRows("transfers", "accounts"))
+        .map(row -> row.path("incomplete_features").size())
+        .containsExactly(1, 0);
   }
 
   private static void applyPipeline(String text) throws Exception {
@@ -217,8 +243,8 @@ final class DecisionIntegrationTest extends SharedClusterTest {
     return decide(nodeId, "payments", event, writeOptions, view);
   }
 
-  private static Answer decide(int nodeId, String stream, Object event, String writeOptions, String view)
-      throws Exception {
+  private static Answer decide(
+      int nodeId, String stream, Object event, String writeOptions, String view) throws Exception {
     return fixture.callRoute(
         nodeId,
         "POST",

@@ -168,10 +168,13 @@ final class DecisionWrite implements RecordListener {
     }
   }
 
-  /** Throws {@link IllegalArgumentException} if a property of the event does not fit {@code view}. */
+  /**
+   * Throws {@link IllegalArgumentException} if a property of the event does not fit {@code view}.
+   */
   BoundArguments addUnstoredFields(BoundArguments arguments, ViewDefinition view) {
     return arguments.withValues(
-        ReadArgumentEncoder.addUnstoredFields(arguments.values(), view, event, context.routing().getTable().catalog()));
+        ReadArgumentEncoder.addUnstoredFields(
+            arguments.values(), view, event, context.routing().getTable().catalog()));
   }
 
   /** Returns {@code read} with the event's key if it omits its own. */

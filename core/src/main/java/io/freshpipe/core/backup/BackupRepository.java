@@ -233,13 +233,15 @@ public final class BackupRepository {
     HistoryId sourceId = point.metadata().history().getCurrentId();
     for (UploadHistory history : UploadHistory.listHistories(store).intact()) {
       if (history.metadata().history().isValid(sourceId)) {
-        return point.withRetentionsOf(history.metadata().catalog()).withTopics(
-            point.topics().stream()
-                .map(
-                    state ->
-                        AddedFieldHold.holdTopic(
-                            state, point.metadata().catalog(), history.metadata().catalog()))
-                .toList());
+        return point
+            .withRetentionsOf(history.metadata().catalog())
+            .withTopics(
+                point.topics().stream()
+                    .map(
+                        state ->
+                            AddedFieldHold.holdTopic(
+                                state, point.metadata().catalog(), history.metadata().catalog()))
+                    .toList());
       }
     }
     return point;

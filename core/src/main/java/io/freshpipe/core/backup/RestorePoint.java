@@ -1,6 +1,5 @@
 package io.freshpipe.core.backup;
 
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.RejectedStoreService;
@@ -23,6 +22,7 @@ import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.message.HistoryId;
@@ -85,8 +85,16 @@ public record RestorePoint(
   RestorePoint withRetentionsOf(Catalog later) {
     Catalog catalog = metadata.catalog();
     List<StreamSchema> streams =
-        catalog.streams().stream().map(stream -> extendRetention(stream, later.findStream(stream.id()))).toList();
-    return new RestorePoint(store, metadata.withCatalog(catalog.withStreams(streams)), topics, logs, completeTime, invalidRecordsKey);
+        catalog.streams().stream()
+            .map(stream -> extendRetention(stream, later.findStream(stream.id())))
+            .toList();
+    return new RestorePoint(
+        store,
+        metadata.withCatalog(catalog.withStreams(streams)),
+        topics,
+        logs,
+        completeTime,
+        invalidRecordsKey);
   }
 
   private static StreamSchema extendRetention(StreamSchema stream, @Nullable StreamSchema later) {
@@ -94,7 +102,9 @@ public record RestorePoint(
       return stream;
     }
     StreamSchema extended = stream.withRetention(later.retentionMillis(), later.retentionGrowth());
-    return later.minAcceptedTime() > 0 && later.minAcceptedTime() < stream.minAcceptedTime() ? extended.restartRetention(later.minAcceptedTime()) : extended;
+    return later.minAcceptedTime() > 0 && later.minAcceptedTime() < stream.minAcceptedTime()
+        ? extended.restartRetention(later.minAcceptedTime())
+        : extended;
   }
 
   RestorePoint withTopics(List<TopicState> newTopics) {

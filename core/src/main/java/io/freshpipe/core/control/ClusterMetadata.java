@@ -209,7 +209,8 @@ public record ClusterMetadata(
     return copyMetadata(newVersion, newHistory, catalog);
   }
 
-  private ClusterMetadata copyMetadata(long newVersion, ClusterHistory newHistory, Catalog newCatalog) {
+  private ClusterMetadata copyMetadata(
+      long newVersion, ClusterHistory newHistory, Catalog newCatalog) {
     return new ClusterMetadata(
         newVersion,
         clusterId,

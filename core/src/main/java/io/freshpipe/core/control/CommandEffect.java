@@ -168,7 +168,10 @@ record CommandEffect(
     Catalog newCatalog =
         metadata.featureLevel() < FeatureLevels.FOURTH
             ? applied.catalog()
-            : TopicLoads.updateLoads(catalog, RetentionHorizons.recordNewStreams(catalog, applied.catalog(), timeMillis), timeMillis);
+            : TopicLoads.updateLoads(
+                catalog,
+                RetentionHorizons.recordNewStreams(catalog, applied.catalog(), timeMillis),
+                timeMillis);
     List<ViewVersion> views = new ArrayList<>();
     for (int viewId : applied.viewIds()) {
       ViewEntry entry = Objects.requireNonNull(applied.catalog().findView(viewId));

@@ -38,11 +38,19 @@ final class RetentionHorizons {
   private final MinEventTimeRepair minEventTimeRepair = new MinEventTimeRepair();
   private long scanDeadlineNanos = Long.MIN_VALUE;
 
-  /** Returns {@code applied} with the earliest event time of each stream that {@code previous} lacks. */
+  /**
+   * Returns {@code applied} with the earliest event time of each stream that {@code previous}
+   * lacks.
+   */
   static Catalog recordNewStreams(Catalog previous, Catalog applied, long timeMillis) {
     return applied.withStreams(
         applied.streams().stream()
-            .map(stream -> previous.findStream(stream.id()) == null ? stream.withMinAcceptedTime(stream.computeExpiryTime(timeMillis) - CLOCK_ERROR_MILLIS) : stream)
+            .map(
+                stream ->
+                    previous.findStream(stream.id()) == null
+                        ? stream.withMinAcceptedTime(
+                            stream.computeExpiryTime(timeMillis) - CLOCK_ERROR_MILLIS)
+                        : stream)
             .toList());
   }
 

@@ -57,6 +57,9 @@ public final class GroupEvaluator {
 
   /** Returns the error of the last call, which has raised {@link #getFailedEventCount}. */
   public String describeFailure(List<ViewDefinition.GroupPart> groupBy) {
-    return "group_by part %s: %s".formatted(groupBy.get(failedPartIndex).expression(), value.isError() ? value.getError() : TEXT_LIMIT_ERROR);
+    return "group_by part %s: %s"
+        .formatted(
+            groupBy.get(failedPartIndex).expression(),
+            value.isError() ? value.getError() : TEXT_LIMIT_ERROR);
   }
 }

@@ -92,7 +92,8 @@ final class RetentionRules {
   }
 
   private static RetentionRule compileRule(Catalog catalog, StreamSchema stream, int entityId) {
-    // A longer retention lowers a horizon that precedes all events, and this catalog may be outdated.
+    // A longer retention lowers a horizon that precedes all events, and this catalog may be
+    // outdated.
     if (!stream.mayHaveExpiredEvents() || stream.legacyOrder() == null) {
       return RetentionRule.KEEP_ALL;
     }

@@ -481,8 +481,7 @@ final class ReadQueue implements ReadHandler {
     ReadArguments arguments;
     try {
       arguments =
-          EventArguments.completeArguments(
-              read.request(), view, groups, context.getCatalog());
+          EventArguments.completeArguments(read.request(), view, groups, context.getCatalog());
     } catch (EventArguments.ArgumentException e) {
       fail(read, e.code, String.valueOf(e.getMessage()));
       return true;

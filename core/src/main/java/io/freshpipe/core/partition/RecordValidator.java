@@ -1,6 +1,5 @@
 package io.freshpipe.core.partition;
 
-import java.util.Objects;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -8,6 +7,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ValueTag;
 import io.freshpipe.protocol.rejected.RejectedFormat;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +83,8 @@ public final class RecordValidator {
   static boolean hasExpiredEvent(RecordCursor record, Catalog catalog, long nowMillis) {
     while (record.next()) {
       StreamSchema stream = Objects.requireNonNull(catalog.findStream(record.getStreamId()));
-      if (record.getEntityId() != RejectedFormat.ENTITY_ID && record.getTimeMillis() < stream.computeExpiryTime(nowMillis)) {
+      if (record.getEntityId() != RejectedFormat.ENTITY_ID
+          && record.getTimeMillis() < stream.computeExpiryTime(nowMillis)) {
         return true;
       }
     }

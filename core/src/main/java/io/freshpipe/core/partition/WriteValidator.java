@@ -84,7 +84,11 @@ final class WriteValidator {
       return false;
     }
     if (mayPrecedeShorterRetention(write)) {
-      guard.failWrite(write, ErrorCode.STALE_CATALOG, "an event is older than its stream's retention, which may have changed since metadata version " + request.metadataVersion());
+      guard.failWrite(
+          write,
+          ErrorCode.STALE_CATALOG,
+          "an event is older than its stream's retention, which may have changed since metadata version "
+              + request.metadataVersion());
       return false;
     }
     write.validatedVersion = host.getMetadataVersion();
@@ -104,7 +108,8 @@ final class WriteValidator {
       return false;
     }
     write.resetCursor(cursor);
-    return RecordValidator.hasExpiredEvent(cursor, host.getCatalog(), host.getClusterClock().getTimeMillis());
+    return RecordValidator.hasExpiredEvent(
+        cursor, host.getCatalog(), host.getClusterClock().getTimeMillis());
   }
 
   /** Passes on or refuses the writes whose hold has ended or timed out. */

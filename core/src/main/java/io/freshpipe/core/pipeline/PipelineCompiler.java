@@ -1,7 +1,5 @@
 package io.freshpipe.core.pipeline;
 
-import java.util.stream.Stream;
-import java.time.Instant;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -13,6 +11,7 @@ import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a pipeline file to a catalog. Pure and deterministic. */
@@ -135,7 +135,8 @@ public final class PipelineCompiler {
       long expiryTime = stream.computeExpiryTime(options.timeMillis());
       if (expiryTime > options.timeMillis() - stream.retentionMillis()) {
         changes.add(
-            "stream %s still refuses events before %s, since earlier ones may have expired".formatted(stream.name(), Instant.ofEpochMilli(expiryTime)));
+            "stream %s still refuses events before %s, since earlier ones may have expired"
+                .formatted(stream.name(), Instant.ofEpochMilli(expiryTime)));
       }
     }
     if (stream.rejectsUnknownFields() != previous.rejectsUnknownFields()) {
@@ -266,8 +267,12 @@ public final class PipelineCompiler {
             .equals(stored);
   }
 
-  /** Returns {@code view}, or its dropped version, which may have taken windows from a former retention. */
-  private ViewDefinition matchReservation(YamlValue value, ViewDefinition view, ViewCompiler compiler) {
+  /**
+   * Returns {@code view}, or its dropped version, which may have taken windows from a former
+   * retention.
+   */
+  private ViewDefinition matchReservation(
+      YamlValue value, ViewDefinition view, ViewCompiler compiler) {
     List<Long> reservedHashes =
         original.droppedVersions().stream()
             .filter(
@@ -285,7 +290,8 @@ public final class PipelineCompiler {
         .filter(
             candidate ->
                 reservedHashes.contains(DefinitionHashes.computeHash(candidate))
-                    || reservedHashes.contains(DefinitionHashes.computeSchemaHash(candidate, catalog)))
+                    || reservedHashes.contains(
+                        DefinitionHashes.computeSchemaHash(candidate, catalog)))
         .findFirst()
         .orElseThrow(
             () ->

@@ -27,7 +27,8 @@ final class RetentionChange {
       if (stream.retainsAllEventsAt(options.timeMillis()) && !hasMinEventTime(stream, catalog)) {
         long startTime = options.timeMillis() - retentionMillis;
         return stream
-            .withRetention(retentionMillis, new RetentionGrowth(startTime, List.copyOf(formerMillis)))
+            .withRetention(
+                retentionMillis, new RetentionGrowth(startTime, List.copyOf(formerMillis)))
             .restartRetention(Math.min(stream.minAcceptedTime(), startTime));
       }
       // Replicas delete expired events at different times, so none may count, or match a resend.

@@ -1,6 +1,5 @@
 package io.freshpipe.core.pipeline;
 
-import io.freshpipe.protocol.catalog.RetentionGrowth;
 import static io.freshpipe.core.expression.Suggestions.quoteText;
 import static io.freshpipe.core.expression.Suggestions.suggestName;
 import static io.freshpipe.core.pipeline.PipelineCompiler.formatDuration;
@@ -14,6 +13,7 @@ import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.RetentionGrowth;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -53,8 +53,14 @@ final class ViewCompiler {
     KEEP
   }
 
-  /** {@code retentionsByStreamId} replaces the retentions from which features take their windows. */
-  ViewCompiler(Catalog catalog, YamlValue view, Diagnostics diagnostics, Map<Integer, Long> retentionsByStreamId) {
+  /**
+   * {@code retentionsByStreamId} replaces the retentions from which features take their windows.
+   */
+  ViewCompiler(
+      Catalog catalog,
+      YamlValue view,
+      Diagnostics diagnostics,
+      Map<Integer, Long> retentionsByStreamId) {
     this.retentionsByStreamId = retentionsByStreamId;
     this.catalog = catalog;
     this.diagnostics = diagnostics;
@@ -84,7 +90,9 @@ final class ViewCompiler {
         request);
   }
 
-  /** Returns what the text meant under each combination of retentions. It follows {@link #compile}. */
+  /**
+   * Returns what the text meant under each combination of retentions. It follows {@link #compile}.
+   */
   Stream<ViewDefinition> compileForFormerRetentions() {
     List<Map<Integer, Long>> combinations = List.of(Map.of());
     for (Map.Entry<Integer, List<Long>> stream : possibleRetentions.entrySet()) {
@@ -102,7 +110,11 @@ final class ViewCompiler {
             retentions -> {
               Diagnostics errors = new Diagnostics();
               List<ViewDefinition> views = new ArrayList<>();
-              errors.runStep(() -> views.add(new ViewCompiler(catalog, section.value(), errors, retentions).compile()));
+              errors.runStep(
+                  () ->
+                      views.add(
+                          new ViewCompiler(catalog, section.value(), errors, retentions)
+                              .compile()));
               return errors.getErrorCount() == 0 ? views.stream() : Stream.empty();
             });
   }
@@ -206,7 +218,10 @@ final class ViewCompiler {
     }
     possibleRetentions.put(
         stream.id(),
-        Stream.concat(Stream.of(stream.retentionMillis()), growth.formerMillis().stream().filter(millis -> millis < stream.retentionMillis())).toList());
+        Stream.concat(
+                Stream.of(stream.retentionMillis()),
+                growth.formerMillis().stream().filter(millis -> millis < stream.retentionMillis()))
+            .toList());
     ViewEntry existing =
         catalog.findView(
             section.value().getName(),

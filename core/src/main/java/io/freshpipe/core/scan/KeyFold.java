@@ -1,6 +1,5 @@
 package io.freshpipe.core.scan;
 
-import io.freshpipe.protocol.record.ValueTag;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.feature.ViewProgram;
@@ -15,6 +14,7 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.ValueTag;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,7 +79,9 @@ public final class KeyFold {
           new View(
               view,
               ComposerCompiler.compile(entry, catalog),
-              entry.listGroupIds().stream().map(id -> Objects.requireNonNull(programs.get(id))).toList(),
+              entry.listGroupIds().stream()
+                  .map(id -> Objects.requireNonNull(programs.get(id)))
+                  .toList(),
               viewGroups));
     }
     groups = List.copyOf(groupsById.values());
@@ -150,14 +152,22 @@ public final class KeyFold {
       try {
         ReadArguments arguments =
             EventArguments.addEventArguments(
-                ReadArguments.NONE, event, point.evaluatedAt(), view.definition(), view.programs(), catalog);
+                ReadArguments.NONE,
+                event,
+                point.evaluatedAt(),
+                view.definition(),
+                view.programs(),
+                catalog);
         answers.add(computeAnswer(view, key, arguments, point));
       } catch (EventArguments.ArgumentException e) {
         if (e.code != ErrorCode.NULL_GROUP) {
           throw new MalformedDataException(String.valueOf(e.getMessage()), e);
         }
         String error = String.valueOf(e.getMessage());
-        answers.add(error.isEmpty() ? ScanRow.Answer.NO_GROUP : createErrorAnswer(view.definition(), error));
+        answers.add(
+            error.isEmpty()
+                ? ScanRow.Answer.NO_GROUP
+                : createErrorAnswer(view.definition(), error));
       }
     }
     return answers;

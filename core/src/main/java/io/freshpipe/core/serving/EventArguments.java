@@ -1,16 +1,16 @@
 package io.freshpipe.core.serving;
 
-import io.freshpipe.core.rowstore.RowStore;
-import io.freshpipe.protocol.message.EventRequestFields;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.RecordValidator;
+import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.EventRequestFields;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.ReadEvent;
 import io.freshpipe.protocol.message.Request;
@@ -19,7 +19,6 @@ import io.freshpipe.protocol.record.ScalarValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Takes the group and the request fields that a read lacks from its decision's event. */
 public final class EventArguments {
@@ -44,14 +43,23 @@ public final class EventArguments {
     ReadEvent event = read.event();
     return event == null || !needsArguments(view)
         ? read.arguments()
-        : addEventArguments(read.arguments(), event.openRecord(), Long.MAX_VALUE, view, Arrays.stream(groups).map(RowStore::getProgram).toList(), catalog);
+        : addEventArguments(
+            read.arguments(),
+            event.openRecord(),
+            Long.MAX_VALUE,
+            view,
+            Arrays.stream(groups).map(RowStore::getProgram).toList(),
+            catalog);
   }
 
-  /** Like {@link #completeArguments}, for the event {@code record}, which was accepted at {@code acceptedTime}. */
+  /**
+   * Like {@link #completeArguments}, for the event {@code record}, which was accepted at {@code
+   * acceptedTime}.
+   */
   public static ReadArguments addEventArguments(
       ReadArguments readArguments,
       RecordCursor record,
- long acceptedTime,
+      long acceptedTime,
       ViewDefinition view,
       List<ViewProgram> programs,
       Catalog catalog)
@@ -70,8 +78,13 @@ public final class EventArguments {
       throw new ArgumentException(ErrorCode.UNAVAILABLE, "the read's event is invalid: " + problem);
     }
     return new ReadArguments(
-        view.groupBy().isEmpty() || !readArguments.group().isEmpty() ? readArguments.group() : findGroup(view, programs, stream, record),
-        view.request().isEmpty() ? readArguments.request() : new EventRequestFields(stream).completeRequest(readArguments.request(), view, record, acceptedTime),
+        view.groupBy().isEmpty() || !readArguments.group().isEmpty()
+            ? readArguments.group()
+            : findGroup(view, programs, stream, record),
+        view.request().isEmpty()
+            ? readArguments.request()
+            : new EventRequestFields(stream)
+                .completeRequest(readArguments.request(), view, record, acceptedTime),
         readArguments.features());
   }
 
@@ -81,7 +94,8 @@ public final class EventArguments {
 
   /** A version that reuses features has several programs, each for some of its streams. */
   private static List<Object> findGroup(
-      ViewDefinition view, List<ViewProgram> programs, StreamSchema stream, RecordCursor record) throws ArgumentException {
+      ViewDefinition view, List<ViewProgram> programs, StreamSchema stream, RecordCursor record)
+      throws ArgumentException {
     for (ViewProgram program : programs) {
       if (program.usesStream(stream.id())) {
         return evaluateGroup(view, program.createGroupEvaluator(stream.id()), record);
@@ -90,10 +104,15 @@ public final class EventArguments {
     return selectFieldsByName(view, stream, record);
   }
 
-  private static List<Object> evaluateGroup(ViewDefinition view, GroupEvaluator evaluator, RecordCursor record) throws ArgumentException {
-    ByteWriter rowKey = evaluator.findRowKey(record.getArray(), record.getKeyStart(), record.getKeyLength(), record);
+  private static List<Object> evaluateGroup(
+      ViewDefinition view, GroupEvaluator evaluator, RecordCursor record) throws ArgumentException {
+    ByteWriter rowKey =
+        evaluator.findRowKey(
+            record.getArray(), record.getKeyStart(), record.getKeyLength(), record);
     if (rowKey == null) {
-      throw new ArgumentException(ErrorCode.NULL_GROUP, evaluator.getFailedEventCount() == 0 ? "" : evaluator.describeFailure(view.groupBy()));
+      throw new ArgumentException(
+          ErrorCode.NULL_GROUP,
+          evaluator.getFailedEventCount() == 0 ? "" : evaluator.describeFailure(view.groupBy()));
     }
     return RowKeys.decodeGroup(rowKey.toByteArray());
   }

@@ -36,6 +36,11 @@ final class VersionRulesTest {
     runCommand(
         new AdminCommand.Apply(
             "streams: {refunds: %s, payments: %s}".formatted(STREAM, STREAM), 0));
+    // The streams' age is unknown, so any horizon may have expired events.
+    Catalog catalog = metadata.catalog();
+    setCatalog(
+        catalog.withStreams(
+            catalog.streams().stream().map(stream -> stream.withMinAcceptedTime(0)).toList()));
     applyVersion(1, TOTAL + ", " + LAST_AMOUNT);
   }
 
@@ -317,13 +322,12 @@ final class VersionRulesTest {
     return metadata.catalog().findView("cards", version).definition();
   }
 
-  /** The streams may then have expired events. */
   private void raiseHorizon(long horizon) {
     Catalog catalog = metadata.catalog();
     setCatalog(
         catalog.withStreams(
             catalog.streams().stream()
-                .map(stream -> stream.withMinAcceptedTime(0).withRetentionHorizon(horizon))
+                .map(stream -> stream.withRetentionHorizon(horizon))
                 .toList()));
   }
 

@@ -36,7 +36,11 @@ class RetentionRulesTest {
     sealEvents(TestEvent.create("a", "1", START_MILLIS, "open"));
     Catalog catalog = createCatalog("function: count, window: 1h", START_MILLIS + 1);
 
-    assertThat(purgeRecords(catalog.withStreams(List.of(catalog.findStream(1).withMinAcceptedTime(START_MILLIS + 2))))).containsExactly(1L);
+    assertThat(
+            purgeRecords(
+                catalog.withStreams(
+                    List.of(catalog.findStream(1).withMinAcceptedTime(START_MILLIS + 2)))))
+        .containsExactly(1L);
   }
 
   @Test

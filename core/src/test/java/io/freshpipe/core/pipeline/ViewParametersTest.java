@@ -1,15 +1,13 @@
 package io.freshpipe.core.pipeline;
 
-import io.freshpipe.protocol.message.EventRequestFields;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.message.ReadArguments;
+import io.freshpipe.protocol.message.EventRequestFields;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordWriter;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -78,7 +76,8 @@ class ViewParametersTest {
 
     Map<String, Object> request =
         new EventRequestFields(catalog.findStream(1))
-            .completeRequest(Map.of("merchant", "other"), catalog.views().getFirst().definition(), event, 5000);
+            .completeRequest(
+                Map.of("merchant", "other"), catalog.views().getFirst().definition(), event, 5000);
 
     assertThat(request).isEqualTo(Map.of("card", "c", "merchant", "other", "event_time", 5000L));
   }

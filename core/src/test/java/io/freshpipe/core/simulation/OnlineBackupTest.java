@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +35,7 @@ import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.rejected.RejectedEntry;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -359,7 +359,8 @@ class OnlineBackupTest {
   @Test
   void restoreAdoptsARetentionThatWasExtendedAfterTheBackup() throws IOException {
     String id = store.tryBackup(original.test.cluster, List.of(), 8);
-    original.test.applyPipeline(1, "streams: {payments: {retention: 90d, fields: {card: string}, keys: {card: card}}}");
+    original.test.applyPipeline(
+        1, "streams: {payments: {retention: 90d, fields: {card: string}, keys: {card: card}}}");
     original.runSeconds(3);
     long now = original.test.timeline.getWallMillis();
 

@@ -1,13 +1,12 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.client.WriteStatus;
-import io.freshpipe.client.WriteResult;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionChangeTest {
   private static final String PIPELINE =
@@ -112,7 +112,8 @@ class RetentionChangeTest {
 
   @Test
   @ExpectedToFail(
-      value = "Replicas may differ in the expired events, which nothing tells from later ones of that age",
+      value =
+          "Replicas may differ in the expired events, which nothing tells from later ones of that age",
       withExceptions = AssertionError.class)
   void longerRetentionOfAnOlderStreamAcceptsEarlierEvents() {
     applyVersion("20s", 1, COUNT.formatted("10s"));
@@ -128,7 +129,10 @@ class RetentionChangeTest {
     applyVersion("30d", 1, COUNT.formatted("1h"));
     test.timeline.runFor(5 * SECOND);
     SimulatedClient client = test.connectClient();
-    test.runCommand(1, new AdminCommand.Apply(PIPELINE.formatted("1h", 1, COUNT.formatted("1h")), 0, false, false, true));
+    test.runCommand(
+        1,
+        new AdminCommand.Apply(
+            PIPELINE.formatted("1h", 1, COUNT.formatted("1h")), 0, false, false, true));
     long now = test.timeline.getWallMillis();
 
     assertThat(
@@ -152,7 +156,8 @@ class RetentionChangeTest {
 
     applyVersion("3h", 2, feature);
 
-    assertThat(getCatalog().findView("totals", 2).definition().features().getFirst().windowMillis()).isEqualTo(3_600_000L);
+    assertThat(getCatalog().findView("totals", 2).definition().features().getFirst().windowMillis())
+        .isEqualTo(3_600_000L);
   }
 
   private void applyVersion(String retention, int version, String features) {

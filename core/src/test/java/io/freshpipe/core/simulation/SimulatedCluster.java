@@ -78,15 +78,31 @@ final class SimulatedCluster implements AutoCloseable {
       IntUnaryOperator shardCounts,
       ObjectStorage storage,
       RestorePoint restorePoint) {
-    this(random, shape, machineNumbers, shardCounts, storage, restorePoint, FeatureLevels.SUPPORTED.max());
+    this(
+        random,
+        shape,
+        machineNumbers,
+        shardCounts,
+        storage,
+        restorePoint,
+        FeatureLevels.SUPPORTED.max());
   }
 
   /** Founds a cluster whose nodes announce no feature level above {@code maxFeatureLevel}. */
-  static SimulatedCluster createAtFeatureLevel(RandomGenerator random, Shape shape, int maxFeatureLevel) {
-    return new SimulatedCluster(random, shape, IntUnaryOperator.identity(), _ -> 0, null, null, maxFeatureLevel);
+  static SimulatedCluster createAtFeatureLevel(
+      RandomGenerator random, Shape shape, int maxFeatureLevel) {
+    return new SimulatedCluster(
+        random, shape, IntUnaryOperator.identity(), _ -> 0, null, null, maxFeatureLevel);
   }
 
-  private SimulatedCluster(RandomGenerator random, Shape shape, IntUnaryOperator machineNumbers, IntUnaryOperator shardCounts, ObjectStorage storage, RestorePoint restorePoint, int maxFeatureLevel) {
+  private SimulatedCluster(
+      RandomGenerator random,
+      Shape shape,
+      IntUnaryOperator machineNumbers,
+      IntUnaryOperator shardCounts,
+      ObjectStorage storage,
+      RestorePoint restorePoint,
+      int maxFeatureLevel) {
     this.maxFeatureLevel = maxFeatureLevel;
     objectStorage =
         storage == null
@@ -134,8 +150,7 @@ final class SimulatedCluster implements AutoCloseable {
         "zone",
         isIndexNode ? NodeRole.INDEX : NodeRole.REPLICA,
         new VersionRange(
-            FeatureLevels.SUPPORTED.min(),
-            maxFeatureLevel + (runsNextRelease ? 1 : 0)),
+            FeatureLevels.SUPPORTED.min(), maxFeatureLevel + (runsNextRelease ? 1 : 0)),
         bootIds.apply(nodeId));
   }
 

@@ -1,18 +1,18 @@
 package io.freshpipe.core.simulation;
 
-import org.junit.jupiter.api.Test;
-import io.freshpipe.client.KeyRead;
-import io.freshpipe.core.control.FeatureLevels;
-import java.util.SplittableRandom;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult.Status;
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.partition.LogTuning;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,8 +43,13 @@ class YoungStreamPromotionTest {
   void promotionRequiresForceOnlyIfAnEventHasExpired(
       String stream, long remainingSeconds, boolean isReloaded, Status expected) {
     // From the next level on, a feature of a young stream has no earliest event time.
-    SimulatedCluster.Shape shape = new SimulatedCluster.Shape(3, 0, 2, Timeline.MILLISECOND, 1L << 30, 1L << 30, 3_600_000, LogTuning.DEFAULT);
-    try (DirectedCluster test = new DirectedCluster(SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), shape, FeatureLevels.FOURTH - 1))) {
+    SimulatedCluster.Shape shape =
+        new SimulatedCluster.Shape(
+            3, 0, 2, Timeline.MILLISECOND, 1L << 30, 1L << 30, 3_600_000, LogTuning.DEFAULT);
+    try (DirectedCluster test =
+        new DirectedCluster(
+            SimulatedCluster.createAtFeatureLevel(
+                new SplittableRandom(1), shape, FeatureLevels.FOURTH - 1))) {
       test.applyPipeline(1, PIPELINE.formatted(1, "note"));
       test.waitUntilReady("cards", 1);
       long eventTime = test.timeline.getWallMillis() - RETENTION_MILLIS + remainingSeconds * 1000;
@@ -74,13 +79,21 @@ class YoungStreamPromotionTest {
       test.applyPipeline(1, PIPELINE.formatted(1, "note"));
       test.waitUntilReady("cards", 1);
       long eventTime = test.timeline.getWallMillis() - RETENTION_MILLIS + 5000;
-      test.writeEvents(test.connectClient(), "payments", List.of(Map.of("event_id", "a", "event_time", eventTime, "card", "c")));
+      test.writeEvents(
+          test.connectClient(),
+          "payments",
+          List.of(Map.of("event_id", "a", "event_time", eventTime, "card", "c")));
       test.timeline.runFor(10 * SECOND);
       test.applyPipeline(1, PIPELINE.formatted(2, "card"));
       test.waitUntilReady("cards", 2);
 
-      assertThat(test.runCommand(1, new AdminCommand.Promote("cards", 2)).status()).isEqualTo(Status.OK);
-      assertThat(test.readKey(test.connectClient(), new KeyRead("cards", 2, "c")).features().getValue("text")).isEqualTo("c");
+      assertThat(test.runCommand(1, new AdminCommand.Promote("cards", 2)).status())
+          .isEqualTo(Status.OK);
+      assertThat(
+              test.readKey(test.connectClient(), new KeyRead("cards", 2, "c"))
+                  .features()
+                  .getValue("text"))
+          .isEqualTo("c");
     }
   }
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param legacyOrder null in metadata from before 0.3.0, until its migration is committed
  * @param rejectsUnknownFields whether a property that is no field makes an event invalid
  * @param retentionGrowth null if the retention was never extended
- * @param minAcceptedTime the stream has never accepted an earlier event time. It is 0 if unknown, as for a stream from before feature level 4, and in a client's catalog.
+ * @param minAcceptedTime the stream has never accepted an earlier event time. It is 0 if unknown,
+ *     as for a stream from before feature level 4, and in a client's catalog.
  */
 public record StreamSchema(
     int id,
@@ -261,13 +262,33 @@ public record StreamSchema(
     return withRetentionTimes(retentionHorizon, firstHorizon, time);
   }
 
-  /** Resets the horizon of a stream that has no expired event, so that it keeps those from {@code time}. */
+  /**
+   * Resets the horizon of a stream that has no expired event, so that it keeps those from {@code
+   * time}.
+   */
   public StreamSchema restartRetention(long time) {
     return withRetentionTimes(0, 0, time);
   }
 
-  private StreamSchema withRetentionTimes(long horizon, long newFirstHorizon, long newMinAcceptedTime) {
-    return new StreamSchema(id, name, retentionMillis, fields, keys, eventIdField, eventTimeField, sources, rejectsInvalidBatch, horizon, newFirstHorizon, topic, legacyOrder, rejectsUnknownFields, retentionGrowth, Math.max(0, newMinAcceptedTime));
+  private StreamSchema withRetentionTimes(
+      long horizon, long newFirstHorizon, long newMinAcceptedTime) {
+    return new StreamSchema(
+        id,
+        name,
+        retentionMillis,
+        fields,
+        keys,
+        eventIdField,
+        eventTimeField,
+        sources,
+        rejectsInvalidBatch,
+        horizon,
+        newFirstHorizon,
+        topic,
+        legacyOrder,
+        rejectsUnknownFields,
+        retentionGrowth,
+        Math.max(0, newMinAcceptedTime));
   }
 
   /** Returns false while the horizon is known to precede every accepted event. */
@@ -275,10 +296,15 @@ public record StreamSchema(
     return retentionHorizon > minAcceptedTime;
   }
 
-  /** Returns whether no event has expired, and none would under a horizon for {@code timeMillis}. */
+  /**
+   * Returns whether no event has expired, and none would under a horizon for {@code timeMillis}.
+   */
   public boolean retainsAllEventsAt(long timeMillis) {
     long ageMillis = computeExpiryTime(timeMillis) - minAcceptedTime;
-    return minAcceptedTime > 0 && !mayHaveExpiredEvents() && ageMillis >= 0 && ageMillis <= computeHorizonMarginMillis();
+    return minAcceptedTime > 0
+        && !mayHaveExpiredEvents()
+        && ageMillis >= 0
+        && ageMillis <= computeHorizonMarginMillis();
   }
 
   /** Returns the oldest event time that is retained, and accepted, at {@code timeMillis}. */

@@ -37,7 +37,10 @@ public enum ErrorCode implements CodedEnum {
   ROW_TOO_LARGE(20, BEHIND),
   /** The replica cannot answer at the position before the read's event. */
   POSITION_UNAVAILABLE(21, UNAVAILABLE),
-  /** The read's event has no group. The message is empty if a part is null, and otherwise names the error. */
+  /**
+   * The read's event has no group. The message is empty if a part is null, and otherwise names the
+   * error.
+   */
   NULL_GROUP(22, INVALID_REQUEST),
   /** The request's {@link HistoryId} is not the node's. It had no effect; refresh the table. */
   OTHER_HISTORY(40, UNAVAILABLE),

@@ -8,10 +8,8 @@ import io.freshpipe.protocol.record.InputRules;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ScalarValues;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +51,10 @@ public final class EventRequestFields {
    *     out, since the event may have had that property.
    */
   public Map<String, @Nullable Object> completeRequest(
-      Map<String, @Nullable Object> request, ViewDefinition view, RecordCursor event, long acceptedTime) {
+      Map<String, @Nullable Object> request,
+      ViewDefinition view,
+      RecordCursor event,
+      long acceptedTime) {
     Map<String, @Nullable Object> values = new LinkedHashMap<>(request);
     int remainingBytes = ReadArguments.MAX_REQUEST_STRING_BYTES;
     for (Object value : request.values()) {
@@ -67,7 +68,12 @@ public final class EventRequestFields {
       Object value = convertValue(field, source, event);
       int byteCount = countStringBytes(value);
       if (byteCount > 0 && byteCount > remainingBytes) {
-        value = createInvalidValue(field, "exceeds the limit of " + ReadArguments.MAX_REQUEST_STRING_BYTES + " bytes for the text of all request fields");
+        value =
+            createInvalidValue(
+                field,
+                "exceeds the limit of "
+                    + ReadArguments.MAX_REQUEST_STRING_BYTES
+                    + " bytes for the text of all request fields");
       } else {
         remainingBytes -= byteCount;
       }
@@ -85,7 +91,9 @@ public final class EventRequestFields {
     }
     if (sourcesByNormalizedName.isEmpty()) {
       sourcesByName.forEach(
-          (storedName, index) -> sourcesByNormalizedName.merge(normalizeName(storedName), index, (first, second) -> AMBIGUOUS));
+          (storedName, index) ->
+              sourcesByNormalizedName.merge(
+                  normalizeName(storedName), index, (first, second) -> AMBIGUOUS));
       // A stream may read these from properties with other names.
       sourcesByNormalizedName.putIfAbsent(normalizeName("event_time"), EVENT_TIME);
       sourcesByNormalizedName.putIfAbsent(normalizeName("event_id"), EVENT_ID);
@@ -99,7 +107,8 @@ public final class EventRequestFields {
 
   private @Nullable Object convertValue(StreamSchema.Field field, int source, RecordCursor event) {
     if (source == AMBIGUOUS) {
-      return createInvalidValue(field, "matches several fields of stream " + stream.name() + "; use an exact name");
+      return createInvalidValue(
+          field, "matches several fields of stream " + stream.name() + "; use an exact name");
     }
     Object value = readValue(source, field.type(), event);
     try {

@@ -7,8 +7,8 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
- * The input rules for names and scalar values, which clients and nodes share. A conversion that would lose
- * information throws {@link ConversionException}.
+ * The input rules for names and scalar values, which clients and nodes share. A conversion that
+ * would lose information throws {@link ConversionException}.
  */
 public final class InputRules {
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
@@ -24,7 +24,9 @@ public final class InputRules {
   /** An unquoted number, whose {@code toString} is its text. */
   public interface NumberText {}
 
-  /** Its message follows "NAME is VALUE, ". It has no stack trace, since a file can cause millions. */
+  /**
+   * Its message follows "NAME is VALUE, ". It has no stack trace, since a file can cause millions.
+   */
   public static final class ConversionException extends Exception {
     private static final long serialVersionUID = 1;
 
@@ -82,7 +84,8 @@ public final class InputRules {
     }
     String text = getNumberText(value, "long");
     if (value instanceof String && GROUPED_THOUSANDS.matcher(text).matches()) {
-      throw new ConversionException("in which the point may group thousands; write only the digits");
+      throw new ConversionException(
+          "in which the point may group thousands; write only the digits");
     }
     long integer;
     try {
@@ -93,7 +96,8 @@ public final class InputRules {
     boolean isFloatingPoint = !(value instanceof BigDecimal) && !INTEGER.matcher(text).matches();
     double exactLimit = value instanceof Float ? EXACT_FLOAT_LIMIT : EXACT_DOUBLE_LIMIT;
     if (isFloatingPoint && Math.abs((double) integer) >= exactLimit) {
-      throw new ConversionException("a floating-point number that may have been rounded; write it as an integer");
+      throw new ConversionException(
+          "a floating-point number that may have been rounded; write it as an integer");
     }
     return integer;
   }
@@ -118,9 +122,7 @@ public final class InputRules {
   }
 
   private static String getNumberText(Object value, String typeName) throws ConversionException {
-    if (value instanceof NumberText
-        || value instanceof BigInteger
-        || isPrimitiveInteger(value)) {
+    if (value instanceof NumberText || value instanceof BigInteger || isPrimitiveInteger(value)) {
       return value.toString();
     }
     if (value instanceof Number || value instanceof String) {

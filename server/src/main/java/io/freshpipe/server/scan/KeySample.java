@@ -1,6 +1,5 @@
 package io.freshpipe.server.scan;
 
-import io.freshpipe.protocol.message.EventRequestFields;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
 import io.freshpipe.core.expression.RowKeys;
@@ -9,6 +8,7 @@ import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.EventRequestFields;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.scan.EventSelection;
@@ -89,7 +89,8 @@ final class KeySample {
     Map<String, @Nullable Object> request = new HashMap<>();
     EventRequestFields eventFields = new EventRequestFields(stream);
     for (ViewDefinition version : versions) {
-      Map<String, @Nullable Object> values = eventFields.completeRequest(ReadArguments.NONE.request(), version, event, Long.MAX_VALUE);
+      Map<String, @Nullable Object> values =
+          eventFields.completeRequest(ReadArguments.NONE.request(), version, event, Long.MAX_VALUE);
       for (StreamSchema.Field field : version.request()) {
         Object value = values.get(field.name());
         request.put(field.name(), value instanceof ReadArguments.InvalidValue ? null : value);
