@@ -6,12 +6,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,10 @@ final class DeferredKeys {
   private static final long MIN_LATE_AGE_MILLIS = 120_000;
 
   private final Consumer<PendingRecord> deferredSink;
-  private final Map<ProducerKey, KeyState> statesByKey = new HashMap<>();
+  private final Map<ProducerKey, KeyState> statesByKey = new LinkedHashMap<>();
 
   // In the order in which they are sent.
-  private final Deque<DeferredRecord> deferredRecords = new ArrayDeque<>();
+  private final Map<@Nullable Object, Deque<DeferredRecord>> recordsByProducer = new LinkedHashMap<>();
 
   /** Records keep their order only within one of these. */
   private record ProducerKey(@Nullable Object producer, ByteBuffer bytes) {}
@@ -73,8 +74,22 @@ final class DeferredKeys {
 
   private void deferRecord(PendingRecord record, KeyState state) {
     state.deferredCount++;
-    deferredRecords.add(new DeferredRecord(record, state));
+    recordsByProducer.computeIfAbsent(record.getProducer(), producer -> new ArrayDeque<>()).add(new DeferredRecord(record, state));
     deferredSink.accept(record);
+  }
+
+  boolean containsKeyOf(PendingRecord record) {
+    return !statesByKey.isEmpty() && statesByKey.containsKey(readKey(record));
+  }
+
+  /** Removes each key's newest held records while {@code tryEvict} accepts them. */
+  void evictHeldRecords(Predicate<PendingRecord> tryEvict) {
+    for (KeyState state : List.copyOf(statesByKey.values())) {
+      List<PendingRecord> records = state.heldRecords;
+      while (!records.isEmpty() && tryEvict.test(records.get(records.size() - 1))) {
+        records.remove(records.size() - 1);
+      }
+    }
   }
 
   /** Takes {@code record} if its key is deferred. */
@@ -99,7 +114,15 @@ final class DeferredKeys {
    */
   List<PendingRecord> releaseRecords(long clusterTimeMillis) {
     List<PendingRecord> released = new ArrayList<>();
-    long minPunctualTime = clusterTimeMillis - MIN_LATE_AGE_MILLIS;
+    for (Deque<DeferredRecord> deferredRecords : recordsByProducer.values()) {
+      releaseRecords(deferredRecords, clusterTimeMillis - MIN_LATE_AGE_MILLIS, released);
+    }
+    recordsByProducer.values().removeIf(Deque::isEmpty);
+    return released;
+  }
+
+  private void releaseRecords(
+      Deque<DeferredRecord> deferredRecords, long minPunctualTime, List<PendingRecord> released) {
     while (!deferredRecords.isEmpty() && deferredRecords.element().record().isSettled()) {
       KeyState state = deferredRecords.remove().state();
       if (--state.deferredCount > 0) {
@@ -113,14 +136,13 @@ final class DeferredKeys {
         statesByKey.remove(state.key);
       }
     }
-    return released;
   }
 
   /** Moves the waiting records to {@code records}, and forgets all keys. */
   void drainHeldRecords(List<PendingRecord> records) {
     statesByKey.values().forEach(state -> records.addAll(state.heldRecords));
     statesByKey.clear();
-    deferredRecords.clear();
+    recordsByProducer.clear();
   }
 
   private void deferHeldRecords(KeyState state) {

@@ -98,6 +98,11 @@ final class Endpoint {
     return isConnected;
   }
 
+  /** Returns whether the last connection failed, and no other has opened since. */
+  boolean hasFailed() {
+    return failure != null;
+  }
+
   /** Returns how long requests have waited with no response, or 0 if none waits. */
   long getUnansweredNanos() {
     return pendingRequests.isEmpty() ? 0 : scheduler.getNow() - unansweredSince;

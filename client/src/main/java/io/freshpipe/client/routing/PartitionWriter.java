@@ -22,9 +22,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * for a silent node to fail. If only its link to the leader has failed, a follower forwards the
  * batch.
  *
- * <p>A second writer sends a backlog and other {@link DeferredKeys}, so that they delay no other
- * key.
+ * <p>{@link DeferredWriters} send a backlog and other {@link DeferredKeys}, so that they delay no
+ * other key.
  */
 final class PartitionWriter {
   private static final int MAX_UNPROBED_REDIRECTS = 2;
@@ -75,9 +77,9 @@ final class PartitionWriter {
   private final DrainRate drainRate = new DrainRate();
   private final DeferredKeys deferredKeys = new DeferredKeys(this::sendDeferredRecord);
   private final Scheduler.Timer releaseTimer;
-  // The writer whose deferred records this one sends, and the one that sends this one's.
+  // The writer whose deferred records this one sends, and those that send this one's.
   private final @Nullable PartitionWriter mainWriter;
-  private @Nullable PartitionWriter deferredWriter;
+  private final DeferredWriters deferredWriters;
   // Since when records have waited with no acknowledgment.
   private long waitingSince;
   private int leaderId;
@@ -195,6 +197,10 @@ final class PartitionWriter {
     backoffTimer = context.scheduler().createTimer(this::endBackoff);
     forwardingTimer = context.scheduler().createTimer(this::reuseForwarder);
     releaseTimer = context.scheduler().createTimer(this::releaseHeldRecords);
+    deferredWriters =
+        new DeferredWriters(
+            context.scheduler(),
+            () -> new PartitionWriter(context, router, profile, partition, route, this));
     resetBatchLimit();
   }
 
@@ -207,7 +213,27 @@ final class PartitionWriter {
     return batch == null ? Scheduler.DISTANT_PAST : batch.formedAt;
   }
 
-  String getLastError() {
+  boolean isActive() {
+    return isActive;
+  }
+
+  /**
+   * Returns whether several producers wait for a batch that a responsive leader has not refused for
+   * load. More writers would only add to an overload, or to the probes of an outage.
+   */
+  boolean awaitsSharedBatch() {
+    if (batch == null
+        || backoff > 0
+        || context.pool().getEndpoint(leaderId, profile.isBackfill()).hasFailed()) {
+      return false;
+    }
+    Object producer = batch.records.get(0).getProducer();
+    return Stream.concat(batch.records.stream(), queuedRecords.stream())
+        .anyMatch(record -> !Objects.equals(record.getProducer(), producer));
+  }
+
+  String getLastError(PendingRecord record) {
+    PartitionWriter deferredWriter = deferredWriters.findWriter(record.getProducer());
     return deferredWriter != null && lastError.equals(NO_RESPONSE)
         ? deferredWriter.lastError
         : lastError;
@@ -229,9 +255,7 @@ final class PartitionWriter {
 
   /** Moves all records to {@code records}. The answer to the batch in flight is then ignored. */
   void drainRecords(List<PendingRecord> records) {
-    if (deferredWriter != null) {
-      deferredWriter.drainRecords(records);
-    }
+    deferredWriters.listWriters().forEach(writer -> writer.drainRecords(records));
     deferredKeys.drainHeldRecords(records);
     if (batch != null) {
       requeueRecords(batch);
@@ -243,7 +267,10 @@ final class PartitionWriter {
 
   /** Returns the writer whose stall would hold back {@code record}. */
   PartitionWriter selectSender(PendingRecord record) {
-    return record.isBacklog && deferredWriter != null && deferredWriter.isActive
+    PartitionWriter deferredWriter = deferredWriters.findWriter(record.getProducer());
+    return deferredWriter != null
+            && deferredWriter.isActive
+            && (record.isBacklog || deferredKeys.containsKeyOf(record))
         ? deferredWriter
         : this;
   }
@@ -268,9 +295,16 @@ final class PartitionWriter {
 
   /** Fails the newest records if they have waited since {@code stallStart}. */
   void evictStalledRecords(long stallStart, BooleanSupplier needsSpace) {
-    if (deferredWriter != null) {
-      deferredWriter.evictStalledRecords(stallStart, needsSpace);
-    }
+    deferredKeys.evictHeldRecords(
+        record -> {
+          PartitionWriter sender = selectSender(record);
+          boolean isEvicted = sender.isStalledSince(stallStart) && needsSpace.getAsBoolean();
+          if (isEvicted && !record.isAbandoned()) {
+            sender.failStalledRecord(record);
+          }
+          return isEvicted;
+        });
+    deferredWriters.listWriters().forEach(writer -> writer.evictStalledRecords(stallStart, needsSpace));
     while (isStalledSince(stallStart) && !queuedRecords.isEmpty() && needsSpace.getAsBoolean()) {
       PendingRecord record = queuedRecords.removeLast();
       if (!record.isAbandoned()) {
@@ -281,7 +315,7 @@ final class PartitionWriter {
 
   /** Frees the records of expired operations, and stops resending a batch that nobody awaits. */
   void dropAbandonedRecords() {
-    if (deferredWriter != null) {
+    for (PartitionWriter deferredWriter : deferredWriters.listWriters()) {
       deferredWriter.dropAbandonedRecords();
       releaseTimer.scheduleAfter(0);
     }
@@ -647,10 +681,7 @@ final class PartitionWriter {
   }
 
   private void sendDeferredRecord(PendingRecord record) {
-    if (deferredWriter == null) {
-      deferredWriter = new PartitionWriter(context, router, profile, partition, route, this);
-    }
-    deferredWriter.addRecord(record);
+    deferredWriters.addRecord(record);
   }
 
   private void releaseHeldRecords() {

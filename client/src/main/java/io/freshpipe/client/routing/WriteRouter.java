@@ -361,7 +361,7 @@ final class WriteRouter {
                 + " did not acknowledge "
                 + expiry
                 + ": "
-                + getWriter(record).getLastError());
+                + getWriter(record).getLastError(record));
     records.forEach(record -> getWriter(record).dropAbandonedRecords());
     dispatchQueuedOperations();
   }

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -249,6 +250,17 @@ public final class PartitionHistory {
       boolean isBackfill,
       Consumer<Map<Integer, StoredCopy>> onResult,
       Consumer<Exception> onFailure) {
+    findDuplicates(records, candidates, isBackfill, () -> true, onResult, onFailure);
+  }
+
+  /** A live lookup that needs the object store fails unless {@code tryUseStore} returns true. */
+  public void findDuplicates(
+      byte[] records,
+      BitSet candidates,
+      boolean isBackfill,
+      BooleanSupplier tryUseStore,
+      Consumer<Map<Integer, StoredCopy>> onResult,
+      Consumer<Exception> onFailure) {
     BitSet copy = (BitSet) candidates.clone();
     runAfterLoad(
         () ->
@@ -256,6 +268,7 @@ public final class PartitionHistory {
                 isBackfill ? WorkClass.REPLAY : WorkClass.LIVE,
                 records,
                 copy,
+                tryUseStore,
                 onResult,
                 onFailure));
   }
@@ -268,6 +281,7 @@ public final class PartitionHistory {
       WorkClass workClass,
       byte[] records,
       BitSet candidates,
+      BooleanSupplier tryUseStore,
       Consumer<Map<Integer, StoredCopy>> onResult,
       Consumer<Exception> onFailure) {
     long maxMissingTime = segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
@@ -289,8 +303,8 @@ public final class PartitionHistory {
         task,
         onResult,
         cause -> {
-          if (cause instanceof StoreRequiredException) {
-            submitLookup(WorkClass.STORE_REQUEST, records, candidates, onResult, onFailure);
+          if (cause instanceof StoreRequiredException && tryUseStore.getAsBoolean()) {
+            submitLookup(WorkClass.STORE_REQUEST, records, candidates, tryUseStore, onResult, onFailure);
           } else {
             onFailure.accept(cause);
           }

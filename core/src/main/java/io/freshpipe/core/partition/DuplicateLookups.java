@@ -51,6 +51,7 @@ final class DuplicateLookups {
     final BitSet candidates;
     final long startNanos;
     RecentIds.EvictionLimit evictionLimit;
+    boolean usesStore;
 
     Lookup(
         PendingWrite write,
@@ -97,7 +98,7 @@ final class DuplicateLookups {
     }
     if (!write.request.backfill()
         && LookupSize.isBulk(candidates.cardinality())
-        && hasLiveLookupOlderThan(PendingWrite.MAX_WAIT_NANOS)) {
+        && hasLiveLookupOlderThan(PendingWrite.MAX_WAIT_NANOS, /* usesStore= */ false)) {
       // A lookup outlasts its client's timeout, so the backlog would grow until none ends in time.
       guard.failWrite(
           write,
@@ -118,6 +119,7 @@ final class DuplicateLookups {
             searched.getRecords(),
             searched.getCandidates(),
             write.request.backfill(),
+            () -> tryUseStore(lookup),
             copies -> {
               if (lookups.contains(lookup) && lookup.isAwaited()) {
                 write.duplicates.setHistoryCopies(searched.mapIndexes(copies));
@@ -139,6 +141,14 @@ final class DuplicateLookups {
               }
             });
     return true;
+  }
+
+  /** Limits the backlog of the store's lookups apart from the disk's, which it must not delay. */
+  private boolean tryUseStore(Lookup lookup) {
+    lookup.usesStore =
+        !LookupSize.isBulk(lookup.candidates.cardinality())
+            || !hasLiveLookupOlderThan(PendingWrite.MAX_WAIT_NANOS, /* usesStore= */ true);
+    return lookup.usesStore;
   }
 
   int getLookupCount() {
@@ -181,7 +191,7 @@ final class DuplicateLookups {
             host.getScheduler().getSliceCount(WorkClass.LIVE),
             host.getHistoryResources().getSlowReadNanos(),
             nowNanos)
-        && hasLiveLookupOlderThan(SLOW_LOOKUP_NANOS)) {
+        && hasLiveLookupOlderThan(SLOW_LOOKUP_NANOS, /* usesStore= */ false)) {
       slowLookupExpiryNanos = nowNanos + SLOW_LOOKUP_COOLDOWN_NANOS;
     }
     return nowNanos < slowLookupExpiryNanos;
@@ -222,8 +232,13 @@ final class DuplicateLookups {
   }
 
   private boolean hasLiveLookupOlderThan(long ageNanos) {
+    return hasLiveLookupOlderThan(ageNanos, /* usesStore= */ false)
+        || hasLiveLookupOlderThan(ageNanos, /* usesStore= */ true);
+  }
+
+  private boolean hasLiveLookupOlderThan(long ageNanos, boolean usesStore) {
     for (Lookup lookup : lookups) {
-      if (!lookup.write.request.backfill()) {
+      if (!lookup.write.request.backfill() && lookup.usesStore == usesStore) {
         return host.getNowNanos() - lookup.startNanos > ageNanos;
       }
     }
