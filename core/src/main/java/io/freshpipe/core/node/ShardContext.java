@@ -11,6 +11,7 @@ import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.indexnode.ServingHost;
 import io.freshpipe.core.partition.BackfillScheduler;
 import io.freshpipe.core.partition.BacklogScheduler;
+import io.freshpipe.core.partition.CatalogCheck;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.ResourceLimits;
@@ -80,6 +81,7 @@ final class ShardContext implements PartitionHost, ServingHost {
   private final ProjectionWorkers projectionWorkers;
   private final AnswerComposers composers = new AnswerComposers();
   private volatile @Nullable ClusterMetadata metadata;
+  private long viewRemovalVersion;
   private final Map<Long, Long> nanosByRekeyedTime = new HashMap<>();
   private volatile PartitionSplit split = PartitionSplit.createInitial(0);
   private long readyPropagationDeadlineNanos;
@@ -246,6 +248,11 @@ final class ShardContext implements PartitionHost, ServingHost {
   }
 
   @Override
+  public long getViewRemovalVersion() {
+    return viewRemovalVersion;
+  }
+
+  @Override
   public boolean hasNewerMetadataSince(long sinceNanos) {
     return peerVersions.hasNewerVersionSince(sinceNanos, getMetadataVersion());
   }
@@ -301,6 +308,9 @@ final class ShardContext implements PartitionHost, ServingHost {
         .flatMap(stream -> stream.keys().stream())
         .forEach(key -> nanosByRekeyedTime.computeIfAbsent(key.rekeyedTime(), _ -> getNowNanos()));
 
+    if (this.metadata == null || CatalogCheck.removesView(getCatalog(), metadata.catalog())) {
+      viewRemovalVersion = metadata.version();
+    }
     this.metadata = metadata;
     split = metadata.getSplit();
     replication.getPacer().setNodeCount(metadata.nodes().size());

@@ -1,6 +1,8 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -42,6 +44,17 @@ public final class CatalogCheck {
       if (stream != null
           && ((isOlder && stream.hasIdentityFieldFrom(fingerprint.fieldCount()))
               || fingerprint.hasOtherWrittenKeys(stream))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a view version of {@code previous} is gone, or is no longer active. */
+  public static boolean removesView(Catalog previous, Catalog current) {
+    for (ViewEntry view : previous.views()) {
+      ViewEntry currentView = current.findView(view.definition().id());
+      if (currentView == null || (view.active() && !currentView.active())) {
         return true;
       }
     }

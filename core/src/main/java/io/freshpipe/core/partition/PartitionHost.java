@@ -33,6 +33,9 @@ public interface PartitionHost extends StageHost {
 
   long getMetadataVersion();
 
+  /** Returns a metadata version since which no view version was dropped or deactivated. */
+  long getViewRemovalVersion();
+
   LocalHistory getLocalHistory();
 
   HistoryResources getHistoryResources();

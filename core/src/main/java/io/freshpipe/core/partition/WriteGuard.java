@@ -46,6 +46,15 @@ final class WriteGuard {
       failWrite(write, ErrorCode.THROTTLED, "a rekey of the stream is copying its last events");
       return false;
     }
+    // The client stores a decision's event only if the catalog has the names in its reads.
+    if (write.request.isDecision()
+        && write.request.metadataVersion() < host.getViewRemovalVersion()) {
+      failWrite(
+          write,
+          ErrorCode.STALE_CATALOG,
+          "a view may have been removed since metadata version " + write.request.metadataVersion());
+      return false;
+    }
     if (write.request.hasCopies() || !CatalogCheck.hasOutdatedEncoding(host, write.request)) {
       return true;
     }
