@@ -149,7 +149,7 @@ class DeclaredSourcesIntegrationTest {
             .json();
     fixture.getCluster().resumeNode(2);
     assertThat(answer.path("warning").asString()).contains("continue with the new barrier");
-    assertThat(answer.path("event_time").asLong(-1)).isZero();
+    assertThat(answer.path("event_time").isNull()).as("%s", answer).isTrue();
     return answer;
   }
 

@@ -28,7 +28,8 @@ final class DeferredKeys {
   private final Map<ProducerKey, KeyState> statesByKey = new LinkedHashMap<>();
 
   // In the order in which they are sent.
-  private final Map<@Nullable Object, Deque<DeferredRecord>> recordsByProducer = new LinkedHashMap<>();
+  private final Map<@Nullable Object, Deque<DeferredRecord>> recordsByProducer =
+      new LinkedHashMap<>();
 
   /** Records keep their order only within one of these. */
   private record ProducerKey(@Nullable Object producer, ByteBuffer bytes) {}
@@ -74,7 +75,9 @@ final class DeferredKeys {
 
   private void deferRecord(PendingRecord record, KeyState state) {
     state.deferredCount++;
-    recordsByProducer.computeIfAbsent(record.getProducer(), producer -> new ArrayDeque<>()).add(new DeferredRecord(record, state));
+    recordsByProducer
+        .computeIfAbsent(state.key.producer(), producer -> new ArrayDeque<>())
+        .add(new DeferredRecord(record, state));
     deferredSink.accept(record);
   }
 

@@ -304,7 +304,9 @@ final class PartitionWriter {
           }
           return isEvicted;
         });
-    deferredWriters.listWriters().forEach(writer -> writer.evictStalledRecords(stallStart, needsSpace));
+    deferredWriters
+        .listWriters()
+        .forEach(writer -> writer.evictStalledRecords(stallStart, needsSpace));
     while (isStalledSince(stallStart) && !queuedRecords.isEmpty() && needsSpace.getAsBoolean()) {
       PendingRecord record = queuedRecords.removeLast();
       if (!record.isAbandoned()) {

@@ -304,7 +304,8 @@ public final class PartitionHistory {
         onResult,
         cause -> {
           if (cause instanceof StoreRequiredException && tryUseStore.getAsBoolean()) {
-            submitLookup(WorkClass.STORE_REQUEST, records, candidates, tryUseStore, onResult, onFailure);
+            submitLookup(
+                WorkClass.STORE_REQUEST, records, candidates, tryUseStore, onResult, onFailure);
           } else {
             onFailure.accept(cause);
           }

@@ -120,7 +120,12 @@ final class SourceRoutes {
         json -> {
           json.writeStringProperty("barrier", answer.barrier().toToken());
           if (isReport) {
-            json.writeNumberProperty("event_time", Math.max(0, answer.eventTime()));
+            // After a hedge, the answering node may not have heard of any report.
+            json.writePOJOProperty(
+                "event_time",
+                answer.watermark().equals(SourceProgress.NO_EVENT_TIMES)
+                    ? null
+                    : answer.eventTime());
           }
           if (isReport && !answer.isBarrierAccepted()) {
             json.writeStringProperty(

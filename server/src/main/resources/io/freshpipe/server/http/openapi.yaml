@@ -96,7 +96,7 @@ paths:
                 properties:
                   barrier: {type: string}
                   warning: {type: string, description: Set if the barrier's issuer did not confirm the report.}
-                  event_time: {type: integer, format: int64}
+                  event_time: {type: [integer, "null"], format: int64, description: "Null, with a warning, if the answering node knows of no report."}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/erasures:
