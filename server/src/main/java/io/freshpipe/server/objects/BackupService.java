@@ -79,7 +79,7 @@ public final class BackupService {
     this.metadataSource = metadataSource;
     this.client = client;
     repository = new BackupRepository(store, runner, System::currentTimeMillis);
-    invalidRecords = new InvalidRecordCopier(store, gateway);
+    invalidRecords = new InvalidRecordCopier(store, gateway::submitRejectedCommand);
   }
 
   /** Starts the periodic work, which one node of the cluster does at a time. */

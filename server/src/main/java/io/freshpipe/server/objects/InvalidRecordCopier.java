@@ -1,5 +1,7 @@
 package io.freshpipe.server.objects;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import io.freshpipe.core.backup.StoredInvalidRecords;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.rejected.RejectedCommand;
@@ -16,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** Copies the {@link RejectedStore} out of the metadata group. Methods block. */
 final class InvalidRecordCopier {
   private final ObjectStore store;
-  private final NodeGateway gateway;
+  private final Function<RejectedCommand, CompletableFuture<RejectedResult>> commandSink;
 
   // What this node has last stored for the continuous upload.
   private @Nullable List<RejectedStore.Usage> storedUsages;
 
-  InvalidRecordCopier(ObjectStore store, NodeGateway gateway) {
+  InvalidRecordCopier(ObjectStore store, Function<RejectedCommand, CompletableFuture<RejectedResult>> commandSink) {
     this.store = store;
-    this.gateway = gateway;
+    this.commandSink = commandSink;
   }
 
   RejectedStore readRecords(ClusterMetadata metadata) throws IOException {
@@ -60,7 +62,7 @@ final class InvalidRecordCopier {
   }
 
   private RejectedResult.Page readPage(int streamId, long afterId) throws IOException {
-    if (gateway.submitRejectedCommand(new RejectedCommand.ListEntries(streamId, afterId)).join()
+    if (commandSink.apply(new RejectedCommand.ListEntries(streamId, afterId)).join()
         instanceof RejectedResult.Page page) {
       return page;
     }
