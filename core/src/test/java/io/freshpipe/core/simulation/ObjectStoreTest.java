@@ -272,7 +272,11 @@ class ObjectStoreTest {
     fixture.waitUntilHealthy();
     fixture.test.runCommand(
         1, new AdminCommand.Erase("card", StoreFixture.CARDS.getFirst(), true, 1, 2));
-    fixture.runSeconds(120);
+    fixture.test.waitUntil(
+        () ->
+            fixture.test.cluster.getNewestMetadata().catalog().getErasureProgress().rebuiltId()
+                > 0);
+    fixture.runSeconds(30);
 
     ErasureProgress progress =
         fixture.test.cluster.getNewestMetadata().catalog().getErasureProgress();
@@ -301,7 +305,8 @@ class ObjectStoreTest {
 
   @Test
   void nodeThatMissedEvictedEventsRestartsWithoutTheStore() {
-    startCluster(true);
+    // The missed events are too few to be worth a base otherwise.
+    fixture = new StoreFixture(1, 3, StoreFixture.createStorage(true), null, 250_000);
     fixture.writeEvents(600);
     fixture.getMachine(3).killProcess();
     fixture.writeEvents(600);

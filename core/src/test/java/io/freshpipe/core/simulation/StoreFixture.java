@@ -34,6 +34,11 @@ final class StoreFixture implements AutoCloseable {
 
   /** Creates a new cluster, or with {@code point} a restored one. */
   StoreFixture(long seed, int nodeCount, ObjectStorage storage, RestorePoint point) {
+    this(seed, nodeCount, storage, point, 5);
+  }
+
+  StoreFixture(
+      long seed, int nodeCount, ObjectStorage storage, RestorePoint point, long minCopiedRecords) {
     SimulatedCluster.Shape shape =
         new SimulatedCluster.Shape(
             nodeCount,
@@ -43,7 +48,7 @@ final class StoreFixture implements AutoCloseable {
             1L << 30,
             1L << 30,
             3_600_000,
-            new LogTuning(1000, 30 * SECOND, 5));
+            new LogTuning(1000, 30 * SECOND, minCopiedRecords));
     test =
         new DirectedCluster(
             new SimulatedCluster(

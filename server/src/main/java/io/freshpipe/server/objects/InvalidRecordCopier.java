@@ -1,7 +1,5 @@
 package io.freshpipe.server.objects;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import io.freshpipe.core.backup.StoredInvalidRecords;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.rejected.RejectedCommand;
@@ -10,9 +8,10 @@ import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.rejected.RejectedEntry;
-import io.freshpipe.server.http.NodeGateway;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the {@link RejectedStore} out of the metadata group. Methods block. */
@@ -23,7 +22,8 @@ final class InvalidRecordCopier {
   // What this node has last stored for the continuous upload.
   private @Nullable List<RejectedStore.Usage> storedUsages;
 
-  InvalidRecordCopier(ObjectStore store, Function<RejectedCommand, CompletableFuture<RejectedResult>> commandSink) {
+  InvalidRecordCopier(
+      ObjectStore store, Function<RejectedCommand, CompletableFuture<RejectedResult>> commandSink) {
     this.store = store;
     this.commandSink = commandSink;
   }

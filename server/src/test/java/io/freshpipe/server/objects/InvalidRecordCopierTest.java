@@ -1,24 +1,25 @@
 package io.freshpipe.server.objects;
 
-import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.core.objects.ClusterKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshpipe.core.control.ClusterMetadata;
-import java.util.concurrent.CompletableFuture;
-import io.freshpipe.server.disk.DirectoryStore;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.freshpipe.server.config.NodeEndpoint;
 import io.freshpipe.core.control.NodeRole;
-import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.rejected.RejectedEntry;
 import io.freshpipe.protocol.rejected.RejectedRecord;
-import io.freshpipe.core.rejected.RejectedStore;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.freshpipe.server.config.NodeEndpoint;
+import io.freshpipe.server.disk.DirectoryStore;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class InvalidRecordCopierTest {
@@ -26,20 +27,31 @@ class InvalidRecordCopierTest {
       ClusterMetadata.createInitial(
           "test",
           IntStream.rangeClosed(1, 3)
-              .mapToObj(id -> new NodeEndpoint(id, "h" + id, 1, "h" + id, "z", NodeRole.REPLICA).toNodeInfo(false))
+              .mapToObj(
+                  id ->
+                      new NodeEndpoint(id, "h" + id, 1, "h" + id, "z", NodeRole.REPLICA)
+                          .toNodeInfo(false))
               .toList(),
           1,
-          PipelineCompiler.apply(Catalog.EMPTY, "streams: {payments: {retention: 1d, fields: {c: long}, keys: {card: c}}}", 0).catalog());
+          PipelineCompiler.apply(
+                  Catalog.EMPTY,
+                  "streams: {payments: {retention: 1d, fields: {c: long}, keys: {card: c}}}",
+                  0)
+              .catalog());
 
   @Test
   void copyHasEveryPageAndFollowsTheRemovalOfRecords(@TempDir Path directory) throws IOException {
     RejectedStore records = new RejectedStore();
     for (int id = 1; id <= 3; id++) {
-      records.addEntry(1, new RejectedEntry(id, 1, new RejectedRecord(id, "client", "invalid JSON", new byte[1 << 20])));
+      records.addEntry(
+          1,
+          new RejectedEntry(
+              id, 1, new RejectedRecord(id, "client", "invalid JSON", new byte[1 << 20])));
     }
     ObjectStore store = new DirectoryStore(directory);
     InvalidRecordCopier copier =
-        new InvalidRecordCopier(store, command -> CompletableFuture.completedFuture(records.applyCommand(command, 1)));
+        new InvalidRecordCopier(
+            store, command -> CompletableFuture.completedFuture(records.applyCommand(command, 1)));
     assertThat(copier.readRecords(METADATA).listUsages()).isEqualTo(records.listUsages());
 
     copier.updateCopy(METADATA, 10);
@@ -56,6 +68,8 @@ class InvalidRecordCopierTest {
   }
 
   private static List<Long> listCopyTimes(ObjectStore store) throws IOException {
-    return ClusterKey.listKeys(store, ClusterKey.Kind.INVALID_RECORDS).stream().map(ClusterKey::number).toList();
+    return ClusterKey.listKeys(store, ClusterKey.Kind.INVALID_RECORDS).stream()
+        .map(ClusterKey::number)
+        .toList();
   }
 }
