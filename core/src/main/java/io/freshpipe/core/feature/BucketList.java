@@ -12,6 +12,14 @@ final class BucketList {
   /** With fewer buckets, the headers of {@link BucketColumns} take more than it saves. */
   private static final int MIN_COLUMNAR_BUCKET_COUNT = 12;
 
+  /**
+   * A {@link BinnedSum} takes several times more cells than bytes. So a longer list of those keeps
+   * most pages encoded, which fits more buckets under a row's limit.
+   */
+  private static final int MAX_UNPACKED_LIST_PAGE_COUNT = 32;
+
+  private static final int MAX_UNPACKED_PAGE_COUNT = 16;
+
   private final BucketLayout layout;
   private final int stride;
   // Never empty. A page is empty only if it is the only one.
@@ -46,8 +54,8 @@ final class BucketList {
       return insertBucket(pages.size() - 1, lastPage.limit, bucket);
     }
     int pageIndex = findPageIndex(bucket);
-    BucketPage page = pages.get(pageIndex);
-    openedSnapshot = page.findBase(bucket);
+    BucketPage page = openPage(pageIndex);
+ openedSnapshot = page.findBase(bucket);
     if (openedSnapshot < page.limit && page.cells[openedSnapshot] == bucket) {
       return page;
     }
@@ -78,7 +86,7 @@ final class BucketList {
       bucketCount -= page.limit / stride;
     }
     expiredPages.clear();
-    BucketPage firstPage = pages.getFirst();
+    BucketPage firstPage = openPage(0);
     int base = firstPage.findBase(firstBucket);
     bucketCount -= base / stride;
     firstPage.removeBefore(base);
@@ -90,8 +98,8 @@ final class BucketList {
   /** Merges the buckets from {@code firstBucket} to {@code endBucket - 1} into {@code total}. */
   void mergeRange(long firstBucket, long endBucket, BucketPage total) {
     for (int i = findPageIndex(firstBucket); bucketCount > 0 && i < pages.size(); i++) {
-      BucketPage page = pages.get(i);
-      int end = page.findBase(endBucket);
+      BucketPage page = readPage(i);
+ int end = page.findBase(endBucket);
       layout.mergeBuckets(total, page, page.findBase(firstBucket), end);
       if (end < page.limit) {
         return;
@@ -104,17 +112,13 @@ final class BucketList {
     output.writeVarLong(bucketCount);
     long previousBucket = 0;
     for (int i = 0; i < pages.size(); i++) {
-      BucketPage page = pages.get(i);
-      if (isColumnar(bucketCount)) {
+      BucketPage page = readPage(i);
+ if (isColumnar(bucketCount)) {
         output.writeVarLong(page.limit / stride);
         BucketColumns.writePage(page, layout, scratch.column, output);
         continue;
       }
-      for (int base = 0; base < page.limit; base += stride) {
-        output.writeVarLong(page.cells[base] - previousBucket);
-        previousBucket = page.cells[base];
-        layout.writeBucket(page, base, output);
-      }
+      previousBucket = writeBuckets(page, previousBucket, output);
     }
   }
 
@@ -170,12 +174,68 @@ final class BucketList {
       lastPage = pages.getLast();
       if (base >= splitBase) {
         page = upper;
-        openedSnapshot = base - splitBase;
-      }
-    }
+        openedSnapshot = base - splitBase; }
+ packPagesExcept(page);
+ }
     page.insertBucket(openedSnapshot, bucket);
     bucketCount++;
     return page;
+  }
+
+  /** Returns a page for changes. That may pack any other page but the last. */
+  private BucketPage openPage(int pageIndex) {
+    if (pages.get(pageIndex).packedBuckets != null) {
+      pages.set(pageIndex, readPage(pageIndex));
+      packPagesExcept(pages.get(pageIndex));
+    }
+    return pages.get(pageIndex);
+  }
+
+  /** Returns a page, or a decoded copy if it is packed. */
+  private BucketPage readPage(int pageIndex) {
+    BucketPage page = pages.get(pageIndex);
+    if (page.packedBuckets == null) {
+      return page;
+    }
+    BucketPage copy = layout.createPage();
+    copy.ensureCapacity(page.limit);
+    ByteReader input = new ByteReader(page.packedBuckets);
+    long bucket = page.cells[0];
+    for (int base = 0; base < page.limit; base += stride) {
+      bucket += input.readVarLong();
+      copy.insertBucket(base, bucket);
+      layout.readBucket(copy, base, false, input);
+    }
+    return copy;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void packPagesExcept(BucketPage openedPage) {
+    if (pages.size() <= MAX_UNPACKED_LIST_PAGE_COUNT || !layout.hasBinnedSums()) {
+      return;
+    }
+    List<BucketPage> unpackedPages =
+        pages.stream()
+            .filter(page -> page.packedBuckets == null && page != openedPage && page != lastPage)
+            .toList();
+    if (unpackedPages.size() >= MAX_UNPACKED_PAGE_COUNT) {
+      for (BucketPage page : unpackedPages) {
+        ByteWriter output = new ByteWriter();
+        writeBuckets(page, page.cells[0], output);
+        page.packCells(output.toByteArray());
+      }
+    }
+  }
+
+  /** Writes each bucket's distance from the one before it, and its cells. Returns the last bucket. */
+  private long writeBuckets(BucketPage page, long bucketBeforePage, ByteWriter output) {
+    long previousBucket = bucketBeforePage;
+    for (int base = 0; base < page.limit; base += stride) {
+      output.writeVarLong(page.cells[base] - previousBucket);
+      previousBucket = page.cells[base];
+      layout.writeBucket(page, base, output);
+    }
+    return previousBucket;
   }
 
   /** Returns the last page that starts at or before {@code bucket}, or else the first page. */

@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 
 /**
@@ -9,6 +10,7 @@ import java.util.Arrays;
 final class BucketPage {
   private static final int INITIAL_BUCKET_CAPACITY = 4;
   private static final int STRING_OVERHEAD_BYTES = 24;
+  private static final int PACKED_OVERHEAD_BYTES = 96;
 
   long[] cells;
 
@@ -19,6 +21,9 @@ final class BucketPage {
   int limit;
 
   final int stride;
+
+  /** The encoded buckets of a packed page, whose {@link #cells} have only the first one's number. */
+  byte @Nullable [] packedBuckets;
 
   BucketPage(int stride, boolean hasStrings) {
     this.stride = stride;
@@ -78,11 +83,21 @@ final class BucketPage {
   }
 
   long estimateHeapBytes() {
+    if (packedBuckets != null) {
+      return (long) packedBuckets.length + PACKED_OVERHEAD_BYTES;
+    }
     long byteCount = (long) cells.length * Long.BYTES + (long) strings.length * Integer.BYTES;
     for (int i = 0; i < Math.min(limit, strings.length); i++) {
       byteCount += strings[i] == null ? 0 : STRING_OVERHEAD_BYTES + strings[i].length;
     }
     return byteCount;
+  }
+
+  /** Replaces the cells of a page that is not empty with {@code encodedBuckets}. */
+  void packCells(byte[] encodedBuckets) {
+    packedBuckets = encodedBuckets;
+    cells = new long[] {cells[0]};
+    strings = new byte[0][];
   }
 
   void ensureCapacity(int cellCount) {
