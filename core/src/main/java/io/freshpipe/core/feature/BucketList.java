@@ -55,7 +55,7 @@ final class BucketList {
     }
     int pageIndex = findPageIndex(bucket);
     BucketPage page = openPage(pageIndex);
- openedSnapshot = page.findBase(bucket);
+    openedSnapshot = page.findBase(bucket);
     if (openedSnapshot < page.limit && page.cells[openedSnapshot] == bucket) {
       return page;
     }
@@ -99,7 +99,7 @@ final class BucketList {
   void mergeRange(long firstBucket, long endBucket, BucketPage total) {
     for (int i = findPageIndex(firstBucket); bucketCount > 0 && i < pages.size(); i++) {
       BucketPage page = readPage(i);
- int end = page.findBase(endBucket);
+      int end = page.findBase(endBucket);
       layout.mergeBuckets(total, page, page.findBase(firstBucket), end);
       if (end < page.limit) {
         return;
@@ -113,7 +113,7 @@ final class BucketList {
     long previousBucket = 0;
     for (int i = 0; i < pages.size(); i++) {
       BucketPage page = readPage(i);
- if (isColumnar(bucketCount)) {
+      if (isColumnar(bucketCount)) {
         output.writeVarLong(page.limit / stride);
         BucketColumns.writePage(page, layout, scratch.column, output);
         continue;
@@ -174,9 +174,10 @@ final class BucketList {
       lastPage = pages.getLast();
       if (base >= splitBase) {
         page = upper;
-        openedSnapshot = base - splitBase; }
- packPagesExcept(page);
- }
+        openedSnapshot = base - splitBase;
+      }
+      packPagesExcept(page);
+    }
     page.insertBucket(openedSnapshot, bucket);
     bucketCount++;
     return page;
@@ -227,7 +228,9 @@ final class BucketList {
     }
   }
 
-  /** Writes each bucket's distance from the one before it, and its cells. Returns the last bucket. */
+  /**
+   * Writes each bucket's distance from the one before it, and its cells. Returns the last bucket.
+   */
   private long writeBuckets(BucketPage page, long bucketBeforePage, ByteWriter output) {
     long previousBucket = bucketBeforePage;
     for (int base = 0; base < page.limit; base += stride) {

@@ -1,7 +1,7 @@
 package io.freshpipe.core.feature;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive buckets of {@code stride} cells each, in ascending order. A bucket's {@code base} is
@@ -22,7 +22,9 @@ final class BucketPage {
 
   final int stride;
 
-  /** The encoded buckets of a packed page, whose {@link #cells} have only the first one's number. */
+  /**
+   * The encoded buckets of a packed page, whose {@link #cells} have only the first one's number.
+   */
   byte @Nullable [] packedBuckets;
 
   BucketPage(int stride, boolean hasStrings) {

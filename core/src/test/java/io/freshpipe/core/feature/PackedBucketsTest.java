@@ -9,10 +9,10 @@ import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,8 +28,24 @@ class PackedBucketsTest {
           new TestRows(
               TestView.compileView(
                   List.of(
-                      new Feature("sum", 1, FeatureFunction.SUM, "amount * 0.5", null, WINDOW_MILLIS, 1000, 0),
-                      new Feature("stddev", 1, FeatureFunction.STDDEV, "amount * 0.5", null, WINDOW_MILLIS, 1000, 0)),
+                      new Feature(
+                          "sum",
+                          1,
+                          FeatureFunction.SUM,
+                          "amount * 0.5",
+                          null,
+                          WINDOW_MILLIS,
+                          1000,
+                          0),
+                      new Feature(
+                          "stddev",
+                          1,
+                          FeatureFunction.STDDEV,
+                          "amount * 0.5",
+                          null,
+                          WINDOW_MILLIS,
+                          1000,
+                          0)),
                   List.of()),
               1 << 30,
               128 << 20));
@@ -66,7 +82,8 @@ class PackedBucketsTest {
             .mapToDouble(event -> (Long) event.fields().getFirst() * 0.5)
             .toArray();
     double sum = Arrays.stream(values).sum();
-    double squaredDeviations = Arrays.stream(values).map(value -> Math.pow(value - sum / values.length, 2)).sum();
+    double squaredDeviations =
+        Arrays.stream(values).map(value -> Math.pow(value - sum / values.length, 2)).sum();
 
     List<?> features = view.readFeatures("k", time);
 
