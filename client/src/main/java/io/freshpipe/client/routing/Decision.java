@@ -3,6 +3,7 @@ package io.freshpipe.client.routing;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadArgumentEncoder;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
@@ -224,7 +225,22 @@ final class Decision {
         return;
       }
     }
-    event.sendEvent(session, options.timeout(), this::requestAdvance);
+    event.sendEvent(session, options.timeout(), this::findRemovedName, this::requestAdvance);
+  }
+
+  /** Returns an error for a view or feature that the reads name and the catalog lacks, or null. */
+  private @Nullable String findRemovedName() {
+    for (KeyRead read : reads) {
+      ViewEntry view = findView(read);
+      String error =
+          view == null
+              ? describeUnknownView(read)
+              : ReadArgumentEncoder.describeUnknownFeature(view.definition(), read);
+      if (error != null) {
+        return error;
+      }
+    }
+    return null;
   }
 
   private void startRead(
@@ -409,11 +425,12 @@ final class Decision {
     if (error != null) {
       return createRefusal(read, UNKNOWN_PARTITION, ReadCause.INVALID_REQUEST, error);
     }
-    String version = read.version() == Catalog.ACTIVE_VERSION ? "" : " version " + read.version();
     return createRefusal(
-        read,
-        UNKNOWN_PARTITION,
-        ReadCause.UNKNOWN_VIEW,
-        "unknown view '" + read.view() + "'" + version);
+        read, UNKNOWN_PARTITION, ReadCause.UNKNOWN_VIEW, describeUnknownView(read));
+  }
+
+  private static String describeUnknownView(KeyRead read) {
+    String version = read.version() == Catalog.ACTIVE_VERSION ? "" : " version " + read.version();
+    return "unknown view '" + read.view() + "'" + version;
   }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The event of a {@link Decision}: its write, and the reads of the positions before it. */
@@ -47,6 +48,7 @@ final class DecisionWrite implements RecordListener {
   private long deadline = Long.MAX_VALUE;
   private List<KeyRecord> records = List.of();
   private Runnable changeListener = () -> {};
+  private Supplier<@Nullable String> readValidator = () -> null;
   private @Nullable WriteOperation operation;
   private @Nullable WriteResult result;
 
@@ -233,7 +235,13 @@ final class DecisionWrite implements RecordListener {
     return operation != null || result != null;
   }
 
-  void sendEvent(Session session, Duration timeout, Runnable newChangeListener) {
+  /** {@code newReadValidator} returns why the current catalog cannot serve a read, or null. */
+  void sendEvent(
+      Session session,
+      Duration timeout,
+      Supplier<@Nullable String> newReadValidator,
+      Runnable newChangeListener) {
+    readValidator = newReadValidator;
     changeListener = newChangeListener;
     String error = event.getError();
     if (error != null) {
@@ -286,6 +294,12 @@ final class DecisionWrite implements RecordListener {
       failUnsentEvent(WriteStatus.UNKNOWN, context.routing().getLastError());
     }
     return Objects.requireNonNull(result);
+  }
+
+  @Override
+  public @Nullable String findCatalogError() {
+    String error = readValidator.get();
+    return error == null ? null : "the event was not stored: " + error;
   }
 
   @Override

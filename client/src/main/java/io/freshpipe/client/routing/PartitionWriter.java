@@ -781,6 +781,7 @@ final class PartitionWriter {
     if (refusedBatch.ambiguousAttemptCount > 0) {
       refusedBatch.records.forEach(PendingRecord::recordAmbiguousAttempt);
     }
+    refusedBatch.records.forEach(record -> record.isInBatch = false);
     prependRecords(refusedBatch.records);
     batch = null;
   }

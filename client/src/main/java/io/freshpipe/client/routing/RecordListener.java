@@ -1,8 +1,15 @@
 package io.freshpipe.client.routing;
 
+import org.jspecify.annotations.Nullable;
+
 /** Follows the records of a write of one event, which have one entity each. */
 interface RecordListener {
   RecordListener NONE = new RecordListener() {};
+
+  /** Returns why a newer catalog forbids the write, or null. It applies only if none is stored. */
+  default @Nullable String findCatalogError() {
+    return null;
+  }
 
   /** Runs before each attempt at a leader, so a request that it sends precedes the write. */
   default void onSend(String entity, int nodeId) {}

@@ -67,6 +67,8 @@ final class WriteOperation {
     // When the first batch was formed that may have added the record without acknowledging it.
     long originTime = Scheduler.DISTANT_PAST;
     boolean isBacklog;
+    // Whether it is in a batch that no leader has refused.
+    boolean isInBatch;
     private EncodedEvent.KeyRecord record;
     // The event that has the record, and the last metadata version that it was checked against.
     private EncodedEvent event;
@@ -125,13 +127,25 @@ final class WriteOperation {
         fail(orderError, false);
       } else if (lastAcknowledgedId != null && !table.history().isValid(lastAcknowledgedId)) {
         fail(RESTORED_ERROR, false);
-      } else if (metadataVersion != table.metadataVersion()) {
+      } else if (metadataVersion != table.metadataVersion() && !tryCancelWrite()) {
         // The caller is forming a batch, perhaps of an added record's partition.
         updateEncoding(
             table,
             added -> scheduler.createTimer(() -> sink.accept(List.of(added))).scheduleAfter(0));
       }
-      return error == null;
+      isInBatch = error == null;
+      return isInBatch;
+    }
+
+    /** Fails the record if the listener forbids the write, and no key can have the event. */
+    private boolean tryCancelWrite() {
+      String reason = recordListener.findCatalogError();
+      if (reason == null
+          || records.stream().anyMatch(other -> other.isInBatch || other.hasAmbiguousAttempt)) {
+        return false;
+      }
+      fail(reason, true);
+      return true;
     }
 
     /**

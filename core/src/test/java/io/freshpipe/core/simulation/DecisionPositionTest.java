@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
@@ -161,6 +162,39 @@ class DecisionPositionTest {
     options = options.withRequest(Map.of("amount", 12.5));
 
     assertThat(readCard().version()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decisionOnANameThatWasJustRemovedStoresNothing(boolean isViewDropped) {
+    String secondVersion = PIPELINE.replaceFirst("version: 1", "version: 2");
+    nodes.applyPipeline(1, secondVersion.replaceFirst("count: ", "total: "));
+    nodes.waitUntilReady("card", 2);
+    client = nodes.connectClient();
+    nodes.runCommand(
+        1,
+        isViewDropped
+            ? new AdminCommand.DropView("combined")
+            : new AdminCommand.Promote("card", 2, /* force= */ true));
+    KeyRead read = isViewDropped ? KeyRead.ofEvent("combined") : CARD.withFeatures("count");
+    Map<String, Object> payment = createPayment("a");
+
+    DecisionContext decision = sendDecision(payment, false, read);
+
+    assertThat(decision.write().status()).isEqualTo(WriteStatus.REJECTED);
+    assertThat(decision.results().getFirst().cause())
+        .isEqualTo(isViewDropped ? ReadCause.UNKNOWN_VIEW : ReadCause.INVALID_REQUEST);
+    assertThat(sendDecision(payment, false, CARD).write().status()).isEqualTo(WriteStatus.ACCEPTED);
+  }
+
+  @Test
+  void decisionOnARemainingViewKeepsItsPositionAfterADrop() {
+    nodes.runCommand(1, new AdminCommand.DropView("combined"));
+
+    DecisionContext decision = sendDecision(createPayment("a"), false, CARD);
+
+    assertThat(decision.write().status()).isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(decision.results().getFirst().beforeWrite()).isTrue();
   }
 
   private Map<String, Object> createPayment(String eventId) {
