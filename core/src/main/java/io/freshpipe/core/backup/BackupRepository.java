@@ -11,7 +11,6 @@ import io.freshpipe.core.objects.RestoreRecord;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.ObjectStore;
-import io.freshpipe.core.topic.AddedFieldHold;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
@@ -235,13 +234,7 @@ public final class BackupRepository {
       if (history.metadata().history().isValid(sourceId)) {
         return point
             .withRetentionsOf(history.metadata().catalog())
-            .withTopics(
-                point.topics().stream()
-                    .map(
-                        state ->
-                            AddedFieldHold.holdTopic(
-                                state, point.metadata().catalog(), history.metadata().catalog()))
-                    .toList());
+            .withTopicChangesOf(history.metadata().catalog());
       }
     }
     return point;

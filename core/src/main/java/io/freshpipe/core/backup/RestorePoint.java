@@ -18,6 +18,7 @@ import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.topic.AddedFieldHold;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.ByteWriter;
@@ -29,9 +30,7 @@ import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +106,24 @@ public record RestorePoint(
         : extended;
   }
 
-  RestorePoint withTopics(List<TopicState> newTopics) {
+  /**
+   * Marks the topics that the source has changed after the backup, up to its catalog {@code later}.
+   * A repeated {@code apply} of {@code start: latest} would silently start at the topic's new end.
+   */
+  RestorePoint withTopicChangesOf(Catalog later) {
+    Catalog catalog = metadata.catalog();
+    List<TopicState> newTopics = new ArrayList<>();
+    topics.forEach(state -> newTopics.add(AddedFieldHold.holdTopic(state, catalog, later)));
+    for (StreamSchema laterStream : later.streams()) {
+      StreamSchema stream = catalog.findStream(laterStream.id());
+      StreamTopic topic = stream == null ? StreamTopic.NONE : stream.getTopic();
+      if (laterStream.getTopic().generation() > topic.generation()
+          && laterStream.getTopic().hasReader()
+          && laterStream.getTopic().start() == StreamTopic.Start.LATEST) {
+        newTopics.addFirst(
+            TopicState.createUnknownStart(new TopicKey(laterStream.id(), topic.generation() + 1)));
+      }
+    }
     return new RestorePoint(store, metadata, newTopics, logs, completeTime, invalidRecordsKey);
   }
 
@@ -193,17 +209,20 @@ public record RestorePoint(
 
   /** Without a state, a topic with {@code start: latest} would silently start at its new end. */
   private List<TopicState> listTopicStates() {
-    Map<Integer, TopicState> statesByStream = new LinkedHashMap<>();
-    topics.forEach(state -> statesByStream.put(state.key().streamId(), state));
+    List<TopicState> states = new ArrayList<>(topics);
     for (StreamSchema stream : metadata.catalog().streams()) {
       TopicKey key = TopicKey.of(stream);
       if (stream.getTopic().hasReader()
           && stream.getTopic().start() == StreamTopic.Start.LATEST
           && topics.stream().noneMatch(state -> state.key().equals(key))) {
-        statesByStream.put(stream.id(), TopicState.createUnknownStart(key));
+        states.removeIf(
+            state ->
+                state.key().streamId() == stream.id()
+                    && state.key().generation() < key.generation());
+        states.add(TopicState.createUnknownStart(key));
       }
     }
-    return List.copyOf(statesByStream.values());
+    return states;
   }
 
   private Watermark sealChunks(FileStore files, StoredLog log, ObjectManifest manifest)

@@ -4,21 +4,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The deterministic state machine that holds the newest {@link TopicState} of each stream. */
 public final class TopicStore {
   private final Map<Integer, TopicState> statesByStream = new TreeMap<>();
 
+  // A restore's states for topics that are yet to replace the current ones.
+  private final Map<Integer, TopicState> nextStatesByStream = new TreeMap<>();
+
+  /** A stream's last state in {@code states} is its current one. */
   public TopicStore(List<TopicState> states) {
-    states.forEach(state -> statesByStream.put(state.key().streamId(), state));
+    for (TopicState state : states) {
+      TopicState next = statesByStream.put(state.key().streamId(), state);
+      if (next != null) {
+        nextStatesByStream.put(state.key().streamId(), next);
+      }
+    }
   }
 
   public List<TopicState> listStates() {
-    return List.copyOf(statesByStream.values());
+    return Stream.concat(nextStatesByStream.values().stream(), statesByStream.values().stream())
+        .toList();
   }
 
   public @Nullable TopicState applyCommand(TopicCommand command) {
+    TopicState next = nextStatesByStream.get(command.key().streamId());
+    if (next != null && next.key().generation() <= command.key().generation()) {
+      nextStatesByStream.remove(command.key().streamId());
+      statesByStream.put(command.key().streamId(), next);
+    }
     TopicState state = statesByStream.get(command.key().streamId());
     if (state == null || state.key().generation() < command.key().generation()) {
       if (!(command instanceof TopicCommand.Start start) || start.replacedTopicId() != null) {

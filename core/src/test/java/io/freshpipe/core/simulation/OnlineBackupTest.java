@@ -146,6 +146,29 @@ class OnlineBackupTest {
   }
 
   @Test
+  void restoreRecordsALossForATopicThatWasAddedAfterTheBackup() throws IOException {
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    addTopic();
+    original.runSeconds(3);
+    assertThat(loadTopic(restoreCluster(id, 3), new TopicKey(1, 1)).hasUnknownStart()).isTrue();
+  }
+
+  @Test
+  void restoreRecordsALossForATopicThatReplacedAnotherAfterTheBackup() throws IOException {
+    addTopic();
+    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
+    original.test.applyPipeline(
+        1,
+        "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card},"
+            + " topic: {cluster: main, name: other, start: latest}}}");
+    original.runSeconds(3);
+    StoreFixture copy = restoreCluster(id, 3);
+    assertThat(loadTopic(copy, new TopicKey(1, 1))).isEqualTo(createTopic(7));
+    assertThat(loadTopic(copy, new TopicKey(1, 2)))
+        .isEqualTo(TopicState.createUnknownStart(new TopicKey(1, 2)));
+  }
+
+  @Test
   void backupFailsIfAStreamGetsATopicMeanwhile() {
     original.writeEvents(1);
     original.runSeconds(3);

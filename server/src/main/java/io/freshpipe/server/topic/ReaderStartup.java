@@ -83,7 +83,10 @@ final class ReaderStartup {
                     0));
           }
         });
-    String loss = stored == null ? null : stored.describeReplacementLoss();
+    // A restore cannot know which start a repeated apply has.
+    boolean isComplete =
+        stored != null && stored.hasUnknownStart() && context.start() == StreamTopic.Start.EARLIEST;
+    String loss = stored == null || isComplete ? null : stored.describeReplacementLoss();
     return context
         .submitCommand(
             new TopicCommand.Start(

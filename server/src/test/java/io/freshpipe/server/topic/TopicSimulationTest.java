@@ -35,6 +35,7 @@ class TopicSimulationTest {
   private SimulatedKafka kafka;
   private SimulatedHost host;
   private boolean isProducing = true;
+  private StreamTopic.Start start = StreamTopic.Start.EARLIEST;
 
   /** Stands in for {@link ReaderThread}. */
   private final class ReaderProcess {
@@ -50,7 +51,7 @@ class TopicSimulationTest {
       context =
           new ReaderContext(
               SimulatedHost.KEY,
-              StreamTopic.Start.EARLIEST,
+              start,
               part,
               host,
               kafka.openCursor(),
@@ -300,7 +301,17 @@ class TopicSimulationTest {
   }
 
   @Test
+  void unknownStartIsNoLossForATopicThatIsReadFromItsBeginning() {
+    startSimulation(1, true);
+    host.store.applyCommand(
+        new TopicCommand.Start(TopicState.createUnknownStart(SimulatedHost.KEY), null));
+    time.runFor(2000);
+    assertRecovery();
+  }
+
+  @Test
   void keepsTheLossOfAnUnknownStartEvenIfItWasAcceptedEarly() {
+    start = StreamTopic.Start.LATEST;
     startSimulation(1, true);
     host.store.applyCommand(
         new TopicCommand.Start(TopicState.createUnknownStart(SimulatedHost.KEY), null));
