@@ -10,4 +10,4 @@ By default, old events were evaluated at their load time, with no mark.
 
 **Cost.** Feature level 4, and one more metadata version for each topic with `start: earliest`. Other producers' events in the range count as imported too; their views were stale.
 
-**Test.** `TopicSimulationTest.storesWhenTheInitialLoadEnded` and `TopicIntegrationTest.countsAndEvaluatesALoadedRecordAsIfItHadBeenReadLive`.
+**Test.** `PartitionScanTest.evaluatesTheEventsOfAnEndedInitialLoadAtTheirOwnTimes`, `TopicSimulationTest.storesWhenTheInitialLoadEnded` and `TopicIntegrationTest.countsAndEvaluatesALoadedRecordAsIfItHadBeenReadLive`.

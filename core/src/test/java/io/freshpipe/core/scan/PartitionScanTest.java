@@ -18,6 +18,7 @@ import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.ReadArguments;
@@ -135,6 +136,44 @@ class PartitionScanTest {
           .isNotEmpty()
           .containsExactlyInAnyOrderEntriesOf(expected);
     }
+  }
+
+  @Test
+  void evaluatesTheEventsOfAnEndedInitialLoadAtTheirOwnTimes() throws IOException {
+    createEvents(1);
+    ScanQuery query =
+        new ScanQuery(
+            ScanQuery.Kind.ARRIVAL_CONTEXTS,
+            1,
+            List.of(1, 2),
+            new EventSelection(1, START_TIME - 3000, START_TIME + 2500, 1, new long[0]),
+            List.of());
+    StreamTopic loading = StreamTopic.NONE.openLoad(START_TIME + 500);
+    setTopic(loading);
+    assertThatThrownBy(() -> scanReplicas(query))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("initial load");
+
+    setTopic(loading.endLoad(START_TIME + 2000));
+    List<ScanRow> rows = scanReplicas(query);
+    assertThat(rows).hasSizeGreaterThan(300);
+    for (ScanRow row : rows) {
+      Event event = events.get((int) row.offset() - 1);
+      boolean isLoaded =
+          event.logAppendTime() >= START_TIME + 500 && event.logAppendTime() <= START_TIME + 2000;
+      assertThat(decodeValues(row))
+          .isEqualTo(
+              event.isImported() || isLoaded
+                  ? computeValues(event, other -> other.time() < event.time(), event.time())
+                  : computeValues(
+                      event, other -> other.offset() < event.offset(), event.logAppendTime()));
+    }
+  }
+
+  private void setTopic(StreamTopic topic) {
+    catalog =
+        catalog.withStreams(
+            List.of(catalog.streams().getFirst().withTopic(topic), catalog.streams().getLast()));
   }
 
   @Test
