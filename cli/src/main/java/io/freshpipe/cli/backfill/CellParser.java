@@ -20,6 +20,8 @@ final class CellParser {
   private static final Pattern SCIENTIFIC = Pattern.compile("[+-]?\\d([.,]\\d+)?[eE]\\+\\d{1,3}");
   private static final Pattern POINT_NUMBER = compileNumberPattern(',', '.');
   private static final Pattern COMMA_NUMBER = compileNumberPattern('.', ',');
+  private static final Pattern EXPONENT = Pattern.compile("\\d[eE][+-]?\\d");
+  private static final Pattern EXPORTED_DOUBLE = Pattern.compile("-?\\d+(\\.\\d+)?(e[+-]?\\d+)?");
   private static final Pattern GROUP_SEPARATORS = Pattern.compile("[\\h'\u2019]");
   private static final Set<String> NULL_MARKERS =
       Set.of("NULL", "null", "\\N", "N/A", "#N/A", "NA", "<NA>", "nan", "NaN", "None");
@@ -73,6 +75,9 @@ final class CellParser {
       checkDigits(property, text);
       return text;
     }
+    if (options.isExport && property.type() == FieldType.DOUBLE && isExportedDouble(text)) {
+      return Double.valueOf(text);
+    }
     return switch (property.type()) {
       case LONG, DOUBLE ->
           isPlainInteger(text) ? Long.valueOf(text) : parseLiteral(property, text, isPointDecimal);
@@ -97,7 +102,7 @@ final class CellParser {
     } else if (text.startsWith("=\"") && text.endsWith("\"")) {
       problem = "which is a spreadsheet formula; export the column's values";
     }
-    if (problem != null && property.role() != InputProperty.Role.VALUE) {
+    if (problem != null && property.role() != InputProperty.Role.VALUE && !options.isLookup) {
       throw new InvalidInputException(
           property.name(), text, problem + ", or pass --strings verbatim to keep it");
     }
@@ -114,7 +119,16 @@ final class CellParser {
     if (property.type() == FieldType.LONG && number.scale() < 0) {
       checkDigits(property, text);
     }
-    return new NumberLiteral(number.toString());
+    // The exponent marks a double as rounded, and BigDecimal omits it at a scale of 0.
+    boolean needsExponent =
+        property.type() == FieldType.DOUBLE
+            && number.scale() == 0
+            && EXPONENT.matcher(text).find();
+    return new NumberLiteral(number + (needsExponent ? "E0" : ""));
+  }
+
+  private static boolean isExportedDouble(String text) {
+    return text.length() <= MAX_NUMBER_LENGTH && EXPORTED_DOUBLE.matcher(text).matches();
   }
 
   private BigDecimal parseNumber(InputProperty property, String cell, boolean isPointDecimal) {

@@ -177,8 +177,33 @@ final class CsvColumns {
     return rowMapper.completeRow(values);
   }
 
+  /** Returns the cells that fill no property. An unnamed column is named by its index. */
+  Map<String, @Nullable LabelCell> listOtherCells(List<@Nullable String> cells) {
+    Map<String, @Nullable LabelCell> cellsByName = new LinkedHashMap<>();
+    for (int index = 0; index < headings.size(); index++) {
+      String cell = index < cells.size() ? cells.get(index) : null;
+      String name = headings.get(index);
+      if (!isIgnored(index) || (name.isEmpty() && cell == null)) {
+        continue;
+      }
+      name = name.isEmpty() ? "column" + index : name;
+      while (cellsByName.containsKey(name)) {
+        name += "_1";
+      }
+      RowSources.checkDecoded(name, options);
+      RowSources.checkDecoded(Objects.toString(cell, ""), options);
+      cellsByName.put(
+          name,
+          cell == null || options.nullValues.contains(cell)
+              ? null
+              : new LabelCell(LabelCell.Form.UNTYPED, cell));
+    }
+    return cellsByName;
+  }
+
   private boolean mayBeEscaped(@Nullable String cell) {
     return options.escapeMode == null
+        && !options.isLookup
         && options.stringMode != InputOptions.StringMode.VERBATIM
         && cell != null
         && BackslashFilter.mayBeEscaped(cell, delimiter.charAt(0));

@@ -49,13 +49,18 @@ final class CsvSource implements RowSource {
     this.progress = progress;
     this.file = file;
     this.header = CsvHeader.findHeader(prefix, file);
-    this.columns = new CsvColumns(file, header.line(), header.delimiter(), header.headings());
+    SourceFile firstPart = header.isExport() ? file.copyForExport() : file;
+    this.columns = new CsvColumns(firstPart, header.line(), header.delimiter(), header.headings());
     this.isPointDecimal = file.decimalMarks().isPointDecimal(header.delimiter());
     if (reader.skip(header.endIndex()) != header.endIndex()) {
       throw new IOException("the file changed while it was read");
     }
-    this.lines = new LineEndReader(reader);
-    this.parser = createParser(lines, header, file.options());
+    this.lines = new LineEndReader(filterRows(reader, header, firstPart.options()));
+    this.parser = createParser(lines, header, firstPart.options());
+  }
+
+  boolean isExport() {
+    return header.isExport();
   }
 
   CsvColumns getColumns() {
@@ -129,7 +134,7 @@ final class CsvSource implements RowSource {
       characterCount += cell == null ? 1 : cell.length() + 1;
     }
     CsvColumns rowColumns = columns;
-    return new Row(rowLine, characterCount, () -> rowColumns.convertCells(cells, isPointDecimal));
+    return new Row(rowLine, characterCount, () -> rowColumns.convertCells(cells, isPointDecimal), () -> rowColumns.listOtherCells(cells));
   }
 
   private static Row createRejectedRow(long line, String error) {
@@ -174,28 +179,43 @@ final class CsvSource implements RowSource {
   private static JsonParser createParser(Reader rows, CsvHeader header, InputOptions options) {
     ObjectReader csv =
         createReader(header.delimiter()).with(CsvReadFeature.EMPTY_UNQUOTED_STRING_AS_NULL);
-    if (header.isPadded() && options.stringMode != InputOptions.StringMode.VERBATIM) {
+    if (trimsSpaces(header, options)) {
       csv = csv.with(CsvReadFeature.TRIM_SPACES);
     }
-    EscapeMode escapeMode = Objects.requireNonNullElse(options.escapeMode, EscapeMode.NONE);
-    if (escapeMode == EscapeMode.ALL) {
+    if (options.escapeMode == EscapeMode.ALL) {
       CsvSchema schema =
           CsvSchema.emptySchema()
               .withColumnSeparator(header.delimiter())
               .withEscapeChar('\\')
               .withNullValue(BackslashFilter.NULL_CELL);
       csv = csv.without(CsvReadFeature.EMPTY_UNQUOTED_STRING_AS_NULL);
-      // The databases' tab-separated formats have no quoting.
-      csv =
-          csv.with(
-              header.delimiter() == '\t' && !header.hasQuotes()
-                  ? schema.withoutQuoteChar()
-                  : schema);
+      csv = csv.with(hasQuoting(header, options) ? schema : schema.withoutQuoteChar());
     }
-    return csv.createParser(
+    return csv.createParser(rows);
+  }
+
+  private static Reader filterRows(Reader rows, CsvHeader header, InputOptions options) {
+    if (header.isExport()) {
+      return rows;
+    }
+    EscapeMode escapeMode = Objects.requireNonNullElse(options.escapeMode, EscapeMode.NONE);
+    return new ByteOrderMarkFilter(
         escapeMode == EscapeMode.NONE
             ? rows
-            : new BackslashFilter(rows, escapeMode, header.delimiter()));
+            : new BackslashFilter(rows, escapeMode, header.delimiter()),
+        hasQuoting(header, options)
+            ? new ByteOrderMarkFilter.Quoting(
+                header.delimiter(), trimsSpaces(header, options), escapeMode == EscapeMode.ALL)
+            : null);
+  }
+
+  private static boolean trimsSpaces(CsvHeader header, InputOptions options) {
+    return header.isPadded() && options.stringMode != InputOptions.StringMode.VERBATIM;
+  }
+
+  /** The databases' tab-separated formats have no quoting. */
+  private static boolean hasQuoting(CsvHeader header, InputOptions options) {
+    return options.escapeMode != EscapeMode.ALL || header.delimiter() != '\t' || header.hasQuotes();
   }
 
   static ObjectReader createReader(char delimiter) {

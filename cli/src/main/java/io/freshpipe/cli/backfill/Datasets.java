@@ -26,7 +26,8 @@ final class Datasets {
     for (Path path : paths) {
       int previousCount = files.size();
       addFiles(path, files);
-      if (Files.isDirectory(path)) {
+      if (Files.isDirectory(path)
+          || (Files.isRegularFile(path) && path.toRealPath().toString().endsWith(".parquet"))) {
         for (Path parent = path.toRealPath().getParent();
             parent != null;
             parent = parent.getParent()) {

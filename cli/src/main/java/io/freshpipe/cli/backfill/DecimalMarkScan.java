@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +18,12 @@ import org.jspecify.annotations.Nullable;
  * row cannot be corrected.
  */
 final class DecimalMarkScan {
-  private static final Pattern NUMBER_IN_TEXT = Pattern.compile("\\d[\\d.,]*\\d");
-
   private final InputMapping mapping;
   private final InputOptions options;
   private final List<FileContent> files;
   private final List<InputProperty> numberProperties;
   private final Map<DecimalMark, String> firstLocationsByMark = new EnumMap<>(DecimalMark.class);
   private final Set<Character> delimitersWithPoint = new HashSet<>();
-  private boolean hasDecimalCommaInText;
   private int scannedFileCount;
 
   DecimalMarkScan(List<FileContent> files, InputMapping mapping, InputOptions options) {
@@ -62,15 +58,9 @@ final class DecimalMarkScan {
     }
   }
 
-  /**
-   * Returns whether 1.250 is 1.25 in a double. Spreadsheets write semicolons where the locale has a
-   * decimal comma, so that delimiter needs a number that shows the point.
-   */
+  /** Returns whether a number in a file with {@code delimiter} shows that 1.250 is 1.25. */
   boolean isPointDecimal(char delimiter) {
-    return delimitersWithPoint.contains(delimiter)
-        || (delimiter != ';'
-            && !hasDecimalCommaInText
-            && !firstLocationsByMark.containsKey(DecimalMark.COMMA));
+    return delimitersWithPoint.contains(delimiter);
   }
 
   private void scanFile(SourceFile file) throws IOException {
@@ -83,7 +73,7 @@ final class DecimalMarkScan {
       file.content().makeRepeatable();
     }
     try (RowSource source = RowSources.openUnverified(file)) {
-      if (source instanceof CsvSource csv) {
+      if (source instanceof CsvSource csv && !csv.isExport()) {
         CellParser cellParser = new CellParser(file);
         for (var cells = csv.readDataCells(); cells != null; cells = csv.readDataCells()) {
           scanRow(file, cellParser, csv, cells);
@@ -107,20 +97,6 @@ final class DecimalMarkScan {
         }
       }
     }
-    for (String cell : cells) {
-      if (!hasDecimalCommaInText && cell != null && cell.indexOf(',') >= 0 && !isJson(cell)) {
-        hasDecimalCommaInText =
-            NUMBER_IN_TEXT
-                .matcher(cell)
-                .results()
-                .anyMatch(
-                    number -> cellParser.findRequiredMark(number.group()) == DecimalMark.COMMA);
-      }
-    }
-  }
-
-  private static boolean isJson(String cell) {
-    return cell.startsWith("[") || cell.startsWith("{");
   }
 
   private void recordMark(DecimalMark mark, String location) {

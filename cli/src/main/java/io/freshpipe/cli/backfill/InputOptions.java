@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that settle what an input file leaves ambiguous. */
-final class InputOptions {
+public final class InputOptions {
   /** The treatment of strings that look altered by an export. */
   enum StringMode {
     CHECK,
@@ -112,4 +112,27 @@ final class InputOptions {
       description =
           "For --event-id-from, if the event time is a string field: millis if the rows were first imported before that field was added, otherwise text.")
   @Nullable IdTimeForm idTimeForm;
+
+  /** Whether the file has an {@link ExportMarkers export's marker}. */
+  boolean isExport;
+
+  /** Whether ids and keys only select stored events, so that a wrong one is reported as missing. */
+  boolean isLookup;
+
+  /** Returns a copy that reads each value as {@code export} wrote it. */
+  InputOptions copyForExport() {
+    InputOptions copy = new InputOptions();
+    copy.isExport = true;
+    copy.decimalMark = DecimalMark.POINT;
+    copy.escapeMode = EscapeMode.NONE;
+    copy.stringMode = stringMode == StringMode.CHECK ? StringMode.VERBATIM : stringMode;
+    copy.timeZone = timeZone;
+    copy.timeFormat = timeFormat;
+    copy.nullValues = nullValues;
+    copy.encoding = encoding;
+    copy.hasIntegerKeys = hasIntegerKeys;
+    copy.eventIdFields = eventIdFields;
+    copy.idTimeForm = idTimeForm;
+    return copy;
+  }
 }

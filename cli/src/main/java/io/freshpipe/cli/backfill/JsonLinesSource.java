@@ -1,5 +1,9 @@
 package io.freshpipe.cli.backfill;
 
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.JsonParser;
+import java.util.LinkedHashMap;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.server.http.EventParser;
@@ -23,6 +27,7 @@ final class JsonLinesSource implements RowSource {
   private final Consumer<String> warningSink;
   private final InputMapping mapping;
   private final RowMapper rowMapper;
+  private final RowMapper exportMapper;
   private final Set<String> ignoredNames = ConcurrentHashMap.newKeySet();
   private final char[] buffer = new char[1 << 16];
   private final StringBuilder line = new StringBuilder();
@@ -38,6 +43,7 @@ final class JsonLinesSource implements RowSource {
     this.warningSink = file.warningSink();
     this.mapping = file.mapping();
     this.rowMapper = new RowMapper(file, true);
+    this.exportMapper = new RowMapper(file.copyForExport(), true);
   }
 
   @Override
@@ -46,7 +52,7 @@ final class JsonLinesSource implements RowSource {
       lineNumber++;
       String text = line.toString();
       if (!text.isBlank()) {
-        return new Row(lineNumber, text.length(), () -> convertLine(text));
+        return new Row(lineNumber, text.length(), () -> convertLine(text), () -> listOtherCells(text));
       }
     }
     return null;
@@ -111,6 +117,34 @@ final class JsonLinesSource implements RowSource {
         warningSink.accept("property '" + name + "' is not a field of the stream, and is ignored");
       }
     }
-    return rowMapper.completeTypedRow(match.values());
+    return (text.endsWith("}" + ExportMarkers.JSON_LINE_SUFFIX) ? exportMapper : rowMapper)
+        .completeTypedRow(match.values());
+  }
+
+  /** Returns the properties of a valid line that fill no property of the stream. */
+  private Map<String, @Nullable LabelCell> listOtherCells(String text) {
+    Map<String, @Nullable LabelCell> cells = new LinkedHashMap<>();
+    try (JsonParser parser = JsonMapper.shared().createParser(text)) {
+      parser.nextToken();
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        JsonToken token = parser.nextToken();
+        int start = (int) parser.currentTokenLocation().getCharOffset();
+        parser.skipChildren();
+        cells.put(
+            name,
+            switch (token) {
+              case VALUE_NULL -> null;
+              case VALUE_STRING -> new LabelCell(LabelCell.Form.STRING, parser.getString());
+              case START_OBJECT, START_ARRAY ->
+                  new LabelCell(
+                      LabelCell.Form.JSON,
+                      text.substring(
+                          start, (int) parser.currentTokenLocation().getCharOffset() + 1));
+              default -> new LabelCell(LabelCell.Form.JSON, parser.getString());
+            });
+      }
+    }
+    cells.keySet().retainAll(Set.copyOf(mapping.matchNames(cells).unknownNames()));
+    return cells;
   }
 }

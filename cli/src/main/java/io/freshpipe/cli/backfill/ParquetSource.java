@@ -61,10 +61,12 @@ final class ParquetSource implements RowSource {
   private long rowCount;
 
   ParquetSource(SourceFile source) throws IOException {
-    this.rowMapper = new RowMapper(source, false);
     this.propertyCount = source.mapping().getProperties().size();
     this.file = openReader(source);
     try {
+      boolean isExport =
+          file.getFileMetaData().keyValueMetadata().containsKey(ExportMarkers.PARQUET_KEY);
+      this.rowMapper = new RowMapper(isExport ? source.copyForExport() : source, false);
       checkCompression(file);
       List<RowGroup> groups = file.getFileMetaData().rowGroups();
       ParquetChecks.checkSingleFile(source.path(), groups);

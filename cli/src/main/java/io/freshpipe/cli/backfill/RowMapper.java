@@ -1,5 +1,6 @@
 package io.freshpipe.cli.backfill;
 
+import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InputProperty.Role;
@@ -94,6 +95,10 @@ final class RowMapper {
     for (InputProperty property : mapping.getProperties()) {
       if (values[property.index()] instanceof String text) {
         values[property.index()] = cellParser.parseTypedString(property, text);
+      } else if (file.options().isExport
+          && property.type() == FieldType.DOUBLE
+          && values[property.index()] instanceof NumberLiteral literal) {
+        values[property.index()] = Double.valueOf(literal.text());
       }
     }
     return completeRow(values);
@@ -169,7 +174,7 @@ final class RowMapper {
       }
       return integer;
     }
-    if (file.options().stringMode == InputOptions.StringMode.VERBATIM) {
+    if (file.options().stringMode == InputOptions.StringMode.VERBATIM || file.options().isLookup) {
       return text.endsWith(".0") ? text : value;
     }
     throw new InvalidInputException(

@@ -113,21 +113,20 @@ final class RowSources {
             && (startsWith(input, "\u00ff\u00fe") || startsWith(input, "\u00fe\u00ff"));
     BufferedReader reader =
         new BufferedReader(
-            new ByteOrderMarkFilter(
                 new InputStreamReader(
                     input,
                     (isUtf16 ? StandardCharsets.UTF_16 : options.encoding)
                         .newDecoder()
                         .replaceWith(UNDECODABLE)
                         .onMalformedInput(CodingErrorAction.REPLACE)
-                        .onUnmappableCharacter(CodingErrorAction.REPLACE))),
+                        .onUnmappableCharacter(CodingErrorAction.REPLACE)),
             BUFFER_SIZE);
     String prefix = peekText(reader, MAX_ROW_LENGTH);
     if (prefix.substring(0, Math.min(prefix.length(), 4)).contains("\0")) {
       throw new IOException(
           "the file is not " + options.encoding + " text; pass its --encoding, such as UTF-16");
     }
-    String content = prefix.stripLeading();
+    String content = prefix.replaceFirst("^[\\p{javaWhitespace}\\uFEFF]+", "");
     if (content.matches("(?s)\\[\\s*[{\\]].*")) {
       throw new IOException("this is a JSON array; convert it to JSON Lines with: jq -c '.[]'");
     }
@@ -137,7 +136,7 @@ final class RowSources {
     if (content.isEmpty()
         || content.startsWith("{")
         || file.path().toString().matches("(?i).*\\.(jsonl|ndjson|json)(\\.gz)?")) {
-      return new JsonLinesSource(reader, progress, file);
+      return new JsonLinesSource(new ByteOrderMarkFilter(reader, null), progress, file);
     }
     return new CsvSource(reader, prefix, progress, file);
   }

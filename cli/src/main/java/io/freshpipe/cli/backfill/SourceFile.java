@@ -14,4 +14,8 @@ record SourceFile(
   Path path() {
     return content.getPath();
   }
+
+  SourceFile copyForExport() {
+    return new SourceFile(content, mapping, options.copyForExport(), decimalMarks, warningSink);
+  }
 }

@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Extends {@link InputTimes} with {@code --time-zone} and {@code --time-format}. */
-public final class TimeParser {
+final class TimeParser {
   /** The start of a date, or of an epoch time in any unit, which may be in scientific notation. */
   private static final Pattern TIME_PREFIX =
       Pattern.compile(
@@ -41,15 +41,7 @@ public final class TimeParser {
     this.readsZoneIds = options.timeFormat != null && options.timeFormat.contains("VV");
   }
 
-  /** Takes the values of {@code --time-zone} and {@code --time-format}. */
-  public static TimeParser create(@Nullable ZoneId zone, @Nullable String format) {
-    InputOptions options = new InputOptions();
-    options.timeZone = zone;
-    options.timeFormat = format;
-    return new TimeParser(options);
-  }
-
-  public long parseTime(String field, String text) {
+  long parseTime(String field, String text) {
     try {
       if (customFormat != null) {
         return parseCustomTime(field, text, customFormat);

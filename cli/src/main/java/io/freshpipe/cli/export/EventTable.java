@@ -1,5 +1,6 @@
 package io.freshpipe.cli.export;
 
+import java.util.function.UnaryOperator;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -54,22 +55,39 @@ final class EventTable {
     return EventSelection.hashEvent(eventId.getBytes(StandardCharsets.UTF_8), eventTime);
   }
 
+  /** Returns the columns of an export, whose names an import needs unchanged. */
+  List<OutputFile.Column> listExportColumns() {
+    return listColumns(stream.eventIdField(), stream.eventTimeField(), name -> name);
+  }
+
+  /** A field that is named like the id's or the time's column gets the prefix {@code field_}. */
+  List<OutputFile.Column> listTrainingColumns() {
+    return listColumns(
+        "event_id",
+        "event_time",
+        name -> name.matches("(?i)event_(id|time)") ? "field_" + name : name);
+  }
+
   /** Returns the columns of the id, the time and the fields. A field may be either one. */
-  List<OutputFile.Column> listColumns(String idName, String timeName) {
+  private List<OutputFile.Column> listColumns(String idName, String timeName, UnaryOperator<String> renameField) {
     Map<String, OutputFile.Column> columns = new LinkedHashMap<>();
     columns.put(idName, new OutputFile.Column(idName, "events.id", "VARCHAR"));
     columns.put(timeName, new OutputFile.Column(timeName, "events.time", "BIGINT"));
     for (int index = 0; index < stream.fields().size(); index++) {
       StreamSchema.Field field = stream.fields().get(index);
+      String name = field.name();
       String expression = "events.field_" + index;
-      OutputFile.Column identity = columns.get(field.name());
       String type = WorkDatabase.getSqlType(field.type());
-      if (identity == null) {
-        columns.put(field.name(), new OutputFile.Column(field.name(), expression, type));
+      boolean isIdentity =
+          (name.equals(idName) && name.equals(stream.eventIdField()))
+              || (name.equals(timeName) && name.equals(stream.eventTimeField()));
+      if (!isIdentity) {
+        columns.put("field " + name, new OutputFile.Column(renameField.apply(name), expression, type));
       } else if (field.type() == FieldType.STRING) {
         // Earlier events lack the field.
-        String text = "coalesce(%s, %s::VARCHAR)".formatted(expression, identity.expression());
-        columns.put(field.name(), new OutputFile.Column(field.name(), text, type));
+        String identity = name.equals(idName) ? "events.id" : "events.time";
+        String text = "coalesce(%s, %s::VARCHAR)".formatted(expression, identity);
+        columns.put(name, new OutputFile.Column(name, text, type));
       }
     }
     return List.copyOf(columns.values());

@@ -50,8 +50,11 @@ public final class ExportCommand implements Callable<Integer> {
         ProgressLine progress = new ProgressLine(options.getErr())) {
       StreamSchema stream = client.getRoutingTable().catalog().requireStream(streamName);
       String description = "export " + exportOptions.describeEvents(stream) + entityKey;
-      try (ScanJob job = new ScanJob(client, output, description, progress)) {
+      try (ScanJob job = new ScanJob(client, output, description, List.of(stream), progress)) {
         EventTable events = new EventTable(job, stream);
+        List<OutputFile.Column> columns =
+            events.listExportColumns();
+        output.checkExactNames(columns);
         EventSelection selection = exportOptions.createSelection(job, stream, 1);
         String source = EventTable.NAME;
         if (entityKey == null) {
@@ -62,7 +65,7 @@ public final class ExportCommand implements Callable<Integer> {
         rowCount =
             output.writeRows(
                 job,
-                events.listColumns(stream.eventIdField(), stream.eventTimeField()),
+columns,
                 source,
                 // Copies that conflict are in several partitions, and an import keeps the first.
                 entityKey == null

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.export;
 
+import io.freshpipe.cli.backfill.ExportMarkers;
 import io.freshpipe.cli.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,6 +81,22 @@ final class OutputFile {
     }
   }
 
+  /** Throws if the format cannot keep the names: the Parquet writer ignores their case. */
+  void checkExactNames(List<Column> columns) {
+    if (format == Format.PARQUET) {
+      try {
+        checkNames(columns);
+      } catch (CommandException e) {
+        throw new CommandException(
+            e.getMessage() + ", apart from their case; write .jsonl or .csv instead", e);
+      }
+    }
+  }
+
+  Format getFormat() {
+    return format;
+  }
+
   Path getPath() {
     return path;
   }
@@ -104,22 +121,51 @@ final class OutputFile {
       Column column = columns.get(index);
       expressions.add(column.expression() + " AS column_" + index);
       String value = column.conversion().formatted("sorted.column_" + index);
-      conversions.add(
-          convertColumn(column, value) + " AS " + WorkDatabase.quoteName(column.name()));
+      conversions.add(selectColumn(column, convertColumn(column, value)));
     }
+    String header =
+        ExportMarkers.formatCsvHeader(columns.stream().map(Column::name).toList()) + "\n";
     Path partialFile = job.getDirectory().resolve("output");
     long rowCount =
         database.executeUpdate(
-            "COPY (SELECT %s FROM (SELECT %s FROM %s ORDER BY %s) AS sorted) TO %s (FORMAT %s)"
+            "COPY (SELECT %s FROM (SELECT %s FROM %s ORDER BY %s) AS sorted) TO %s (%s)"
                 .formatted(
-                    conversions,
+                    format == Format.JSON ? formatJsonLine(conversions.toString()) : conversions,
                     expressions,
                     source,
                     order,
                     WorkDatabase.quoteText(partialFile.toString()),
-                    format));
+                    formatCopyOptions(header)));
+    if (format == Format.CSV && rowCount == 0) {
+      // The suffix would be a blank row.
+      Files.writeString(partialFile, header);
+    }
     Files.move(partialFile, path, StandardCopyOption.ATOMIC_MOVE);
     return rowCount;
+  }
+
+  /** DuckDB would rename a column whose name differs from another's only in case. */
+  private String selectColumn(Column column, String expression) {
+    return switch (format) {
+      case PARQUET -> expression + " AS " + WorkDatabase.quoteName(column.name());
+      case JSON -> WorkDatabase.quoteText(column.name()) + ", " + expression;
+      case CSV -> expression;
+    };
+  }
+
+  private static String formatJsonLine(String members) {
+    return "json_object(%s)::VARCHAR || %s"
+        .formatted(members, WorkDatabase.quoteText(ExportMarkers.JSON_LINE_SUFFIX));
+  }
+
+  /** Each format has its {@link ExportMarkers marker}. A line of JSON is one unquoted cell. */
+  private String formatCopyOptions(String csvHeader) {
+    return switch (format) {
+      case PARQUET -> "FORMAT PARQUET, KV_METADATA {" + ExportMarkers.PARQUET_KEY + ": '1'}";
+      case JSON -> "FORMAT CSV, HEADER false, QUOTE '', ESCAPE '', DELIMITER '\u0001'";
+      case CSV ->
+          "FORMAT CSV, HEADER false, SUFFIX '\n', PREFIX " + WorkDatabase.quoteText(csvHeader);
+    };
   }
 
   private String convertColumn(Column column, String expression) {
@@ -151,10 +197,10 @@ final class OutputFile {
       throws SQLException {
     String cases =
         columns.stream()
-            .filter(column -> column.sqlType().startsWith("VARCHAR"))
+            .filter(column -> column.sqlType().matches("(?s).*(VARCHAR|JSON).*"))
             .map(
                 column ->
-                    "WHEN regexp_matches(%s, '%s') THEN %s"
+                    "WHEN regexp_matches((%s)::VARCHAR, '%s') THEN %s"
                         .formatted(
                             convertColumn(
                                 column, column.conversion().formatted(column.expression())),

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.export;
 
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
@@ -29,7 +30,7 @@ import org.apache.commons.io.file.PathUtils;
 
 /**
  * Stores the pages of scans in a directory beside the output, so that the same command continues an
- * interrupted job with each row once.
+ * interrupted job with each row once, unless {@link StartOffsets} finds a later event that it needs.
  */
 final class ScanJob implements AutoCloseable {
   /** A scan that {@code table} and {@code number} identify in every run of the job. */
@@ -41,6 +42,7 @@ final class ScanJob implements AutoCloseable {
   private final WorkDatabase database;
   private final ProgressLine progress;
   private final ParallelScans scans;
+  private final StartOffsets startOffsets;
   private final AtomicLong rowCount = new AtomicLong();
   private final Map<String, PageFile> filesByTable = new HashMap<>();
   private final long startTime;
@@ -49,8 +51,13 @@ final class ScanJob implements AutoCloseable {
   private final long erasureId;
   private boolean isComplete;
 
-  /** {@code description} has all that determines the rows, apart from the time. */
-  ScanJob(FreshpipeClient client, OutputFile output, String description, ProgressLine progress)
+  /**
+   * Opens or creates the job.
+   *
+   * @param description has all that determines the rows, apart from the time and the events
+   * @param streams the streams whose events determine the rows
+   */
+  ScanJob(FreshpipeClient client, OutputFile output, String description, List<StreamSchema> streams, ProgressLine progress)
       throws IOException, SQLException, InterruptedException {
     this.client = client;
     partitionCount = client.getRoutingTable().replicas().size();
@@ -61,10 +68,14 @@ final class ScanJob implements AutoCloseable {
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     database = WorkDatabase.openFile(directory.resolve("rows.duckdb"));
-    if (canResume(description)) {
-      progress.printLine("continuing the interrupted job in " + directory);
-    } else {
+    startOffsets = new StartOffsets(client, database, partitionCount);
+    if (!canResume(description)) {
       resetDatabase(description);
+    } else if (startOffsets.hasLaterEvent(streams)) {
+      progress.printLine("restarting the interrupted job, which lacks events that were stored since");
+      resetDatabase(description);
+    } else {
+      progress.printLine("continuing the interrupted job in " + directory);
     }
     startTime = Long.parseLong(database.queryStrings("SELECT start_time FROM job").getFirst());
     scans = new ParallelScans(client);
@@ -81,6 +92,11 @@ final class ScanJob implements AutoCloseable {
   /** Returns the cluster time at which the job's first run began. */
   long getStartTime() {
     return startTime;
+  }
+
+  /** Declares that no row depends on an event with a time of {@code endTime} or above. */
+  void limitEndTime(long endTime) throws SQLException {
+    startOffsets.limitEndTime(endTime);
   }
 
   int getPartitionCount() {
@@ -165,7 +181,7 @@ final class ScanJob implements AutoCloseable {
 
   private String quoteDescription(String description) {
     return WorkDatabase.quoteText(
-        partitionCount + " partitions, page files, erasure " + erasureId + ", " + description);
+        partitionCount + " partitions, start offsets, erasure " + erasureId + ", " + description);
   }
 
   private void resetDatabase(String description) throws IOException, SQLException {
@@ -175,6 +191,7 @@ final class ScanJob implements AutoCloseable {
         database.queryStrings("SELECT name FROM (SHOW TABLES) WHERE name <> 'job'")) {
       database.executeSql("DROP TABLE " + WorkDatabase.quoteName(table));
     }
+    startOffsets.createTables();
     ByteWriter historyId = new ByteWriter();
     client.getRoutingTable().history().getCurrentId().writeTo(historyId);
     database.executeSql(
@@ -190,6 +207,7 @@ final class ScanJob implements AutoCloseable {
 
   private void runScan(String stage, Scan scan, PageFile file)
       throws InterruptedException, IOException {
+    startOffsets.recordOffset(scan.partition());
     String name = scan.table() + "/" + scan.query().entityId() + "/" + scan.number();
     HistoryScan.Page page = file.getLastPage(name);
     HistoryScan pages =

@@ -1,9 +1,10 @@
 package io.freshpipe.cli.export;
 
+import io.freshpipe.cli.backfill.LabelReader;
+import io.freshpipe.cli.backfill.InputOptions;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
-import io.freshpipe.cli.backfill.TimeParser;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -63,6 +64,8 @@ public final class TrainingSetCommand implements Callable<Integer> {
 
   @Mixin private ExportOptions exportOptions;
 
+  @Mixin private InputOptions inputOptions;
+
   @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's name.")
   private String streamName;
 
@@ -77,7 +80,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
       names = "--events",
       paramLabel = "FILE",
       description =
-          "A .parquet, .jsonl or .csv file with the events' ids, times and a key. Its other columns pass through.")
+          "A Parquet, JSON Lines or CSV file, or a directory of them, with the events' ids, times and a key. Its other columns pass through.")
   private @Nullable Path labelFile;
 
   @Option(
@@ -92,18 +95,6 @@ public final class TrainingSetCommand implements Callable<Integer> {
       description =
           "arrival (default) gives a live event its served context; event_time treats all events as imported.")
   private Order order = Order.ARRIVAL;
-
-  @Option(
-      names = "--time-zone",
-      paramLabel = "ZONE",
-      description = "The zone of the times in --events that have none.")
-  private @Nullable ZoneId timeZone;
-
-  @Option(
-      names = "--time-format",
-      paramLabel = "PATTERN",
-      description = "The java.time pattern of the times in --events that are not ISO 8601.")
-  private @Nullable String timeFormat;
 
   private final ObjectNode summary = JsonMapper.shared().createObjectNode();
   private long rowCount;
@@ -120,14 +111,8 @@ public final class TrainingSetCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "pass only one of --events and --sample");
     }
     OutputFile output = exportOptions.createOutputFile();
-    String labelVersion =
-        labelFile == null
-            ? ""
-            : labelFile.toRealPath()
-                + " "
-                + Files.getLastModifiedTime(labelFile)
-                + " "
-                + Files.size(labelFile);
+    LabelReader labelReader = labelFile == null ? null : new LabelReader(labelFile, inputOptions);
+    String labelVersion = labelReader == null ? "" : labelReader.describeInput();
     try (FreshpipeClient client = options.connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
       Catalog catalog = client.getRoutingTable().catalog();
@@ -136,11 +121,9 @@ public final class TrainingSetCommand implements Callable<Integer> {
       String description =
           "training-set "
               + List.of(
-                  exportOptions.describeEvents(stream), views, labelVersion, sampleFraction, order)
-              + timeZone
-              + timeFormat;
-      try (ScanJob job = new ScanJob(client, output, description, progress)) {
-        writeRows(job, stream, views, output, progress);
+                  exportOptions.describeEvents(stream), views, labelVersion, sampleFraction, order);
+      try (ScanJob job = new ScanJob(client, output, description, catalog.streams(), progress)) {
+        writeRows(job, stream, views, labelReader, output, progress);
         job.markComplete();
       }
     }
@@ -185,17 +168,16 @@ public final class TrainingSetCommand implements Callable<Integer> {
       ScanJob job,
       StreamSchema stream,
       List<ContextTable.View> views,
+      @Nullable LabelReader labelReader,
       OutputFile output,
       ProgressLine progress)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     EventTable events = new EventTable(job, stream);
     Labels labels =
-        labelFile == null
-            ? null
-            : new Labels(job, events, stream, labelFile, TimeParser.create(timeZone, timeFormat));
+labelReader == null ? null : new Labels(job, events, stream, labelReader);
     List<ContextTable> contexts = createContextTables(stream, views);
-    List<OutputFile.Column> columns = new ArrayList<>(events.listColumns("event_id", "event_time"));
-    columns.addAll(labels == null ? List.of() : labels.listOtherColumns());
+    List<OutputFile.Column> columns = new ArrayList<>(events.listTrainingColumns());
+    columns.addAll(labels == null ? List.of() : labels.listOtherColumns(output, progress));
     views.forEach(view -> columns.addAll(view.columns()));
     columns.add(ContextTable.createIncompleteColumn(contexts));
     OutputFile.checkNames(columns);

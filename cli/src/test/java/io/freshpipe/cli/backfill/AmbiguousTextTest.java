@@ -176,10 +176,10 @@ final class AmbiguousTextTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"\t", "|", ","})
-  void pointIsAmbiguousBesideADecimalComma(String delimiter)
+  void pointIsAmbiguousWithoutEvidence(String delimiter)
       throws IOException, InterruptedException {
     String text = (TAB_HEADER + "a\tTIME\tc\t1.250\t\"a,b\"\n").replace("\t", delimiter);
-    assertThat(readText(text, "amount")).containsExactly("1.25");
+    assertThat(readText(text, "amount")).singleElement().asString().contains("--decimal-mark");
 
     List<String> amounts =
         readText(text + "b\tTIME\tc\t\"12,50\"\t\n".replace("\t", delimiter), "amount");
@@ -361,7 +361,27 @@ final class AmbiguousTextTest {
         "a\tTIME\tc\t1.250\t%s\nb\tTIME\tc\t%s\t%s\n".formatted(firstCell, amount, secondCell);
 
     assertThat(readText(TAB_HEADER.replace("note", "x") + rows, "amount").getFirst())
-        .isEqualTo("1.25");
+        .contains(amount.equals("12.5") ? "1.25" : "--decimal-mark")
+        .matches(amount.equals("12.5") ? "1\\.25" : "amount is .*");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE, \"\"", "QUOTED, \\\"", "ALL, \\\""})
+  void byteOrderMarkWithinAQuotedCellIsKept(EscapeMode mode, String quote)
+      throws IOException {
+    options.escapeMode = mode;
+    String text =
+        HEADER + "a,TIME,c,1,5\" disk\n\uFEFF\"b\",TIME,c,1,\"x" + quote + "\n\uFEFFy\"\n\uFEFFc,TIME,c,1,z";
+
+    assertThat(readText(text, "note"))
+        .containsExactly("5\" disk", "x\"\n\uFEFFy", "z");
+    assertThat(readText(text, "event_id")).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void doubleWithAnExponentMayBeRounded() throws IOException {
+    assertThat(readText(HEADER + "a,TIME,c,1.2345678901234567e+16,\n", "amount"))
+        .containsExactly(String.valueOf(1.2345678901234567e+16));
   }
 
   @ParameterizedTest

@@ -32,7 +32,7 @@ final class LossyInputTest {
       assertThatThrownBy(() -> Datasets.listFiles(List.of(path)))
           .hasMessageContaining("include deleted rows");
     }
-    assertThat(Datasets.listFiles(List.of(file))).containsExactly(file);
+    assertThatThrownBy(() -> Datasets.listFiles(List.of(file))).hasMessageContaining("deleted rows");
   }
 
   @Test
