@@ -86,7 +86,12 @@ final class BackslashFilter extends Reader {
       // A quote within an unquoted cell is text.
       boolean isQuote = character == '"' && (isQuoted || canOpenQuote);
       isQuoted ^= isQuote;
-      canOpenQuote = isQuote || (canOpenQuote && character == ByteOrderMarkFilter.BYTE_ORDER_MARK) || character == delimiter || character == '\n' || character == '\r';
+      canOpenQuote =
+          isQuote
+              || (canOpenQuote && character == ByteOrderMarkFilter.BYTE_ORDER_MARK)
+              || character == delimiter
+              || character == '\n'
+              || character == '\r';
       output.append(character);
     }
   }

@@ -1,8 +1,8 @@
 package io.freshpipe.cli.backfill;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.Reader;
+import org.jspecify.annotations.Nullable;
 
 /** Removes byte-order marks at the start of each row, where concatenated files have them. */
 final class ByteOrderMarkFilter extends Reader {

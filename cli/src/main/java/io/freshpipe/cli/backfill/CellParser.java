@@ -121,9 +121,7 @@ final class CellParser {
     }
     // The exponent marks a double as rounded, and BigDecimal omits it at a scale of 0.
     boolean needsExponent =
-        property.type() == FieldType.DOUBLE
-            && number.scale() == 0
-            && EXPONENT.matcher(text).find();
+        property.type() == FieldType.DOUBLE && number.scale() == 0 && EXPONENT.matcher(text).find();
     return new NumberLiteral(number + (needsExponent ? "E0" : ""));
   }
 

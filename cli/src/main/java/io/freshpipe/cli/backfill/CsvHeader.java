@@ -12,7 +12,13 @@ import tools.jackson.core.JacksonException;
  *
  * @param endIndex the number of characters up to the end of its line
  */
-record CsvHeader(int line, int endIndex, char delimiter, boolean hasQuotes, boolean isExport, List<String> headings) {
+record CsvHeader(
+    int line,
+    int endIndex,
+    char delimiter,
+    boolean hasQuotes,
+    boolean isExport,
+    List<String> headings) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_SEARCHED_LINES = 50;
 
@@ -35,7 +41,13 @@ record CsvHeader(int line, int endIndex, char delimiter, boolean hasQuotes, bool
         if (CsvColumns.isHeader(headings, file.mapping())) {
           checkTitles(
               lines.subList(0, index), skippedCount, delimiter, countCells(line, delimiter));
-          return new CsvHeader(index + 1, endIndex, delimiter, line.contains("\""), line.equals(ExportMarkers.formatCsvHeader(headings)), headings);
+          return new CsvHeader(
+              index + 1,
+              endIndex,
+              delimiter,
+              line.contains("\""),
+              line.equals(ExportMarkers.formatCsvHeader(headings)),
+              headings);
         }
       }
     }
@@ -73,7 +85,9 @@ record CsvHeader(int line, int endIndex, char delimiter, boolean hasQuotes, bool
   }
 
   private static long countCells(String line, char delimiter) {
-    return splitLine(ByteOrderMarkFilter.removeMarks(line), delimiter).stream().filter(cell -> !cell.isBlank()).count();
+    return splitLine(ByteOrderMarkFilter.removeMarks(line), delimiter).stream()
+        .filter(cell -> !cell.isBlank())
+        .count();
   }
 
   /** Returns the cells of {@code line}. Quotes that are not valid CSV count as text. */
@@ -85,6 +99,8 @@ record CsvHeader(int line, int endIndex, char delimiter, boolean hasQuotes, bool
       cells = line.split(Pattern.quote(String.valueOf(delimiter)), -1);
     }
     // A quoted heading after a space keeps its quotes.
-    return Arrays.stream(cells).map(cell -> cell.replaceFirst("(?s)^(\\s*)\"(.*)\"(\\s*)$", "$1$2$3")).toList();
+    return Arrays.stream(cells)
+        .map(cell -> cell.replaceFirst("(?s)^(\\s*)\"(.*)\"(\\s*)$", "$1$2$3"))
+        .toList();
   }
 }

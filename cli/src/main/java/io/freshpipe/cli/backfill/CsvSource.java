@@ -134,7 +134,11 @@ final class CsvSource implements RowSource {
       characterCount += cell == null ? 1 : cell.length() + 1;
     }
     CsvColumns rowColumns = columns;
-    return new Row(rowLine, characterCount, () -> rowColumns.convertCells(cells, isPointDecimal), () -> rowColumns.listOtherCells(cells));
+    return new Row(
+        rowLine,
+        characterCount,
+        () -> rowColumns.convertCells(cells, isPointDecimal),
+        () -> rowColumns.listOtherCells(cells));
   }
 
   private static Row createRejectedRow(long line, String error) {

@@ -1,21 +1,21 @@
 package io.freshpipe.cli.backfill;
 
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.JsonParser;
-import java.util.LinkedHashMap;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.server.http.EventParser;
 import io.freshpipe.server.http.ParsedEvent;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Reads one JSON event a line. Values have the same types as in the HTTP API. */
 final class JsonLinesSource implements RowSource {
@@ -52,7 +52,8 @@ final class JsonLinesSource implements RowSource {
       lineNumber++;
       String text = line.toString();
       if (!text.isBlank()) {
-        return new Row(lineNumber, text.length(), () -> convertLine(text), () -> listOtherCells(text));
+        return new Row(
+            lineNumber, text.length(), () -> convertLine(text), () -> listOtherCells(text));
       }
     }
     return null;

@@ -64,7 +64,7 @@ public final class LabelReader {
   public String describeInput() throws IOException {
     List<@Nullable Object> parts =
         new ArrayList<>(
-            Arrays.asList(
+            Arrays.<@Nullable Object>asList(
                 options.timeZone,
                 options.timeFormat,
                 options.decimalMark,
@@ -123,7 +123,8 @@ public final class LabelReader {
             labelSink.addLabel(convertRow(stream, mapping, row, directoryCells));
           } catch (InvalidInputException e) {
             throw new CommandException(
-                "%s, row %d (line %d): %s".formatted(file, rowCount, row.line(), e.getMessage()), e);
+                "%s, row %d (line %d): %s".formatted(file, rowCount, row.line(), e.getMessage()),
+                e);
           }
         }
       } catch (IOException | InvalidInputException e) {

@@ -1,7 +1,7 @@
 package io.freshpipe.cli.backfill;
 
-import java.util.Map;
 import io.freshpipe.client.InvalidInputException;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.freshpipe.cli.backfill;
 
-import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InputProperty.Role;
 import io.freshpipe.client.InvalidInputException;
+import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.io.IOException;
 import java.math.BigDecimal;

@@ -113,13 +113,13 @@ final class RowSources {
             && (startsWith(input, "\u00ff\u00fe") || startsWith(input, "\u00fe\u00ff"));
     BufferedReader reader =
         new BufferedReader(
-                new InputStreamReader(
-                    input,
-                    (isUtf16 ? StandardCharsets.UTF_16 : options.encoding)
-                        .newDecoder()
-                        .replaceWith(UNDECODABLE)
-                        .onMalformedInput(CodingErrorAction.REPLACE)
-                        .onUnmappableCharacter(CodingErrorAction.REPLACE)),
+            new InputStreamReader(
+                input,
+                (isUtf16 ? StandardCharsets.UTF_16 : options.encoding)
+                    .newDecoder()
+                    .replaceWith(UNDECODABLE)
+                    .onMalformedInput(CodingErrorAction.REPLACE)
+                    .onUnmappableCharacter(CodingErrorAction.REPLACE)),
             BUFFER_SIZE);
     String prefix = peekText(reader, MAX_ROW_LENGTH);
     if (prefix.substring(0, Math.min(prefix.length(), 4)).contains("\0")) {

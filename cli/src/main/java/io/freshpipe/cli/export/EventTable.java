@@ -1,6 +1,5 @@
 package io.freshpipe.cli.export;
 
-import java.util.function.UnaryOperator;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.UnaryOperator;
 
 /**
  * The table {@code events} of a job. It has the scanned record's {@code entity} and {@code key},
@@ -69,7 +69,8 @@ final class EventTable {
   }
 
   /** Returns the columns of the id, the time and the fields. A field may be either one. */
-  private List<OutputFile.Column> listColumns(String idName, String timeName, UnaryOperator<String> renameField) {
+  private List<OutputFile.Column> listColumns(
+      String idName, String timeName, UnaryOperator<String> renameField) {
     Map<String, OutputFile.Column> columns = new LinkedHashMap<>();
     columns.put(idName, new OutputFile.Column(idName, "events.id", "VARCHAR"));
     columns.put(timeName, new OutputFile.Column(timeName, "events.time", "BIGINT"));
@@ -82,7 +83,8 @@ final class EventTable {
           (name.equals(idName) && name.equals(stream.eventIdField()))
               || (name.equals(timeName) && name.equals(stream.eventTimeField()));
       if (!isIdentity) {
-        columns.put("field " + name, new OutputFile.Column(renameField.apply(name), expression, type));
+        columns.put(
+            "field " + name, new OutputFile.Column(renameField.apply(name), expression, type));
       } else if (field.type() == FieldType.STRING) {
         // Earlier events lack the field.
         String identity = name.equals(idName) ? "events.id" : "events.time";

@@ -52,8 +52,7 @@ public final class ExportCommand implements Callable<Integer> {
       String description = "export " + exportOptions.describeEvents(stream) + entityKey;
       try (ScanJob job = new ScanJob(client, output, description, List.of(stream), progress)) {
         EventTable events = new EventTable(job, stream);
-        List<OutputFile.Column> columns =
-            events.listExportColumns();
+        List<OutputFile.Column> columns = events.listExportColumns();
         output.checkExactNames(columns);
         EventSelection selection = exportOptions.createSelection(job, stream, 1);
         String source = EventTable.NAME;
@@ -65,7 +64,7 @@ public final class ExportCommand implements Callable<Integer> {
         rowCount =
             output.writeRows(
                 job,
-columns,
+                columns,
                 source,
                 // Copies that conflict are in several partitions, and an import keeps the first.
                 entityKey == null

@@ -1,12 +1,12 @@
 package io.freshpipe.cli.export;
 
-import java.sql.SQLException;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.client.InputTimes;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.scan.EventSelection;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -51,7 +51,8 @@ final class ExportOptions {
   }
 
   /** Returns the selected events that had not expired at the job's start. */
-  EventSelection createSelection(ScanJob job, StreamSchema stream, double sampleFraction) throws SQLException {
+  EventSelection createSelection(ScanJob job, StreamSchema stream, double sampleFraction)
+      throws SQLException {
     job.limitEndTime(getEndTime());
     long startTime = Math.max(getStartTime(), job.getStartTime() - stream.retentionMillis());
     return new EventSelection(stream.id(), startTime, getEndTime(), sampleFraction, new long[0]);

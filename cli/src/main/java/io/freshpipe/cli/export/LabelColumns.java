@@ -106,7 +106,8 @@ final class LabelColumns {
     return parquetColumnsByName.values().stream()
         .map(column -> ", " + column.expression() + "::VARCHAR")
         .collect(
-            Collectors.joining("", "concat(replace(array_to_string(cells, ''), '\"', '')", ") <> ''"));
+            Collectors.joining(
+                "", "concat(replace(array_to_string(cells, ''), '\"', '')", ") <> ''"));
   }
 
   /** Returns the columns. One that is named like a field gets a prefix. */

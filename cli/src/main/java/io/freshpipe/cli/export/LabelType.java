@@ -12,8 +12,7 @@ import java.util.regex.Pattern;
 final class LabelType {
   private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,18}");
   private static final Pattern UNTYPED_DOUBLE =
-      Pattern.compile(
-          "-?(0|[1-9]\\d{0,20})(\\.\\d{1,340}([eE][-+]?\\d{1,3})?|[eE][-+]\\d{1,3})");
+      Pattern.compile("-?(0|[1-9]\\d{0,20})(\\.\\d{1,340}([eE][-+]?\\d{1,3})?|[eE][-+]\\d{1,3})");
   private static final Pattern JSON_DOUBLE =
       Pattern.compile("-?\\d+(\\.\\d+|(\\.\\d+)?[eE][-+]?\\d{1,3})");
   private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|-?inf(inity)?");

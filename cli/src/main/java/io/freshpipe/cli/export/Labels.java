@@ -1,9 +1,8 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.backfill.LabelReader;
-import java.util.Map;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ProgressLine;
+import io.freshpipe.cli.backfill.LabelReader;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.scan.EventSelection;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.duckdb.DuckDBAppender;
 
@@ -78,7 +78,8 @@ final class Labels {
   long reportUnmatchedLabels(long startTime, long endTime, OutputFile output, ProgressLine progress)
       throws SQLException, IOException {
     String source =
-        "%s WHERE is_first AND time >= %d AND time < %d".formatted(UNMATCHED_ROWS, startTime, endTime);
+        "%s WHERE is_first AND time >= %d AND time < %d"
+            .formatted(UNMATCHED_ROWS, startTime, endTime);
     Path reportFile = output.resolveSibling(".missing.jsonl");
     Files.deleteIfExists(reportFile);
     long count = database.countRows(source);

@@ -1,12 +1,12 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
@@ -30,7 +30,8 @@ import org.apache.commons.io.file.PathUtils;
 
 /**
  * Stores the pages of scans in a directory beside the output, so that the same command continues an
- * interrupted job with each row once, unless {@link StartOffsets} finds a later event that it needs.
+ * interrupted job with each row once, unless {@link StartOffsets} finds a later event that it
+ * needs.
  */
 final class ScanJob implements AutoCloseable {
   /** A scan that {@code table} and {@code number} identify in every run of the job. */
@@ -57,7 +58,12 @@ final class ScanJob implements AutoCloseable {
    * @param description has all that determines the rows, apart from the time and the events
    * @param streams the streams whose events determine the rows
    */
-  ScanJob(FreshpipeClient client, OutputFile output, String description, List<StreamSchema> streams, ProgressLine progress)
+  ScanJob(
+      FreshpipeClient client,
+      OutputFile output,
+      String description,
+      List<StreamSchema> streams,
+      ProgressLine progress)
       throws IOException, SQLException, InterruptedException {
     this.client = client;
     partitionCount = client.getRoutingTable().replicas().size();
@@ -72,7 +78,8 @@ final class ScanJob implements AutoCloseable {
     if (!canResume(description)) {
       resetDatabase(description);
     } else if (startOffsets.hasLaterEvent(streams)) {
-      progress.printLine("restarting the interrupted job, which lacks events that were stored since");
+      progress.printLine(
+          "restarting the interrupted job, which lacks events that were stored since");
       resetDatabase(description);
     } else {
       progress.printLine("continuing the interrupted job in " + directory);

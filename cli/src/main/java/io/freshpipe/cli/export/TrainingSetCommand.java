@@ -1,10 +1,10 @@
 package io.freshpipe.cli.export;
 
-import io.freshpipe.cli.backfill.LabelReader;
-import io.freshpipe.cli.backfill.InputOptions;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
+import io.freshpipe.cli.backfill.InputOptions;
+import io.freshpipe.cli.backfill.LabelReader;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -12,10 +12,8 @@ import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -173,8 +171,7 @@ public final class TrainingSetCommand implements Callable<Integer> {
       ProgressLine progress)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     EventTable events = new EventTable(job, stream);
-    Labels labels =
-labelReader == null ? null : new Labels(job, events, stream, labelReader);
+    Labels labels = labelReader == null ? null : new Labels(job, events, stream, labelReader);
     List<ContextTable> contexts = createContextTables(stream, views);
     List<OutputFile.Column> columns = new ArrayList<>(events.listTrainingColumns());
     columns.addAll(labels == null ? List.of() : labels.listOtherColumns(output, progress));

@@ -52,14 +52,41 @@ class FileCommandsIntegrationTest {
           """;
   private static final List<String> FRAGMENTS =
       List.of(
-          "NA", "NULL", "nan", "4711.0", "3.5E+18", "1,5", "1.250", " ", "\t", "\n", "\r", "\r\n",
-          "\"", "\\", "\\N", ",", ";", "#", "\uFEFF", "\u00a0", "\uFFFD", "\uD83D\uDE00", "\0",
-          "\u0001", "code", "event_time", "{", "\nb,1799323200000,c,n,1,1,true\n");
+          "NA",
+          "NULL",
+          "nan",
+          "4711.0",
+          "3.5E+18",
+          "1,5",
+          "1.250",
+          " ",
+          "\t",
+          "\n",
+          "\r",
+          "\r\n",
+          "\"",
+          "\\",
+          "\\N",
+          ",",
+          ";",
+          "#",
+          "\uFEFF",
+          "\u00a0",
+          "\uFFFD",
+          "\uD83D\uDE00",
+          "\0",
+          "\u0001",
+          "code",
+          "event_time",
+          "{",
+          "\nb,1799323200000,c,n,1,1,true\n");
   private static final long TIME = System.currentTimeMillis() / 1000 * 1000 - 3_600_001;
   private static final String CSV_HEADER = "event_id,event_time,card";
   private static final String CSV_ROW = "p-1," + TIME + ",NA";
-  private static final String JSON_ROW = "{'event_id': 'p-1', 'event_time': " + TIME + ", 'card': 'NA'";
-  private static final String SQL_ROW = "SELECT 'p-1' AS event_id, " + TIME + " AS event_time, 'NA' AS card";
+  private static final String JSON_ROW =
+      "{'event_id': 'p-1', 'event_time': " + TIME + ", 'card': 'NA'";
+  private static final String SQL_ROW =
+      "SELECT 'p-1' AS event_id, " + TIME + " AS event_time, 'NA' AS card";
 
   @TempDir static Path directory;
   private static ClusterFixture fixture;
@@ -110,10 +137,13 @@ class FileCommandsIntegrationTest {
 
   @Test
   void fieldNamedLikeTheIdColumnGetsAPrefix() throws Exception {
-    writeEvent("orders", "{'order_id': 'o-1', 'event_time': " + TIME + ", 'card': 'c', 'event_id': 'concert'}");
+    writeEvent(
+        "orders",
+        "{'order_id': 'o-1', 'event_time': " + TIME + ", 'card': 'c', 'event_id': 'concert'}");
     Path output = directory.resolve("orders.jsonl");
 
-    fixture.runSuccessfully("training-set", "orders", "--view", "cards", "--output", output.toString());
+    fixture.runSuccessfully(
+        "training-set", "orders", "--view", "cards", "--output", output.toString());
 
     assertThat(formatColumns(readRows(output), "event_id", "field_event_id"))
         .isEqualTo("['o-1'] ['concert']");
@@ -143,7 +173,8 @@ class FileCommandsIntegrationTest {
     assertThat(formatColumns(readRows(output), "event_id")).isEqualTo("['late', 'p-1']");
 
     interruptJob(output, command);
-    writeEvent("visits", "{'event_id': 'unselected', 'event_time': " + (TIME + 1) + ", 'card': 'c'}");
+    writeEvent(
+        "visits", "{'event_id': 'unselected', 'event_time': " + (TIME + 1) + ", 'card': 'c'}");
     assertThat(fixture.runSuccessfully(command).errors()).contains("continuing");
     assertThat(readRows(output)).hasSize(2);
   }
@@ -160,18 +191,34 @@ class FileCommandsIntegrationTest {
                 buildRows(labels), "label_approved", "reason", "exposure", "times", "case", "late"))
         .isEqualTo(
             "[false, true] [4837, '10.4'] [0.5, 2.0E15] [['2027-01-05T10:00:00+02:00'], []] [{'a':1}, {'b':'1'}] [null, '']");
-    assertThat(queryParquet(labels, "concat_ws(' ', typeof(ranks), typeof(times), typeof(exposure), reason, \"case\")"))
+    assertThat(
+            queryParquet(
+                labels,
+                "concat_ws(' ', typeof(ranks), typeof(times), typeof(exposure), reason, \"case\")"))
         .containsExactly(
-            "BIGINT[] VARCHAR[] DOUBLE 4837 {\"a\": 1}", "BIGINT[] VARCHAR[] DOUBLE 10.4 {\"b\": \"1\"}");
+            "BIGINT[] VARCHAR[] DOUBLE 4837 {\"a\": 1}",
+            "BIGINT[] VARCHAR[] DOUBLE 10.4 {\"b\": \"1\"}");
   }
 
   @Test
   void csvLabelsAreReadAsAnImportReadsThem() throws Exception {
-    String names = IntStream.range(0, 300).mapToObj(index -> ",c" + index).collect(Collectors.joining());
+    String names =
+        IntStream.range(0, 300).mapToObj(index -> ",c" + index).collect(Collectors.joining());
     String cells = ",1".repeat(300);
     String text =
-        "Title\n," + CSV_HEADER + ",rowid,loss,flag" + names + "\r\n0," + CSV_ROW + ",7,1.250,True" + cells
-            + "\n   \n1," + CSV_ROW + ",\"\",750,False" + cells + "\r\n";
+        "Title\n,"
+            + CSV_HEADER
+            + ",rowid,loss,flag"
+            + names
+            + "\r\n0,"
+            + CSV_ROW
+            + ",7,1.250,True"
+            + cells
+            + "\n   \n1,"
+            + CSV_ROW
+            + ",\"\",750,False"
+            + cells
+            + "\r\n";
     String labels = fixture.writeFile("labels.csv", text);
 
     assertThat(formatColumns(buildRows(labels), "column0", "rowid", "loss", "flag", "c299"))
@@ -195,7 +242,8 @@ class FileCommandsIntegrationTest {
     Path labels = directory.resolve("run=3/labels [1]");
     List<String> weights = List.of("1", "0.4::DOUBLE");
     for (int index = 0; index < weights.size(); index++) {
-      Path file = Files.createDirectories(labels.resolve("is_fraud=" + index)).resolve("part-0.parquet");
+      Path file =
+          Files.createDirectories(labels.resolve("is_fraud=" + index)).resolve("part-0.parquet");
       executeSql(
           "COPY (%s, %s AS weight, 1.50 AS loss, DATE '2027-01-07' AS rowid) TO '%s'"
               .formatted(SQL_ROW, weights.get(index), file));
@@ -212,18 +260,28 @@ class FileCommandsIntegrationTest {
 
   @Test
   void labelWithOnlyOtherValuesIsRefused() throws Exception {
-    String labels = fixture.writeFile("partial.csv", CSV_HEADER + ",is_fraud\n" + CSV_ROW + ",0\n,,,1\n");
+    String labels =
+        fixture.writeFile("partial.csv", CSV_HEADER + ",is_fraud\n" + CSV_ROW + ",0\n,,,1\n");
 
     assertThat(
             fixture
-                .runCommand("training-set", "payments", "--view", "cards", "--events", labels, "--output", labels + ".csv")
+                .runCommand(
+                    "training-set",
+                    "payments",
+                    "--view",
+                    "cards",
+                    "--events",
+                    labels,
+                    "--output",
+                    labels + ".csv")
                 .errors())
         .contains("row 2", "missing");
   }
 
   @Test
   void labelWithAnErasedKeyIsFoundByItsOtherKey() throws Exception {
-    String label = "{'event_id': 'p-2', 'event_time': " + TIME + ", 'card': 'erased', 'shop': 's-2'}";
+    String label =
+        "{'event_id': 'p-2', 'event_time': " + TIME + ", 'card': 'erased', 'shop': 's-2'}";
     writeEvent("payments", label);
     fixture.runSuccessfully("erase", "card", "erased");
 
@@ -261,11 +319,16 @@ class FileCommandsIntegrationTest {
   }
 
   private static void writeEvents(String stream, String events) throws Exception {
-    JsonNode answer = fixture.callRoute(1, "POST", "/v1/streams/" + stream + "/events", events).json();
+    JsonNode answer =
+        fixture.callRoute(1, "POST", "/v1/streams/" + stream + "/events", events).json();
     assertThat(answer.path("results"))
         .as("%s", answer.path("error"))
         .isNotEmpty()
-        .allSatisfy(result -> assertThat(result.path("status").asString()).as("%s", result).isIn("ACCEPTED", "DUPLICATE"));
+        .allSatisfy(
+            result ->
+                assertThat(result.path("status").asString())
+                    .as("%s", result)
+                    .isIn("ACCEPTED", "DUPLICATE"));
   }
 
   private static String writeJsonLabels(String... members) throws IOException {
@@ -276,10 +339,19 @@ class FileCommandsIntegrationTest {
             .collect(Collectors.joining()));
   }
 
-  private static Path buildTrainingSet(String labels, String format, String... options) throws IOException {
+  private static Path buildTrainingSet(String labels, String format, String... options)
+      throws IOException {
     Path output = directory.resolve("train." + format);
     Stream<String> command =
-        Stream.of("training-set", "payments", "--view", "cards", "--events", labels, "--output", output.toString());
+        Stream.of(
+            "training-set",
+            "payments",
+            "--view",
+            "cards",
+            "--events",
+            labels,
+            "--output",
+            output.toString());
     fixture.runSuccessfully(Stream.concat(command, Stream.of(options)).toArray(String[]::new));
     return output;
   }
@@ -288,8 +360,10 @@ class FileCommandsIntegrationTest {
     return readRows(buildTrainingSet(labels, "jsonl", options));
   }
 
-  private static List<String> queryParquet(String labels, String expression) throws IOException, SQLException {
-    return executeSql("SELECT %s FROM '%s'".formatted(expression, buildTrainingSet(labels, "parquet")));
+  private static List<String> queryParquet(String labels, String expression)
+      throws IOException, SQLException {
+    return executeSql(
+        "SELECT %s FROM '%s'".formatted(expression, buildTrainingSet(labels, "parquet")));
   }
 
   /** Returns the first column of the result, if there is one. */

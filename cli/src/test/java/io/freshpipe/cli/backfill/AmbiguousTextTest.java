@@ -176,8 +176,7 @@ final class AmbiguousTextTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"\t", "|", ","})
-  void pointIsAmbiguousWithoutEvidence(String delimiter)
-      throws IOException, InterruptedException {
+  void pointIsAmbiguousWithoutEvidence(String delimiter) throws IOException, InterruptedException {
     String text = (TAB_HEADER + "a\tTIME\tc\t1.250\t\"a,b\"\n").replace("\t", delimiter);
     assertThat(readText(text, "amount")).singleElement().asString().contains("--decimal-mark");
 
@@ -367,21 +366,22 @@ final class AmbiguousTextTest {
 
   @ParameterizedTest
   @CsvSource({"NONE, \"\"", "QUOTED, \\\"", "ALL, \\\""})
-  void byteOrderMarkWithinAQuotedCellIsKept(EscapeMode mode, String quote)
-      throws IOException {
+  void byteOrderMarkWithinAQuotedCellIsKept(EscapeMode mode, String quote) throws IOException {
     options.escapeMode = mode;
     String text =
-        HEADER + "a,TIME,c,1,5\" disk\n\uFEFF\"b\",TIME,c,1,\"x" + quote + "\n\uFEFFy\"\n\uFEFFc,TIME,c,1,z";
+        HEADER
+            + "a,TIME,c,1,5\" disk\n\uFEFF\"b\",TIME,c,1,\"x"
+            + quote
+            + "\n\uFEFFy\"\n\uFEFFc,TIME,c,1,z";
 
-    assertThat(readText(text, "note"))
-        .containsExactly("5\" disk", "x\"\n\uFEFFy", "z");
+    assertThat(readText(text, "note")).containsExactly("5\" disk", "x\"\n\uFEFFy", "z");
     assertThat(readText(text, "event_id")).containsExactly("a", "b", "c");
   }
 
   @Test
   void doubleWithAnExponentMayBeRounded() throws IOException {
     assertThat(readText(HEADER + "a,TIME,c,1.2345678901234567e+16,\n", "amount"))
-        .containsExactly(String.valueOf(1.2345678901234567e+16));
+        .containsExactly("1.2345678901234568E16");
   }
 
   @ParameterizedTest

@@ -32,7 +32,8 @@ final class LossyInputTest {
       assertThatThrownBy(() -> Datasets.listFiles(List.of(path)))
           .hasMessageContaining("include deleted rows");
     }
-    assertThatThrownBy(() -> Datasets.listFiles(List.of(file))).hasMessageContaining("deleted rows");
+    assertThatThrownBy(() -> Datasets.listFiles(List.of(file)))
+        .hasMessageContaining("deleted rows");
   }
 
   @Test
