@@ -1,59 +1,215 @@
 package io.freshpipe.core.erasure;
 
-import io.freshpipe.protocol.catalog.Erasure;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshpipe.core.erasure.JsonScalars.Scalar;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.InputNames;
+import io.freshpipe.protocol.catalog.LongKeys;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.rejected.RejectedFormat;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
 
 /**
- * Overwrites erased keys in invalid Kafka records. Those have no fields, so it hashes every
- * substring of a key's length.
+ * Overwrites erased keys in a stream's invalid Kafka records. A key field is compared as a whole,
+ * the stream's other fields never change, and {@link KeySearch} gets all remaining bytes. Used by
+ * one thread at a time.
  */
 public final class InvalidRecordEraser {
-  /** A shorter key matches only between bytes that are no letters or digits. */
-  private static final int MIN_SUBSTRING_KEY_BYTES = 8;
+  /** The {@code maxSearchedTime} under which only key fields are masked. */
+  public static final long NO_SEARCH = Long.MIN_VALUE;
+
+  private static final byte MASK = '*';
 
   private final Erasures erasures;
-  private final int[] keyLengths;
+  private final StreamSchema stream;
+  private final long maxSearchedTime;
+  private final Set<String> exactNames = new HashSet<>();
+  private final Set<String> normalizedNames = new HashSet<>();
+  private final Map<String, List<StreamSchema.KeyBinding>> keysByNormalizedName = new HashMap<>();
+  private @Nullable KeySearch search;
 
-  public InvalidRecordEraser(Erasures erasures) {
+  /** Searches only the records with a log append time up to {@code maxSearchedTime}. */
+  public InvalidRecordEraser(Erasures erasures, StreamSchema stream, long maxSearchedTime) {
     this.erasures = erasures;
-    keyLengths = erasures.entries().stream().mapToInt(Erasure::keyLength).distinct().toArray();
+    this.stream = stream;
+    this.maxSearchedTime = maxSearchedTime;
+    stream.fields().forEach(field -> exactNames.add(field.name()));
+    exactNames.add(stream.eventIdField());
+    exactNames.add(stream.eventTimeField());
+    exactNames.forEach(name -> normalizedNames.add(InputNames.normalizeName(name)));
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      keysByNormalizedName
+          .computeIfAbsent(InputNames.normalizeName(getField(key).name()), _ -> new ArrayList<>())
+          .add(key);
+    }
   }
 
   public FieldValues eraseRecord(FieldValues record) {
-    if (keyLengths.length == 0) {
+    if (erasures.entries().isEmpty() || RejectedFormat.isMarker(record)) {
+      return record;
+    }
+    Masking masking = new Masking(record);
+    if (!masking.maskKeys()) {
       return record;
     }
     ErasedFields erased = new ErasedFields(record);
-    for (int field = RejectedFormat.CLIENT_ID_FIELD; field <= RejectedFormat.CHUNK_FIELD; field++) {
-      int start = record.getStringStart(field);
-      erased.replaceField(
-          field,
-          0,
-          maskKeys(
-              Arrays.copyOfRange(
-                  record.getStringArray(field), start, start + record.getStringLength(field))));
-    }
+    erased.replaceField(RejectedFormat.REASON_FIELD, 0, masking.formatReason().getBytes(UTF_8));
+    erased.replaceField(RejectedFormat.CHUNK_FIELD, 0, masking.chunk);
     return erased;
   }
 
-  private byte[] maskKeys(byte[] text) {
-    byte[] masked = text.clone();
-    for (int length : keyLengths) {
-      for (int start = 0; start + length <= text.length; start++) {
-        if ((length >= MIN_SUBSTRING_KEY_BYTES
-                || (isDelimiter(text, start - 1) && isDelimiter(text, start + length)))
-            && !erasures.findErasures(text, start, length).isEmpty()) {
-          Arrays.fill(masked, start, start + length, (byte) '*');
+  private StreamSchema.Field getField(StreamSchema.KeyBinding key) {
+    return stream.fields().get(key.fieldIndex());
+  }
+
+  /** Returns the keys whose fields {@code path} can fill, or null if it names no field. */
+  private @Nullable List<StreamSchema.KeyBinding> findKeys(String path) {
+    String name = InputNames.normalizeName(path);
+    if (!normalizedNames.contains(name)) {
+      name = name.replace(".", "");
+    }
+    return normalizedNames.contains(name)
+        ? keysByNormalizedName.getOrDefault(name, List.of()).stream()
+            .filter(key -> !exactNames.contains(path) || getField(key).name().equals(path))
+            .toList()
+        : null;
+  }
+
+  private boolean isErased(StreamSchema.KeyBinding binding, @Nullable String text) {
+    if (text == null) {
+      return false;
+    }
+    byte[] key = text.getBytes(UTF_8);
+    return erasures.findErasures(key, 0, key.length).stream()
+        .anyMatch(erasure -> erasure.entity().equals(binding.entity()));
+  }
+
+  private static byte[] copyField(FieldValues record, int field) {
+    int start = record.getStringStart(field);
+    return Arrays.copyOfRange(
+        record.getStringArray(field), start, start + record.getStringLength(field));
+  }
+
+  /** The masking of one record. */
+  private final class Masking {
+    final byte[] chunk;
+    private final boolean isFirstChunk;
+    private final @Nullable KeySearch recordSearch;
+    private final Set<String> namedEntities = new HashSet<>();
+    private String reason;
+    private @Nullable String properties;
+    private boolean isChanged;
+
+    Masking(FieldValues record) {
+      chunk = copyField(record, RejectedFormat.CHUNK_FIELD);
+      isFirstChunk = record.getLong(RejectedFormat.CHUNK_START_FIELD) == 0;
+      String storedReason = new String(copyField(record, RejectedFormat.REASON_FIELD), UTF_8);
+      reason = RejectedFormat.removeProperties(storedReason);
+      properties = RejectedFormat.findProperties(storedReason);
+      boolean isSearched = record.getLogAppendTimeMillis() <= maxSearchedTime;
+      if (isSearched && search == null) {
+        search = new KeySearch(erasures);
+      }
+      recordSearch = isSearched ? search : null;
+    }
+
+    /** Returns whether the record has changed. */
+    boolean maskKeys() {
+      if (properties == null) {
+        JsonScalars json =
+            isFirstChunk ? JsonScalars.parseValue(chunk) : new JsonScalars(List.of(), 0);
+        maskScalars(json, chunk);
+        searchRemainder(json.parsedEnd(), Set.of());
+        return isChanged;
+      }
+      byte[] text = properties.getBytes(UTF_8);
+      maskScalars(JsonScalars.parseValue(text), text);
+      if (isChanged) {
+        // The decoders do not report which bytes of the value a property comes from.
+        Arrays.fill(chunk, MASK);
+        properties = null;
+      } else if (!stream.keys().stream().allMatch(key -> namedEntities.contains(key.entity()))) {
+        searchRemainder(0, namedEntities);
+      }
+      return isChanged;
+    }
+
+    String formatReason() {
+      return properties == null ? reason : RejectedFormat.appendProperties(reason, properties);
+    }
+
+    private void maskScalars(JsonScalars json, byte[] text) {
+      List<Scalar> unknownScalars = new ArrayList<>();
+      for (Scalar scalar : json.scalars()) {
+        List<StreamSchema.KeyBinding> keys = findKeys(scalar.path());
+        if (keys == null) {
+          unknownScalars.add(scalar);
+          continue;
+        }
+        for (StreamSchema.KeyBinding key : keys) {
+          namedEntities.add(key.entity());
+          if (scalar.token() != JsonToken.VALUE_NULL
+              && (isErased(key, scalar.text())
+                  || (getField(key).type() == FieldType.LONG
+                      && isErased(key, LongKeys.findCanonicalKey(scalar.text()))))) {
+            maskScalar(scalar, text);
+          }
+        }
+      }
+      if (recordSearch == null) {
+        return;
+      }
+      for (Scalar scalar : unknownScalars) {
+        // Beside the entity's own key field, an equal number is more likely a quantity.
+        boolean isString = scalar.token() == JsonToken.VALUE_STRING;
+        if ((isString || scalar.token().isNumeric())
+            && !recordSearch
+                .findWords(scalar.text().getBytes(UTF_8), isString ? Set.of() : namedEntities)
+                .isEmpty()) {
+          maskScalar(scalar, text);
         }
       }
     }
-    return masked;
-  }
 
-  private static boolean isDelimiter(byte[] text, int index) {
-    return index < 0 || index == text.length || !Character.isLetterOrDigit(text[index]);
+    /** A number becomes a string of the same length, so that the value still parses. */
+    private void maskScalar(Scalar scalar, byte[] text) {
+      Arrays.fill(text, scalar.start(), scalar.end(), MASK);
+      if (scalar.end() - scalar.start() > 1) {
+        text[scalar.start()] = '"';
+        text[scalar.end() - 1] = '"';
+      }
+      reason = reason.replace(scalar.text(), "*");
+      isChanged = true;
+    }
+
+    private void searchRemainder(int start, Set<String> excludedEntities) {
+      if (recordSearch == null || start == chunk.length) {
+        return;
+      }
+      byte[] remainder = Arrays.copyOfRange(chunk, start, chunk.length);
+      boolean isBinary = start == 0 && (!isFirstChunk || JsonScalars.hasSchemaPrefix(chunk));
+      BitSet matches = recordSearch.findWords(remainder, excludedEntities);
+      if (isBinary) {
+        matches.or(recordSearch.findInBinary(remainder, excludedEntities));
+      }
+      matches.stream().forEach(index -> chunk[start + index] = MASK);
+      byte[] reasonText = reason.getBytes(UTF_8);
+      BitSet reasonMatches = recordSearch.findWords(reasonText, excludedEntities);
+      reasonMatches.stream().forEach(index -> reasonText[index] = MASK);
+      reason = new String(reasonText, UTF_8);
+      isChanged |= !matches.isEmpty() || !reasonMatches.isEmpty();
+    }
   }
 }

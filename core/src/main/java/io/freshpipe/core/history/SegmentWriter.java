@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.core.erasure.InvalidRecordEraser;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.protocol.PartitionKeys;
@@ -24,6 +25,7 @@ final class SegmentWriter implements Closeable {
   private final SegmentOutput output;
   private final PartitionKeys keys;
   private final RecordEraser eraser;
+  private final boolean isReplacement;
   private long erasureId;
   private final PageEncoder pageEncoder = new PageEncoder();
   private final List<SectionSummary> sections = new ArrayList<>();
@@ -39,6 +41,7 @@ final class SegmentWriter implements Closeable {
       SegmentDirectory directory, SegmentName name, boolean isReplacement, PartitionKeys keys)
       throws IOException {
     this.keys = keys;
+    this.isReplacement = isReplacement;
     eraser = directory.getEraser();
     erasureId = eraser.maxId();
     this.directory = directory;
@@ -82,7 +85,7 @@ final class SegmentWriter implements Closeable {
       return _ -> null;
     }
     if (entityId == RejectedFormat.ENTITY_ID) {
-      return new InvalidRecordEraser(eraser.catalog().getErasures())::eraseRecord;
+      return createInvalidRecordErasure(streamId);
     }
     return record ->
         eraser.eraseRecord(
@@ -93,6 +96,25 @@ final class SegmentWriter implements Closeable {
                 record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength()),
             record,
             record.getLogAppendTimeMillis());
+  }
+
+  /** A seal leaves the search to a rewrite, since live writes wait for seals. */
+  private Function<SortedRecords, @Nullable FieldValues> createInvalidRecordErasure(int streamId) {
+    StreamSchema stream = eraser.catalog().findStream(streamId);
+    if (stream == null) {
+      return record -> record;
+    }
+    InvalidRecordEraser recordEraser =
+        new InvalidRecordEraser(
+            eraser.catalog().getErasures(),
+            stream,
+            isReplacement ? eraser.maxId() : InvalidRecordEraser.NO_SEARCH);
+    return record -> {
+      if (!isReplacement && record.getLogAppendTimeMillis() <= eraser.maxId()) {
+        erasureId = 0;
+      }
+      return recordEraser.eraseRecord(record);
+    };
   }
 
   /** Records the erasures that all inputs have applied. */

@@ -1,5 +1,6 @@
 package io.freshpipe.core.rejected;
 
+import io.freshpipe.core.erasure.InvalidRecordEraser;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
@@ -183,7 +184,8 @@ public final class RejectedRecordReader {
         .submitTask(
             WorkClass.MAINTENANCE,
             JOB_ID,
-            new RejectedScanTask(query, stream.retentionHorizon(), cursor),
+            new RejectedScanTask(query, stream.retentionHorizon(), cursor,
+ new InvalidRecordEraser(host.getCatalog().getErasures(), stream, InvalidRecordEraser.NO_SEARCH)),
             onPage,
             onFailure);
   }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.rejected;
 
+import io.freshpipe.core.erasure.InvalidRecordEraser;
 import static io.freshpipe.protocol.rejected.RejectedFormat.CHUNK_FIELD;
 import static io.freshpipe.protocol.rejected.RejectedFormat.CHUNK_START_FIELD;
 import static io.freshpipe.protocol.rejected.RejectedFormat.CLEARED_ID_FIELD;
@@ -37,10 +38,12 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
   private final RejectedQuery query;
   private final long minEventTime;
   private final RejectedCursor cursor;
+  private final InvalidRecordEraser eraser;
   // Each marker's cleared id, and the highest offset that it or one with a higher id has cleared.
   private final TreeMap<Long, Long> clearedOffsets = new TreeMap<>();
   private final TreeMap<Long, List<Selection>> selectionsById = new TreeMap<>();
   private final Map<Long, Value> valuesByIdentity = new HashMap<>();
+  private final Map<Long, String> reasonsByIdentity = new HashMap<>();
   private Pass pass = Pass.MARKERS;
   private long maxListedId;
   private long selectedBytes;
@@ -57,11 +60,12 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
   }
 
   private record Selection(
-      long offset, long identity, String clientId, String reason, int valueLength, int sizeBytes) {}
+      long offset, long identity, String clientId, int valueLength, int sizeBytes) {}
 
   private record Value(ByteBuffer bytes, BitSet missingChunks) {}
 
-  RejectedScanTask(RejectedQuery query, long minEventTime, RejectedCursor cursor) {
+  RejectedScanTask(RejectedQuery query, long minEventTime, RejectedCursor cursor, InvalidRecordEraser eraser) {
+    this.eraser = eraser;
     this.query = query;
     this.minEventTime = minEventTime;
     this.cursor = cursor;
@@ -135,7 +139,7 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
     int entryBytes =
         RejectedRecord.OVERHEAD_BYTES
             + record.getStringLength(CLIENT_ID_FIELD)
-            + record.getStringLength(REASON_FIELD)
+            + RejectedFormat.removeProperties(getText(record, REASON_FIELD)).getBytes(StandardCharsets.UTF_8).length
             + valueLength;
     lastId = Math.max(lastId, id);
     recordCount++;
@@ -148,7 +152,6 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
                   offset,
                   record.getLong(IDENTITY_FIELD),
                   getText(record, CLIENT_ID_FIELD),
-                  getText(record, REASON_FIELD),
                   valueLength,
                   entryBytes));
       selectedBytes += entryBytes;
@@ -183,9 +186,13 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
     cursor.restart(CHUNK_FIELD, minOffset, maxOffset);
   }
 
-  private void copyChunk(FieldValues record) {
-    Value value = valuesByIdentity.get(record.getLong(IDENTITY_FIELD));
-    if (value != null && value.bytes().capacity() == record.getLong(VALUE_LENGTH_FIELD)) {
+  private void copyChunk(FieldValues stored) {
+    long identity = stored.getLong(IDENTITY_FIELD);
+    Value value = valuesByIdentity.get(identity);
+    if (value != null && value.bytes().capacity() == stored.getLong(VALUE_LENGTH_FIELD)) {
+      FieldValues record = eraser.eraseRecord(stored);
+      reasonsByIdentity.put(
+          identity, RejectedFormat.removeProperties(getText(record, REASON_FIELD)));
       int start = (int) record.getLong(CHUNK_START_FIELD);
       value
           .bytes()
@@ -206,12 +213,12 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
           for (Selection selection : selections) {
             Value value = Objects.requireNonNull(valuesByIdentity.get(selection.identity()));
             // A peer with a later retention horizon can have removed some of the chunks.
-            if (value.missingChunks().isEmpty()) {
+            if (value.missingChunks().isEmpty() && reasonsByIdentity.containsKey(selection.identity())) {
               RejectedRecord record =
                   new RejectedRecord(
                       selection.identity(),
                       selection.clientId(),
-                      selection.reason(),
+                      Objects.requireNonNull(reasonsByIdentity.get(selection.identity())),
                       value.bytes().array());
               entries.add(new RejectedEntry(id, id / RejectedFormat.IDS_PER_MILLISECOND, record));
             }

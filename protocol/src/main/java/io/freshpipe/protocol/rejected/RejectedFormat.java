@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.rejected;
 
+import org.jspecify.annotations.Nullable;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordWriter;
@@ -34,7 +35,34 @@ public final class RejectedFormat {
   public static final int REASON_FIELD = 7;
   public static final int CHUNK_FIELD = 8;
 
+  /** Precedes the record's decoded properties, a JSON object, at the end of a stored reason. */
+  private static final char PROPERTIES_SEPARATOR = '\0';
+
   private RejectedFormat() {}
+
+  /** Returns the stored form of a reason without properties. */
+  public static String escapeReason(String reason) {
+    return reason.replace(PROPERTIES_SEPARATOR, '\uFFFD');
+  }
+
+  /** Returns the stored form of a reason with {@code propertiesJson}. */
+  public static String appendProperties(String reason, String propertiesJson) {
+    return escapeReason(reason) + PROPERTIES_SEPARATOR + propertiesJson;
+  }
+
+  public static String removeProperties(String storedReason) {
+    int index = findPropertiesSeparator(storedReason);
+    return index < 0 ? storedReason : storedReason.substring(0, index);
+  }
+
+  public static @Nullable String findProperties(String storedReason) {
+    int index = findPropertiesSeparator(storedReason);
+    return index < 0 ? null : storedReason.substring(index + 1);
+  }
+
+  private static int findPropertiesSeparator(String storedReason) {
+    return storedReason.endsWith("}") ? storedReason.indexOf(PROPERTIES_SEPARATOR + "{") : -1;
+  }
 
   /** Starts the record of a chunk. {@code recordIndex} orders the entries of one write. */
   public static void beginChunk(

@@ -110,7 +110,7 @@ public final class ValueDecoder {
     }
   }
 
-  private static boolean hasPrefix(ByteBuffer value) {
+  static boolean hasPrefix(ByteBuffer value) {
     return value.remaining() >= PREFIX_BYTES && value.get(value.position()) == 0;
   }
 

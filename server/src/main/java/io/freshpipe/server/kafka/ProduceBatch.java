@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.rejected.RejectedRecord;
@@ -112,7 +113,7 @@ final class ProduceBatch {
       recordErrors.add(
           new BatchIndexAndErrorMessage()
               .setBatchIndex(getRecordCount())
-              .setBatchIndexErrorMessage(record.reason()));
+              .setBatchIndexErrorMessage(RejectedFormat.removeProperties(record.reason())));
     }
     invalidRecords.add(record);
   }

@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.server.format.DecodedProperties;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -227,9 +228,12 @@ final class ProduceDecoder {
     }
     countBytes(value.remaining());
     byte[] bytes = Utils.toArray(value);
+    String storedReason =
+        DecodedProperties.appendProperties(
+            reason, backend.getDecoder(), batch.getSchema(), value, this::countBytes);
     RejectedRecord rejected =
         new RejectedRecord(
-            computeIdentity(batch, record.timestamp(), bytes), clientId, reason, bytes);
+            computeIdentity(batch, record.timestamp(), bytes), clientId, storedReason, bytes);
     // The write encodes a copy of the record.
     countBytes(ENCODING_OVERHEAD_BYTES + rejected.computeSizeBytes());
     batch.addInvalidRecord(rejected);

@@ -1,0 +1,82 @@
+package io.freshpipe.core.erasure;
+
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * The scalar values of a JSON object or array, up to its first syntax error.
+ *
+ * @param parsedEnd the index of the first byte that was not parsed
+ */
+record JsonScalars(List<Scalar> scalars, int parsedEnd) {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  /** A zero byte and a schema id. */
+  private static final int SCHEMA_PREFIX_BYTES = 1 + Integer.BYTES;
+
+  /** No field has a longer path, and deep input would otherwise take quadratic time. */
+  private static final int MAX_PATH_LENGTH = 4096;
+
+  /**
+   * @param path the names of the enclosing properties, joined by points
+   * @param start the index of the token, which includes the quotation marks of a string
+   */
+  record Scalar(String path, String text, JsonToken token, int start, int end) {}
+
+  static boolean hasSchemaPrefix(byte[] value) {
+    return value.length >= SCHEMA_PREFIX_BYTES && value[0] == 0;
+  }
+
+  /** Skips a schema prefix or a byte-order mark. */
+  static JsonScalars parseValue(byte[] value) {
+    int origin = hasSchemaPrefix(value) ? SCHEMA_PREFIX_BYTES : 0;
+    while (origin < value.length && " \t\r\n\u00EF\u00BB\u00BF".indexOf(value[origin] & 0xFF) >= 0) {
+      origin++;
+    }
+    // After a zero byte, the parser would assume UTF-16, and report no byte offsets.
+    if (origin + 1 >= value.length
+        || (value[origin] != '{' && value[origin] != '[')
+        || value[origin + 1] == 0) {
+      return new JsonScalars(List.of(), 0);
+    }
+    List<Scalar> scalars = new ArrayList<>();
+    int parsedEnd = 0;
+    try (JsonParser parser =
+        FACTORY.createParser(ObjectReadContext.empty(), value, origin, value.length - origin)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token.isScalarValue()) {
+          int start = origin + (int) parser.currentTokenLocation().getByteOffset();
+          String text = parser.getString();
+          parsedEnd =
+              token == JsonToken.VALUE_STRING
+                  ? origin + (int) parser.currentLocation().getByteOffset()
+                  : start + text.length();
+          scalars.add(
+              new Scalar(formatPath(parser.streamReadContext()), text, token, start, parsedEnd));
+        }
+      }
+      return new JsonScalars(scalars, value.length);
+    } catch (JacksonException _) {
+      return new JsonScalars(scalars, parsedEnd);
+    }
+  }
+
+  private static String formatPath(TokenStreamContext innermost) {
+    String path = "";
+    for (TokenStreamContext context = innermost; context != null; context = context.getParent()) {
+      if (context.inObject()) {
+        if (path.length() + context.currentName().length() > MAX_PATH_LENGTH) {
+          return "";
+        }
+        path = path.isEmpty() ? context.currentName() : context.currentName() + "." + path;
+      }
+    }
+    return path;
+  }
+}

@@ -1,0 +1,124 @@
+package io.freshpipe.core.erasure;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Finds erased keys in bytes that belong to no known field. It hashes each candidate, so it is too
+ * slow for a seal. Each method returns the indexes of the matching bytes.
+ */
+final class KeySearch {
+  /** A shorter key would match binary data by chance. */
+  private static final int MIN_SUBSTRING_KEY_BYTES = 8;
+
+  private static final int MAX_VARINT_BYTES = 10;
+  private static final Pattern JSON_ESCAPE =
+      Pattern.compile("(?:\\\\u\\p{XDigit}{4})++|\\\\[\"\\\\/bfnrt]");
+  private static final int UNICODE_ESCAPE_LENGTH = 6;
+
+  private final Erasures erasures;
+  private final int[] keyLengths;
+
+  KeySearch(Erasures erasures) {
+    this.erasures = erasures;
+    keyLengths = erasures.entries().stream().mapToInt(Erasure::keyLength).distinct().toArray();
+  }
+
+  /** Finds the keys that no letter or digit adjoins, with or without JSON's escapes. */
+  BitSet findWords(byte[] text, Set<String> excludedEntities) {
+    BitSet matches = findSubstrings(text, Integer.MAX_VALUE, excludedEntities);
+    String source = new String(text, ISO_8859_1);
+    Matcher escape = JSON_ESCAPE.matcher(source);
+    if (!escape.find()) {
+      return matches;
+    }
+    byte[] unescaped = new byte[text.length];
+    // The bytes of an escape share the index of its start.
+    int[] sourceIndexes = new int[text.length + 1];
+    int length = 0;
+    for (int index = 0; index < text.length; ) {
+      if (escape.hasMatch() && escape.start() == index) {
+        for (byte decoded : decodeEscape(escape.group()).getBytes(UTF_8)) {
+          sourceIndexes[length] = index;
+          unescaped[length++] = decoded;
+        }
+        index = escape.end();
+        boolean _ = escape.find();
+      } else {
+        sourceIndexes[length] = index;
+        unescaped[length++] = text[index++];
+      }
+    }
+    sourceIndexes[length] = text.length;
+    findSubstrings(Arrays.copyOf(unescaped, length), Integer.MAX_VALUE, excludedEntities).stream()
+        .forEach(index -> matches.set(sourceIndexes[index], sourceIndexes[index + 1]));
+    return matches;
+  }
+
+  /** Finds words, longer keys anywhere, and longer integers as Avro's and Protobuf's varints. */
+  BitSet findInBinary(byte[] value, Set<String> excludedEntities) {
+    BitSet matches = findSubstrings(value, MIN_SUBSTRING_KEY_BYTES, excludedEntities);
+    for (int start = 0; start < value.length; start++) {
+      long number = 0;
+      for (int count = 0; count < MAX_VARINT_BYTES && start + count < value.length; count++) {
+        number |= (value[start + count] & 0x7FL) << (7 * count);
+        if (value[start + count] >= 0) {
+          if (isErasedInteger(number, excludedEntities)
+              || isErasedInteger((number >>> 1) ^ -(number & 1), excludedEntities)) {
+            matches.set(start, start + count + 1);
+          }
+          break;
+        }
+      }
+    }
+    return matches;
+  }
+
+  private BitSet findSubstrings(byte[] text, int minSubstringBytes, Set<String> excludedEntities) {
+    BitSet matches = new BitSet();
+    for (int length : keyLengths) {
+      for (int start = 0; start + length <= text.length; start++) {
+        if ((length >= minSubstringBytes
+                || (isDelimiter(text, start - 1) && isDelimiter(text, start + length)))
+            && isErased(text, start, length, excludedEntities)) {
+          matches.set(start, start + length);
+        }
+      }
+    }
+    return matches;
+  }
+
+  private boolean isErasedInteger(long number, Set<String> excludedEntities) {
+    byte[] key = Long.toString(number).getBytes(UTF_8);
+    return key.length >= MIN_SUBSTRING_KEY_BYTES && isErased(key, 0, key.length, excludedEntities);
+  }
+
+  private boolean isErased(byte[] array, int start, int length, Set<String> excludedEntities) {
+    return erasures.findErasures(array, start, length).stream()
+        .anyMatch(erasure -> !excludedEntities.contains(erasure.entity()));
+  }
+
+  private static String decodeEscape(String escape) {
+    if (escape.charAt(1) != 'u') {
+      return escape.equals("\\/") ? "/" : escape.translateEscapes();
+    }
+    StringBuilder text = new StringBuilder();
+    for (int start = 0; start < escape.length(); start += UNICODE_ESCAPE_LENGTH) {
+      text.append((char) HexFormat.fromHexDigits(escape, start + 2, start + UNICODE_ESCAPE_LENGTH));
+    }
+    return text.toString();
+  }
+
+  private static boolean isDelimiter(byte[] text, int index) {
+    return index < 0 || index == text.length || !Character.isLetterOrDigit(text[index]);
+  }
+}
