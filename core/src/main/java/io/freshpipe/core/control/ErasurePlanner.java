@@ -54,6 +54,7 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
                       Stream.concat(placement.hosts().stream(), placement.getReadHosts().stream()),
                   replica -> replica.purgedErasureId() >= progress.rebuiltId())
               && haveAllLeadersReported()
+ && haveAllMembersPurged(progress.rebuiltId())
           ? catalog.withErasureProgress(progress.finishPurge())
           : null;
     }
@@ -154,6 +155,14 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
                               report == null ? null : report.findReplica(partition);
                           return replica != null && isFinished.test(replica);
                         }));
+  }
+
+  /** A member may have files of partitions that it no longer hosts. */
+  private boolean haveAllMembersPurged(long erasureId) {
+    return metadata.nodes().stream()
+        .filter(node -> node.state() != NodeState.REMOVED)
+        .map(node -> tracker.getReports().get(node.id()))
+        .allMatch(report -> report != null && report.hasPurgedErasure(erasureId));
   }
 
   /** Only a leader's report covers the objects. */

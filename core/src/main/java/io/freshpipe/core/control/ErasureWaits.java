@@ -31,7 +31,18 @@ record ErasureWaits(ClusterMetadata metadata, Map<Integer, IndexedReport> report
             node -> node.state() == NodeState.DOWN && progress.purgedId() < progress.rebuiltId())
         .map(node -> "node " + node.id() + " is down")
         .findFirst()
-        .orElse(null);
+        .orElseGet(this::findPurgeReason);
+  }
+
+  private @Nullable String findPurgeReason() {
+    for (Map.Entry<Integer, IndexedReport> entry : reports.entrySet()) {
+      PurgeReport purge = entry.getValue().getReport().health().purge();
+      NodeEntry node = metadata.findNode(entry.getKey());
+      if (purge != null && purge.waitReason() != null && node != null && node.state() != NodeState.REMOVED) {
+        return "on node %d, %s".formatted(entry.getKey(), purge.waitReason());
+      }
+    }
+    return null;
   }
 
   private @Nullable String findRebuildReason(Catalog catalog) {

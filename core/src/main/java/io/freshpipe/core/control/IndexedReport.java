@@ -61,6 +61,16 @@ final class IndexedReport {
     return replicasWithFailedEvents;
   }
 
+  /** Returns whether no file of the node has a key of the erasures through {@code erasureId}. */
+  boolean hasPurgedErasure(long erasureId) {
+    PurgeReport purge = report.health().purge();
+    return purge == null
+        || (purge.erasureId() >= erasureId
+            && report.replicas().stream()
+                .allMatch(
+                    replica -> replica.partition() < 0 || replica.purgedErasureId() >= erasureId));
+  }
+
   NodeReport getReport() {
     return report;
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param oversizedGroupIds the groups in which a read has met an oversized row
  * @param storeProblem why the object store lacks data of the partitions that the node leads, or
  *     null
+ * @param purge null from a node of release 0.3.0
  */
 public record NodeHealth(
     @Nullable String startingReason,
@@ -27,7 +28,23 @@ public record NodeHealth(
     List<TopicReaderStatus> topicReaders,
     NodeActivity activity,
     List<RekeyReport> rekeys,
-    @Nullable String storeProblem) {
+    @Nullable String storeProblem,
+    @Nullable PurgeReport purge) {
+  /** Creates the health of a node that reports nothing on its unused files. */
+  public NodeHealth(
+      @Nullable String startingReason,
+      List<BlockedProducer> blockedProducers,
+      Map<String, Integer> rejectedRecordCounts,
+      @Nullable String clockProblem,
+      boolean hasWrongClock,
+      List<Integer> oversizedGroupIds,
+      List<TopicReaderStatus> topicReaders,
+      NodeActivity activity,
+      List<RekeyReport> rekeys,
+      @Nullable String storeProblem) {
+    this(startingReason, blockedProducers, rejectedRecordCounts, clockProblem, hasWrongClock, oversizedGroupIds, topicReaders, activity, rekeys, storeProblem, null);
+  }
+
   public static final NodeHealth HEALTHY =
       new NodeHealth(
           null,

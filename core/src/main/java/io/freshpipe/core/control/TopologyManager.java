@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -230,7 +231,7 @@ final class TopologyManager {
           switch (node.state()) {
             case UP, DOWN -> tracker.isRunning(node, nowNanos) ? NodeState.UP : NodeState.DOWN;
             case DRAINING ->
-                Objects.requireNonNull(hostIds).contains(node.id())
+                Objects.requireNonNull(hostIds).contains(node.id()) || isPurging(node, metadata, nowNanos)
                     ? NodeState.DRAINING
                     : NodeState.REMOVED;
             case REMOVED -> NodeState.REMOVED;
@@ -253,6 +254,15 @@ final class TopologyManager {
     }
     changedNodes.forEach(node -> LOG.info("Node {} is {}", node.id(), node.state()));
     return changedNodes;
+  }
+
+  /** A removed node cannot report, so a running one first deletes the keys of open erasures. */
+  private boolean isPurging(NodeEntry node, ClusterMetadata metadata, long nowNanos) {
+    Erasures erasures = metadata.catalog().getErasures();
+    IndexedReport report = tracker.getReports().get(node.id());
+    return erasures.progress().purgedId() < erasures.lastId()
+        && tracker.isRunning(node, nowNanos)
+        && (report == null || !report.hasPurgedErasure(erasures.lastId()));
   }
 
   /** A node that is gone for good must lose its vote, or a cold start could find no majority. */

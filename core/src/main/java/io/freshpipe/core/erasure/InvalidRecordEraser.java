@@ -156,6 +156,8 @@ public final class InvalidRecordEraser {
         List<StreamSchema.KeyBinding> keys = findKeys(scalar.path());
         if (keys == null) {
           unknownScalars.add(scalar);
+        }
+        if (keys == null || scalar.token() == JsonToken.PROPERTY_NAME) {
           continue;
         }
         for (StreamSchema.KeyBinding key : keys) {
@@ -173,7 +175,7 @@ public final class InvalidRecordEraser {
       }
       for (Scalar scalar : unknownScalars) {
         // Beside the entity's own key field, an equal number is more likely a quantity.
-        boolean isString = scalar.token() == JsonToken.VALUE_STRING;
+        boolean isString = scalar.token() == JsonToken.VALUE_STRING || scalar.token() == JsonToken.PROPERTY_NAME;
         if ((isString || scalar.token().isNumeric())
             && !recordSearch
                 .findWords(scalar.text().getBytes(UTF_8), isString ? Set.of() : namedEntities)

@@ -10,7 +10,7 @@ import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * The scalar values of a JSON object or array, up to its first syntax error.
+ * The property names and scalar values of a JSON object or array, up to its first syntax error.
  *
  * @param parsedEnd the index of the first byte that was not parsed
  */
@@ -50,13 +50,11 @@ record JsonScalars(List<Scalar> scalars, int parsedEnd) {
     try (JsonParser parser =
         FACTORY.createParser(ObjectReadContext.empty(), value, origin, value.length - origin)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        if (token.isScalarValue()) {
+        if (token.isScalarValue() || token == JsonToken.PROPERTY_NAME) {
           int start = origin + (int) parser.currentTokenLocation().getByteOffset();
           String text = parser.getString();
           parsedEnd =
-              token == JsonToken.VALUE_STRING
-                  ? origin + (int) parser.currentLocation().getByteOffset()
-                  : start + text.length();
+value[start] == '"' ? findStringEnd(value, start) : start + text.length();
           scalars.add(
               new Scalar(formatPath(parser.streamReadContext()), text, token, start, parsedEnd));
         }
@@ -65,6 +63,15 @@ record JsonScalars(List<Scalar> scalars, int parsedEnd) {
     } catch (JacksonException _) {
       return new JsonScalars(scalars, parsedEnd);
     }
+  }
+
+  /** The parser's own position can be past the token, since it reads ahead after a name. */
+  private static int findStringEnd(byte[] value, int start) {
+    int index = start + 1;
+    while (value[index] != '"') {
+      index += value[index] == '\\' ? 2 : 1;
+    }
+    return index + 1;
   }
 
   private static String formatPath(TokenStreamContext innermost) {

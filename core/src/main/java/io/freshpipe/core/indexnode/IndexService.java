@@ -1,5 +1,9 @@
 package io.freshpipe.core.indexnode;
 
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.FileStore;
+import java.util.TreeSet;
+import java.util.Set;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.Placement;
@@ -40,6 +44,8 @@ public final class IndexService {
   private final Map<Integer, IndexCopy> copies = new TreeMap<>();
   private final Map<Integer, Feed> feedsByNodeId = new TreeMap<>();
 
+  // The partitions that have had a copy in this process.
+  private final Set<Integer> openedPartitions = new TreeSet<>();
   private @Nullable ClusterMetadata appliedMetadata;
   private long subscriptionCount;
 
@@ -62,6 +68,31 @@ public final class IndexService {
 
   public Collection<IndexCopy> getCopies() {
     return copies.values();
+  }
+
+  /**
+   * Returns tasks that delete damaged directories, and the bases of the groups below {@code
+   * minGroupId} in partitions whose copies have moved.
+   */
+  public List<SlicedTask<Boolean>> createUnusedFileDeletions(int minGroupId) {
+    List<SlicedTask<Boolean>> tasks = new ArrayList<>();
+    FileStore files = host.getRuntime().files();
+    for (int partition : openedPartitions) {
+      if (!copies.containsKey(partition)) {
+        tasks.add(
+            ViewLoad.createDirectory(host, partition)
+                .createDeletion(file -> file.programId() < minGroupId));
+      }
+      tasks.add(
+          () -> {
+            for (String name :
+                files.listDamagedDirectories(ViewLoad.ROOT_DIRECTORY + "/" + partition)) {
+              files.deletePath(name);
+            }
+            return true;
+          });
+    }
+    return tasks;
   }
 
   /** Handles a read or an inspection of one of this node's copies; returns false for all else. */
@@ -143,6 +174,7 @@ public final class IndexService {
         copies.remove(partition).delete();
       }
     }
+    openedPartitions.addAll(copies.keySet());
     appliedMetadata = metadata;
     copies.values().forEach(copy -> copy.setViewIds(programs.getViewIds()));
   }

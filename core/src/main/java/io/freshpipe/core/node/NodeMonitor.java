@@ -57,6 +57,7 @@ final class NodeMonitor {
   private final AdmissionController admission;
   private final Supplier<List<RejectedStore.Usage>> rejectedUsages;
   private final ProducerMonitor producers;
+  private final UnusedFilePurger purger;
   private List<TopicReaderStatus> topicReaders = List.of();
   private Supplier<List<RekeyReport>> rekeyReports = List::of;
   private boolean hasBeenReady;
@@ -78,6 +79,7 @@ final class NodeMonitor {
     this.admission = admission;
     this.scans = scans;
     this.rejectedUsages = rejectedUsages;
+    purger = new UnusedFilePurger(context, replicaSet, indexes);
     producers = new ProducerMonitor(context.getRuntime().clock());
   }
 
@@ -288,7 +290,8 @@ final class NodeMonitor {
         topicReaders,
         describeActivity(),
         rekeyReports.get(),
-        findStoreProblem());
+        findStoreProblem(),
+ purger.pollReport());
   }
 
   private @Nullable String findStoreProblem() {

@@ -55,6 +55,8 @@ final class ReplicaSet {
   private long nextDeletionNanos;
 
   private boolean isMetadataCurrent;
+  private long deletionCount;
+  private long lastDeletionBatchId;
 
   ReplicaSet(ShardContext context, ViewManager views, FeedService feeds, LoopScheduler scheduler) {
     this.feeds = feeds;
@@ -65,6 +67,21 @@ final class ReplicaSet {
 
   List<Replica> getReplicas() {
     return replicas;
+  }
+
+  /** Returns how many replicas of partitions this process has deleted. */
+  long getDeletionCount() {
+    return deletionCount;
+  }
+
+  /** Returns the last batch of erasures that had started at the last of those deletions. */
+  long getLastDeletionBatchId() {
+    return lastDeletionBatchId;
+  }
+
+  /** Returns whether a partition without a replica here may still have files. */
+  boolean mayHaveUnusedFiles() {
+    return !isMetadataCurrent || !deletingPartitions.isEmpty() || !orphanPartitions.isEmpty();
   }
 
   ReplicaTimers getTimers() {
@@ -277,6 +294,8 @@ final class ReplicaSet {
       group.delete();
       return;
     }
+    deletionCount++;
+    lastDeletionBatchId = context.getCatalog().getErasureProgress().batchId();
     replicas.remove(replica);
     timers.removePartition(groupId);
     deletingPartitions.add(groupId);

@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.control.PurgeReport;
 import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeReport;
@@ -85,7 +86,8 @@ final class ShardReports {
         concatLists(parts, NodeHealth::topicReaders),
         NodeActivity.merge(parts.stream().map(NodeHealth::activity).toList()),
         concatLists(parts, NodeHealth::rekeys),
-        findFirstReason(parts, NodeHealth::storeProblem));
+        findFirstReason(parts, NodeHealth::storeProblem),
+ parts.stream().map(NodeHealth::purge).filter(Objects::nonNull).reduce(PurgeReport::mergeReport).orElse(null));
   }
 
   private static IngestStatistics.Sample mergeStreams(

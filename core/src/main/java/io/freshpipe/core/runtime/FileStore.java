@@ -13,6 +13,11 @@ public interface FileStore {
   /** Returns the published files directly in {@code directory}, by name; none if it is absent. */
   List<FileInfo> listFiles(String directory) throws IOException;
 
+  /** Returns the subdirectories of {@code directory} that the store has renamed as damaged. */
+  default List<String> listDamagedDirectories(String directory) throws IOException {
+    return List.of();
+  }
+
   /** Opens a file. It stays readable until it is closed, even if it is deleted or replaced. */
   Reader openFile(String name) throws IOException;
 

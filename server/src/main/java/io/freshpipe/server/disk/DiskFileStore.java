@@ -49,6 +49,8 @@ public final class DiskFileStore implements FileStore {
   private static final Set<String> REPLICATED_DIRECTORY_NAMES =
       Set.of("history", "bases", "checkpoints");
 
+  private static final String DAMAGED_INFIX = ".damaged-";
+
   private final Path root;
   private final Path temporaryDirectory;
   private final long reserveBytes;
@@ -127,6 +129,18 @@ public final class DiskFileStore implements FileStore {
     return files;
   }
 
+  @Override
+  public List<String> listDamagedDirectories(String directory) throws IOException {
+    try {
+      return FileOperations.listDirectory(resolveName(directory)).stream()
+          .filter(entry -> String.valueOf(entry.getFileName()).contains(DAMAGED_INFIX))
+          .map(entry -> root.relativize(entry).toString())
+          .toList();
+    } catch (NoSuchFileException absent) {
+      return List.of();
+    }
+  }
+
   private List<Path> listEntries(Path directory) throws IOException {
     try {
       return FileOperations.listDirectory(directory);
@@ -147,7 +161,7 @@ public final class DiskFileStore implements FileStore {
         throw failure;
       }
       Path target =
-          directory.resolveSibling(directory.getFileName() + ".damaged-" + UUID.randomUUID());
+          directory.resolveSibling(directory.getFileName() + DAMAGED_INFIX + UUID.randomUUID());
       Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
       FileOperations.syncPath(Objects.requireNonNull(directory.getParent()));
       LOGGER.warn(

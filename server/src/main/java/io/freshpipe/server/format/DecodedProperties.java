@@ -4,7 +4,7 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.protocol.catalog.TopicSource.Format;
+import io.freshpipe.protocol.catalog.StreamTopic.Format;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;

@@ -1,5 +1,6 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.server.format.DecodedProperties;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
@@ -274,6 +275,14 @@ final class NodeReaderHost implements ReaderHost {
     byte[] value =
         Arrays.copyOf(
             record.value(), Math.min(record.value().length, RejectedRecord.MAX_VALUE_BYTES));
-    return new RejectedRecord(identity, origin, String.valueOf(record.event().getError()), value);
+    parserBytes = 0;
+    String reason =
+        DecodedProperties.appendProperties(
+            String.valueOf(record.event().getError()),
+            services.backend().getDecoder(),
+            getCurrentStream(),
+            ByteBuffer.wrap(record.value()),
+            this::countParserBytes);
+    return new RejectedRecord(identity, origin, reason, value);
   }
 }
