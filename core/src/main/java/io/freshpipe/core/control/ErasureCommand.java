@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.catalog.LongKeys;
+import java.util.concurrent.TimeUnit;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
@@ -22,13 +24,14 @@ public final class ErasureCommand {
 
   private static final int MAX_ERASURE_COUNT = 400_000;
   private static final int MAX_KEY_BYTES = 4096;
+  private static final long CANONICAL_KEY_WINDOW_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
   private ErasureCommand() {}
 
   static CommandEffect computeEffect(AdminCommand.Erase command, Catalog catalog, long timeMillis) {
     byte[] key;
     try {
-      key = encodeKey(command, catalog);
+      key = encodeKey(command, catalog, timeMillis);
     } catch (IllegalArgumentException e) {
       return CommandEffect.changeNothing(
           AdminResult.Status.BAD_REQUEST, String.valueOf(e.getMessage()));
@@ -59,7 +62,7 @@ public final class ErasureCommand {
   }
 
   /** The metadata stores each error message, so none quotes an argument, which may be the key. */
-  private static byte[] encodeKey(AdminCommand.Erase command, Catalog catalog) {
+  private static byte[] encodeKey(AdminCommand.Erase command, Catalog catalog, long timeMillis) {
     Map<String, Set<FieldType>> typesByEntity = new TreeMap<>();
     for (StreamSchema stream : catalog.streams()) {
       stream
@@ -75,6 +78,9 @@ public final class ErasureCommand {
       throw new IllegalArgumentException(
           "unknown entity; the entities are " + typesByEntity.keySet());
     }
+    if (types.containsAll(Set.of(FieldType.STRING, FieldType.LONG))) {
+      checkSpelling(command, catalog.getErasures(), timeMillis);
+    }
     byte[] key =
         (types.contains(FieldType.STRING) ? command.key() : formatLongKey(command.key()))
             .getBytes(StandardCharsets.UTF_8);
@@ -83,6 +89,26 @@ public final class ErasureCommand {
           "the key has " + key.length + " bytes; expected 1 to " + MAX_KEY_BYTES);
     }
     return key;
+  }
+
+  /**
+   * A long field has stored the events of "0042" as those of "42", which may be somebody else's
+   * key. Only the operator can decide to erase that too.
+   */
+  private static void checkSpelling(AdminCommand.Erase command, Erasures erasures, long timeMillis) {
+    String canonicalKey = LongKeys.findCanonicalKey(command.key());
+    if (canonicalKey == null || canonicalKey.equals(command.key())) {
+      return;
+    }
+    byte[] key = canonicalKey.getBytes(StandardCharsets.UTF_8);
+    if (erasures.findErasures(key, 0, key.length).stream()
+        .noneMatch(
+            erasure ->
+                erasure.entity().equals(command.entity())
+                    && timeMillis - erasure.timeMillis() <= CANONICAL_KEY_WINDOW_MILLIS)) {
+      throw new IllegalArgumentException(
+          "the key is ambiguous: the entity's string fields store it as it is, and its long fields as the plain integer, which is another key; erase the plain integer first, and then this key within 10 minutes");
+    }
   }
 
   private static String formatLongKey(String key) {

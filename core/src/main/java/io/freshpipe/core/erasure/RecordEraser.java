@@ -1,5 +1,6 @@
 package io.freshpipe.core.erasure;
 
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
@@ -19,6 +20,16 @@ public record RecordEraser(Catalog catalog, long maxId) {
 
   public static RecordEraser forAllErasures(Catalog catalog) {
     return new RecordEraser(catalog, catalog.getErasures().lastId());
+  }
+
+  /**
+   * Returns the eraser whose surrogates a leader stores. Until their batch is requested, rows have
+   * the keys themselves, and would count a surrogate as another value.
+   */
+  public static RecordEraser forRequestedBatch(Catalog catalog) {
+    Erasures erasures = catalog.getErasures();
+    return new RecordEraser(
+        catalog, Math.max(erasures.progress().batchId(), erasures.getResendFilter().requestedId()));
   }
 
   /** Like {@link #eraseRecord}, for the record at a cursor. */

@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.erasure.ErasedFields;
 import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
 import static io.freshpipe.protocol.record.RecordTimes.RESEND_WINDOW_MILLIS;
 
@@ -39,9 +40,7 @@ final class CopyAppender {
     eraser = RecordEraser.forAllErasures(host.getCatalog());
     Erasures erasures = host.getCatalog().getErasures();
     batchEraser =
-        new RecordEraser(
-            host.getCatalog(),
-            Math.max(erasures.progress().batchId(), erasures.getResendFilter().requestedId()));
+RecordEraser.forRequestedBatch(host.getCatalog());
     maskedAliases = new MaskedAliases(erasures, host.getPartitionCount());
     recentIds = Objects.requireNonNull(log.getRecentIds());
     write.resetCursor(record);
@@ -58,7 +57,11 @@ final class CopyAppender {
       RecordOrigin origin = write.request.origins().get(i);
       FieldValues fields = eraser.eraseLogRecord(record, origin.logAppendTime());
       if (fields != null) {
-        appendCopy(i, eraser.encodeRecord(record, fields), origin, /* isErased= */ false);
+        FieldValues storedFields =
+            fields instanceof ErasedFields
+                ? Objects.requireNonNull(batchEraser.eraseLogRecord(record, origin.logAppendTime()))
+                : fields;
+        appendCopy(i, eraser.encodeRecord(record, storedFields), origin, /* isErased= */ false);
       } else if (!mayHaveUncoveredResend(origin)) {
         write.duplicates.addErasedRecord(i);
       } else if (origin.kind().isAlias()) {

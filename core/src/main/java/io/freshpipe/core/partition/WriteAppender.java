@@ -87,14 +87,18 @@ final class WriteAppender {
       }
       StoredCopy recentCopy = recentIds.findCopy(cursor.getTimeMillis(), isLive, logAppendTime);
       StoredCopy closestCopy = write.duplicates.selectCopy(i, recentCopy);
+      boolean mayHaveSurrogate = fields instanceof ErasedFields;
       if (closestCopy != null && closestCopy.isConflict()) {
         // The copy may have a surrogate, although this record's time is after the erasure.
         fields = eraser.replaceErasedFields(cursor);
+        mayHaveSurrogate = fields instanceof ErasedFields;
+      } else if (mayHaveSurrogate) {
+        fields = RecordEraser.forRequestedBatch(host.getCatalog()).eraseLogRecord(cursor, logAppendTime);
       }
       RecordCursor record = eraser.encodeRecord(cursor, Objects.requireNonNull(fields));
       StoredCopy copy =
           write.duplicates.checkRecord(
-              i, recentCopy, logAppendTime, write.request, fields instanceof ErasedFields);
+              i, recentCopy, logAppendTime, write.request, mayHaveSurrogate);
       if (fields instanceof ErasedFields) {
         // Like a follower's table, the leader's gets the hash of the stored fields.
         recentIds.selectIdentity(record);

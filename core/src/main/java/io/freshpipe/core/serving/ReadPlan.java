@@ -1,5 +1,6 @@
 package io.freshpipe.core.serving;
 
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.core.control.MinEventTimeRepair;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.rowstore.RowStore;
@@ -15,6 +16,7 @@ public final class ReadPlan {
   private final AnswerComposers composers;
   private final int[] groupIds;
   private final long rekeyedTime;
+  private final @Nullable ErasedValueMasker[] maskers;
   private @Nullable AnswerComposer composer;
   private long fingerprint;
   private int fingerprintPartitionCount = -1;
@@ -27,6 +29,18 @@ public final class ReadPlan {
     this.composers = composers;
     rekeyedTime = catalog.computeRekeyedTime(view.definition());
     groupIds = view.listGroupIds().stream().mapToInt(Integer::intValue).toArray();
+    maskers = new ErasedValueMasker[groupIds.length];
+    for (int i = 0; i < groupIds.length; i++) {
+      maskers[i] = ErasedValueMasker.createMasker(catalog, groupIds[i]);
+    }
+  }
+
+  /** Masks other entities' erased keys in a group's features, which begin at {@code start}. */
+  public void maskErasedKeys(int groupIndex, ByteWriter features, int start) {
+    ErasedValueMasker masker = maskers[groupIndex];
+    if (masker != null) {
+      masker.maskFeatures(features, start);
+    }
   }
 
   public ViewEntry getView() {
