@@ -1,5 +1,6 @@
 package io.freshpipe.core.erasure;
 
+import java.nio.ByteBuffer;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
@@ -66,34 +67,61 @@ public final class ErasedIdSelector {
         - WINDOW_MILLIS;
   }
 
-  /** Selects the key of the next records, and returns whether it has an erasure. */
-  public boolean selectKey(byte[] array, int start, int length) {
-    if (!Arrays.equals(key, 0, key.length, array, start, start + length)) {
-      key = Arrays.copyOfRange(array, start, start + length);
-      keyErasures = catalog.getErasures().findErasures(array, start, length);
-    }
-    return !keyErasures.isEmpty();
+  /** Returns the ascending key fields that {@link #addRecord} reads in an entity's records. */
+  public int[] listFieldIndexes(StreamSchema stream, int entityId) {
+    return stream.keys().stream()
+        .filter(binding -> binding.entityId() != entityId && hasEntity(binding.entity()))
+        .mapToInt(StreamSchema.KeyBinding::fieldIndex)
+        .distinct()
+        .sorted()
+        .toArray();
   }
 
+  /**
+   * Takes a record of any entity, since after a partial write only another entity's copy may show
+   * that an event is from before the erasure. {@code recordKey} and {@code eventId} wrap arrays.
+   */
   public void addRecord(
       StreamSchema stream,
       int entityId,
-      byte[] idArray,
-      int idStart,
-      int idLength,
+      ByteBuffer recordKey,
+      ByteBuffer eventId,
       FieldValues record,
       boolean isBackfill) {
-    StreamSchema.KeyBinding binding = stream.findKey(entityId);
-    for (Erasure erasure : keyErasures) {
-      if (binding != null && binding.entity().equals(erasure.entity()) && isInNextBatch(erasure)) {
-        addCandidate(
-            erasure,
-            erasure.hashEventId(stream.name(), idArray, idStart, idLength),
-            record,
-            !isBackfill && !record.isRetryAlias(),
-            binding.rekeyedTime());
+    StreamSchema.KeyBinding recordBinding = stream.findKey(entityId);
+    for (StreamSchema.KeyBinding binding : stream.keys()) {
+      if (recordBinding == null || !hasEntity(binding.entity())) {
+        continue;
+      }
+      ByteBuffer value =
+          binding.entityId() == entityId
+              ? recordKey
+              : RecordEraser.findKeyField(stream, binding.fieldIndex(), record);
+      for (Erasure erasure : value == null ? List.<Erasure>of() : findErasures(value)) {
+        if (binding.entity().equals(erasure.entity()) && isInNextBatch(erasure)) {
+          addCandidate(
+              erasure,
+              erasure.hashEventId(
+                  stream.name(),
+                  eventId.array(),
+                  eventId.arrayOffset() + eventId.position(),
+                  eventId.remaining()),
+              record,
+              !isBackfill && !record.isRetryAlias(),
+              recordBinding.rekeyedTime());
+        }
       }
     }
+  }
+
+  private List<Erasure> findErasures(ByteBuffer value) {
+    int start = value.arrayOffset() + value.position();
+    int end = start + value.remaining();
+    if (!Arrays.equals(key, 0, key.length, value.array(), start, end)) {
+      key = Arrays.copyOfRange(value.array(), start, end);
+      keyErasures = catalog.getErasures().findErasures(key, 0, key.length);
+    }
+    return keyErasures;
   }
 
   /** Ends the selection. */

@@ -118,7 +118,7 @@ public final class InvalidRecordEraser {
       String storedReason = new String(copyField(record, RejectedFormat.REASON_FIELD), UTF_8);
       reason = RejectedFormat.removeProperties(storedReason);
       properties = RejectedFormat.findProperties(storedReason);
-      boolean isSearched = record.getLogAppendTimeMillis() <= maxSearchedTime;
+      boolean isSearched = maxSearchedTime != NO_SEARCH && record.getLogAppendTimeMillis() <= maxSearchedTime;
       if (isSearched && search == null) {
         search = new KeySearch(erasures);
       }

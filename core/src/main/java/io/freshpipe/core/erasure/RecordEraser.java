@@ -121,7 +121,7 @@ public record RecordEraser(Catalog catalog, long maxId) {
             <= Math.max(maxId, catalog.getErasures().getResendFilter().maxTimeMillis());
   }
 
-  private static @Nullable ByteBuffer findKeyField(
+  static @Nullable ByteBuffer findKeyField(
       StreamSchema stream, int field, FieldValues record) {
     if (record.isNull(field)) {
       return null;

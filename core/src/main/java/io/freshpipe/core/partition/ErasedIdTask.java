@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import java.nio.ByteBuffer;
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.SegmentRange;
@@ -64,10 +65,11 @@ final class ErasedIdTask implements SlicedTask<List<ErasedEvents>> {
   private void planScans(SegmentRange range) {
     for (StreamSchema stream : selector.getCatalog().streams()) {
       for (StreamSchema.KeyBinding key : stream.keys()) {
-        if (selector.hasEntity(key.entity())
+        int[] fieldIndexes = selector.listFieldIndexes(stream, key.entityId());
+        if ((selector.hasEntity(key.entity()) || fieldIndexes.length > 0)
             && range.getRecordCount(stream.id(), key.entityId()) > 0) {
           SegmentScanner scanner =
-              range.openScanner(stream.id(), key.entityId(), new int[0], Long.MIN_VALUE);
+              range.openScanner(stream.id(), key.entityId(), fieldIndexes, Long.MIN_VALUE);
           scanner.readEventIds();
           scans.add(new SectionScan(stream, key.entityId(), scanner));
         }
@@ -82,16 +84,9 @@ final class ErasedIdTask implements SlicedTask<List<ErasedEvents>> {
         scans.remove().scanner().close();
         return;
       }
-      if (selector.selectKey(record.getKeyArray(), record.getKeyStart(), record.getKeyLength())) {
-        selector.addRecord(
-            scan.stream(),
-            scan.entityId(),
-            record.getEventIdArray(),
-            record.getEventIdStart(),
-            record.getEventIdLength(),
-            record,
-            record.isBackfill());
-      }
+      selector.addRecord(scan.stream(), scan.entityId(),
+ ByteBuffer.wrap(record.getKeyArray(), record.getKeyStart(), record.getKeyLength()),
+ ByteBuffer.wrap(record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength()), record, record.isBackfill());
     }
   }
 
@@ -102,14 +97,10 @@ final class ErasedIdTask implements SlicedTask<List<ErasedEvents>> {
       recordCount += batch.recordCount();
       for (batch.resetCursor(record); record.next(); ) {
         StreamSchema stream = selector.getCatalog().findStream(record.getStreamId());
-        if (stream != null
-            && selector.selectKey(record.getArray(), record.getKeyStart(), record.getKeyLength())) {
-          selector.addRecord(
-              stream,
-              record.getEntityId(),
-              record.getArray(),
-              record.getEventIdStart(),
-              record.getEventIdLength(),
+        if (stream != null) {
+ selector.addRecord(stream, record.getEntityId(),
+ ByteBuffer.wrap(record.getArray(), record.getKeyStart(), record.getKeyLength()),
+ ByteBuffer.wrap(record.getArray(), record.getEventIdStart(), record.getEventIdLength()),
               record,
               batch.backfill());
         }

@@ -1,5 +1,9 @@
 package io.freshpipe.core.erasure;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,25 +27,81 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InvalidRecordEraserTest {
+  private static final StreamSchema STREAM =
+      new StreamSchema(
+          1,
+          "payments",
+          1000,
+          List.of(
+              new StreamSchema.Field("card_id", FieldType.STRING),
+              new StreamSchema.Field("merchant.id", FieldType.LONG),
+              new StreamSchema.Field("amount", FieldType.LONG)),
+          List.of(new StreamSchema.KeyBinding(1, "card", 0), new StreamSchema.KeyBinding(2, "merchant", 1)),
+          "event_id",
+          "event_time",
+          List.of());
+  private static final Erasures ERASURES =
+      Erasures.NONE.addErasures(
+          List.of(
+              createErasure("c-1"),
+              createErasure("card-10000"),
+              createErasure("j\u00e9="),
+              createErasure("merchant", "1250"),
+              createErasure("merchant", "4111111111111111")),
+          1);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"card_id":"card-100001","merchant":{"id":77},"amount":1250,"tip":1250} |
+          {"card_id":"1250","merchant.id":"c-1"}                                  |
+          {"card_id":"card-10000","amount":"x"}        | {"card_id":"**********","amount":"x"}
+          {"CardId":"j\\u00e9\\u003d"}                 | {"CardId":"*************"}
+          {"merchant":{"id":1.25e3},"amount":1250}     | {"merchant":{"id":"****"},"amount":1250}
+          [{"merchant.id":"01250"},{"card_id":["c-1"]}] | [{"merchant.id":"*****"},{"card_id":["***"]}]
+          {"shop":1250,"url":"/c-1/","c-1":"c-17"}     | {"shop":"**","url":"*****","***":"c-17"}
+          {"amount":1250,,"card_id":"j\\u00e9="        | {"amount":1250,,"card_id":"********"
+          {"card_id":"card-10000                       | {"card_id":"**********
+          c-1,c-17,card-100001,card-10000              | ***,c-17,card-100001,**********
+          """)
+  void masksKeyFieldsAndWholeWordsOutsideTheFields(String value, String expected) {
+    byte[] erased = eraseValue(value.getBytes(UTF_8), "reason", Long.MAX_VALUE);
+    assertThat(erased).asString(UTF_8).isEqualTo(expected == null ? value : expected);
+    assertThat(eraseValue(erased, "reason", Long.MAX_VALUE)).isEqualTo(erased);
+  }
+
   @Test
-  void masksLongKeysAnywhereAndShortKeysAsWords() {
-    Erasures erasures =
-        Erasures.NONE.addErasures(List.of(createErasure("c-1"), createErasure("41114111")), 1);
-    RecordWriter writer = new RecordWriter();
-    RejectedFormat.beginChunk(
-        writer,
-        new RejectedRecord(1, "client", "reason", "c-1,c-17,x41114111y".getBytes(UTF_8)),
-        0,
-        0,
-        1);
-    ByteWriter record = new ByteWriter();
-    writer.writeRecord(1, RejectedFormat.ENTITY_ID, new byte[1], record);
-    FieldValues erased =
-        new InvalidRecordEraser(erasures)
-            .eraseRecord(RecordCursor.openRecord(record.toByteArray()));
-    assertThat(erased.getStringArray(RejectedFormat.CHUNK_FIELD))
+  void withoutASearchOnlyKeyFieldsAreMasked() {
+    byte[] value = "{\"card_id\":\"c-1\",\"url\":\"c-1\"".getBytes(UTF_8);
+    assertThat(eraseValue(value, "reason", InvalidRecordEraser.NO_SEARCH))
         .asString(UTF_8)
-        .isEqualTo("***,c-17,x********y");
+        .isEqualTo("{\"card_id\":\"***\",\"url\":\"c-1\"");
+  }
+
+  @Test
+  void binaryValueIsMaskedByItsRecordedProperties() {
+    byte[] value = "\0\0\0\0\1card-100001".getBytes(UTF_8);
+    String otherKeys = RejectedFormat.appendProperties("reason", "{\"card_id\":\"card-100001\"}");
+    assertThat(eraseValue(value, otherKeys, Long.MAX_VALUE)).isEqualTo(value);
+
+    String erasedKey = RejectedFormat.appendProperties("has 1250", "{\"merchant.id\":1250}");
+    FieldValues erased = eraseRecord(value, erasedKey, InvalidRecordEraser.NO_SEARCH);
+    assertThat(erased.getStringArray(RejectedFormat.CHUNK_FIELD)).containsOnly('*');
+    assertThat(erased.getStringArray(RejectedFormat.REASON_FIELD)).asString(UTF_8).isEqualTo("has *");
+  }
+
+  @Test
+  void undecodedBinaryValueLosesLongKeysAnywhereAndAsVarints() {
+    ByteWriter value = new ByteWriter();
+    byte[] text = "\0\0\0\0\1xcard-10000y,c-1,c-17,".getBytes(UTF_8);
+    value.writeRaw(text, 0, text.length);
+    value.writeSignedVarLong(4111111111111111L);
+    assertThat(eraseValue(value.toByteArray(), "reason", Long.MAX_VALUE))
+        .asString(UTF_8)
+        .isEqualTo("\0\0\0\0\1x**********y,***,c-17,********");
   }
 
   @Test
@@ -93,8 +153,30 @@ class InvalidRecordEraserTest {
     }
   }
 
+  private static byte[] eraseValue(byte[] value, String reason, long maxSearchedTime) {
+    FieldValues erased = eraseRecord(value, reason, maxSearchedTime);
+    int start = erased.getStringStart(RejectedFormat.CHUNK_FIELD);
+    return Arrays.copyOfRange(
+        erased.getStringArray(RejectedFormat.CHUNK_FIELD),
+        start,
+        start + erased.getStringLength(RejectedFormat.CHUNK_FIELD));
+  }
+
+  private static FieldValues eraseRecord(byte[] value, String reason, long maxSearchedTime) {
+    RecordWriter writer = new RecordWriter();
+    RejectedFormat.beginChunk(writer, new RejectedRecord(1, "client", reason, value), 0, 0, 1);
+    ByteWriter record = new ByteWriter();
+    writer.writeRecord(1, RejectedFormat.ENTITY_ID, new byte[1], record);
+    return new InvalidRecordEraser(ERASURES, STREAM, maxSearchedTime)
+        .eraseRecord(RecordCursor.openRecord(record.toByteArray()));
+  }
+
   private static Erasure createErasure(String key) {
-    return new Erasure(
-        0, "card", 1, Erasure.hashKey(1, key.getBytes(UTF_8), 0, key.length()), key.length(), 2, 3);
+    return createErasure("card", key);
+  }
+
+  private static Erasure createErasure(String entity, String key) {
+    byte[] bytes = key.getBytes(UTF_8);
+    return new Erasure(0, entity, 1, Erasure.hashKey(1, bytes, 0, bytes.length), bytes.length, 2, 3);
   }
 }

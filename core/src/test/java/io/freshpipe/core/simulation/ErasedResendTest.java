@@ -1,5 +1,12 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.protocol.catalog.Erasure;
+import org.opentest4j.AssertionFailedError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,6 +128,56 @@ class ErasedResendTest {
       writeEvent(cluster, lateEvent);
       writeEvent(cluster, createEvent(cluster, "late", 0));
       assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"card, 60000, 0", "merchant, 60000, 0", "merchant, 0, 0", "merchant, 0, 135"})
+  void partialWriteBeforeTheErasureIsErasedUnderAllEntities(
+      String firstEntity, long leadMillis, int batchDelaySeconds) throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      Map<String, Object> event = createEvent(cluster, "partial", leadMillis);
+      RoutingCore core = cluster.client.getCore();
+      List<EncodedEvent> part =
+          List.of(core.getEncoder().encode("payments", event).selectEntity(firstEntity));
+      cluster.client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
+      cluster.runSeconds(1);
+      cluster.eraseKey("card", CARD, false);
+      writeEvent(cluster, leadMillis == 0 ? createEvent(cluster, "partial", 0) : event);
+      cluster.runSeconds(batchDelaySeconds);
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(10L);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a batch stores the ids of future-dated events",
+      withExceptions = AssertionFailedError.class)
+  void restoreBeforeTheBatchSuppressesTheResendOfALostEvent() throws IOException {
+    SlowStore store = new SlowStore(storage.store(), () -> {});
+    String backupId;
+    Map<String, Object> futureEvent;
+    try (ErasureFixture original = new ErasureFixture(1, 0, storage, null)) {
+      original.postponeBatches();
+      backupId = store.tryBackup(original.test.cluster, List.of(), 8);
+      futureEvent = createEvent(original, "future", CLOCK_LEAD_MILLIS);
+      writeEvent(original, futureEvent);
+      original.eraseKey("card", CARD, false);
+      for (Erasure erasure : original.getErasures().entries()) {
+        StoredErasures.writeErasure(store, erasure);
+      }
+    }
+    try (ErasureFixture copy =
+        new ErasureFixture(2, 0, storage, store.openRepository().readRestorePoint(backupId))) {
+      copy.waitUntilComplete();
+      copy.runSeconds(120);
+      writeEvent(copy, futureEvent);
+      assertThat(copy.readFeature("cards", CARD, "total")).isEqualTo(0L);
     }
   }
 

@@ -57,16 +57,20 @@ final class ErasureFixture implements AutoCloseable {
   private final SplittableRandom random;
 
   ErasureFixture(long seed, int indexNodeCount, ObjectStorage storage, RestorePoint point) {
+    this(seed, 3, indexNodeCount, 3_600_000, storage, point);
+  }
+
+  ErasureFixture(long seed, int nodeCount, int indexNodeCount, long replacementDelayMillis, ObjectStorage storage, RestorePoint point) {
     random = new SplittableRandom(seed);
     SimulatedCluster.Shape shape =
         new SimulatedCluster.Shape(
-            3,
+            nodeCount,
             indexNodeCount,
             PARTITION_COUNT,
             MILLISECOND,
             1L << 30,
             1L << 30,
-            3_600_000,
+            replacementDelayMillis,
             new LogTuning(1000, 30 * SECOND, 5));
     test =
         new DirectedCluster(
@@ -123,6 +127,12 @@ final class ErasureFixture implements AutoCloseable {
             1, new AdminCommand.Erase(entity, key, isUrgent, random.nextLong(), random.nextLong()));
     assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
     test.timeline.runFor(2 * ErasureCommand.TIME_MARGIN_MILLIS * MILLISECOND);
+  }
+
+  /** Completes a batch, so that the next one waits for a day. */
+  void postponeBatches() {
+    eraseKey("card", "unknown", false);
+    waitUntilComplete();
   }
 
   Erasures getErasures() {

@@ -1,5 +1,9 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.AdminCommand;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.freshpipe.core.control.NodeState;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -101,6 +105,94 @@ class ErasureTest {
       cluster.waitUntilComplete();
       assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(0L);
       assertThat(cluster.readFeature("cards", OTHER_CARD, "total")).isEqualTo(10L);
+    }
+  }
+
+  @Test
+  void otherEntitiesShowOneSurrogateBeforeTheBatch() {
+    try (ErasureFixture cluster = new ErasureFixture(1, 0, storage, null)) {
+      cluster.postponeBatches();
+      Map<String, Object> lateEvent = new HashMap<>(cluster.writePayments(1).getLast());
+      lateEvent.put("event_id", "late");
+      cluster.eraseKey("card", CARD, false);
+      Object surrogate = cluster.readFeature("merchants", "7", "last_card");
+      assertThat(surrogate).asString().startsWith("erased-");
+      cluster.test.writeEvents(cluster.client, "payments", List.of(lateEvent));
+      assertThat(cluster.readFeature("merchants", "7", "cards")).isEqualTo(2L);
+
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.readFeature("merchants", "7", "last_card")).isEqualTo(surrogate);
+      assertThat(cluster.readFeature("merchants", "7", "cards")).isEqualTo(2L);
+    }
+  }
+
+  @Test
+  void otherSpellingOfALongKeyIsRefusedUntilThatKeyIsErased() {
+    try (ErasureFixture cluster = new ErasureFixture(1, 0, storage, null)) {
+      cluster.test.applyPipeline(
+          1,
+          """
+          streams:
+            visits: {retention: 35d, fields: {shop: string}, keys: {merchant: shop}}
+          """);
+      AdminResult result =
+          cluster.test.runCommand(1, new AdminCommand.Erase("merchant", "007", false, 1, 1));
+      assertThat(result.status()).isEqualTo(AdminResult.Status.BAD_REQUEST);
+      assertThat(result.message()).contains("ambiguous").doesNotContain("007");
+      cluster.eraseKey("merchant", "7", false);
+      cluster.eraseKey("merchant", "007", false);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningNodeThatIsDrainedKeepsNoKey(boolean isIndexNode) throws IOException {
+    try (ErasureFixture cluster =
+        new ErasureFixture(0, isIndexNode ? 3 : 4, isIndexNode ? 3 : 0, 3_600_000, storage, null)) {
+      cluster.writePayments(20);
+      cluster.postponeBatches();
+      cluster.writePayments(5);
+      int nodeId =
+          cluster.findCopies(CARD).stream()
+              .filter(name -> name.startsWith(isIndexNode ? "index/" : "WAL"))
+              .mapToInt(name -> Integer.parseInt(name.replaceAll(".* ", "")))
+              .max()
+              .orElseThrow();
+      cluster.eraseKey("card", CARD, false);
+      cluster.test.runCommand(1, new AdminCommand.Drain(nodeId));
+      assertThat(
+              cluster.test.timeline.runUntil(
+                  () -> cluster.test.cluster.getNewestMetadata().findNode(nodeId).state() == NodeState.REMOVED,
+                  200 * Timeline.SECOND,
+                  10 * Timeline.MILLISECOND))
+          .isTrue();
+      assertThat(cluster.findCopies(CARD)).noneMatch(name -> name.endsWith("node " + nodeId));
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @Test
+  void completionWaitsForReturnedNodeWhoseReplicasHaveMoved() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 5, 0, 10_000, storage, null)) {
+      cluster.writePayments(5);
+      int nodeId = cluster.test.cluster.getNewestMetadata().getPlacement(0).hosts().getLast();
+      assertThat(cluster.findCopies(CARD)).contains("WAL of node " + nodeId);
+      SimulatedMachine machine = cluster.test.cluster.getMachines().get(nodeId - 1);
+      machine.killProcess();
+      assertThat(
+              cluster.test.timeline.runUntil(
+                  () -> cluster.test.cluster.getNewestMetadata().partitions().stream().noneMatch(placement -> placement.hosts().contains(nodeId)),
+                  200 * Timeline.SECOND,
+                  Timeline.SECOND))
+          .isTrue();
+      cluster.eraseKey("card", CARD, true);
+      cluster.runSeconds(60);
+      machine.startProcess();
+      cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(CARD)).isEmpty();
     }
   }
 
