@@ -1,6 +1,6 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.catalog.LongKeys;
+import io.freshpipe.core.erasure.LongKeys;
 import java.util.concurrent.TimeUnit;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;

@@ -5,8 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshpipe.core.erasure.JsonScalars.Scalar;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FieldType;
-import io.freshpipe.protocol.catalog.InputNames;
-import io.freshpipe.protocol.catalog.LongKeys;
+import io.freshpipe.protocol.record.InputRules;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.rejected.RejectedFormat;
@@ -48,10 +47,10 @@ public final class InvalidRecordEraser {
     stream.fields().forEach(field -> exactNames.add(field.name()));
     exactNames.add(stream.eventIdField());
     exactNames.add(stream.eventTimeField());
-    exactNames.forEach(name -> normalizedNames.add(InputNames.normalizeName(name)));
+    exactNames.forEach(name -> normalizedNames.add(InputRules.normalizeName(name)));
     for (StreamSchema.KeyBinding key : stream.keys()) {
       keysByNormalizedName
-          .computeIfAbsent(InputNames.normalizeName(getField(key).name()), _ -> new ArrayList<>())
+          .computeIfAbsent(InputRules.normalizeName(getField(key).name()), _ -> new ArrayList<>())
           .add(key);
     }
   }
@@ -76,7 +75,7 @@ public final class InvalidRecordEraser {
 
   /** Returns the keys whose fields {@code path} can fill, or null if it names no field. */
   private @Nullable List<StreamSchema.KeyBinding> findKeys(String path) {
-    String name = InputNames.normalizeName(path);
+    String name = InputRules.normalizeName(path);
     if (!normalizedNames.contains(name)) {
       name = name.replace(".", "");
     }

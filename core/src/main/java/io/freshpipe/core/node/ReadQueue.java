@@ -537,6 +537,7 @@ final class ReadQueue implements ReadHandler {
     ByteWriter groupFeatures = context.takeScratchBuffer();
     composer.beginAnswer(arguments);
     for (int i = 0; i < groups.length; i++) {
+      int groupStart = groupFeatures.getSize();
       if (!groups[i].writeFeatures(
           key,
           watermark.offset(),
@@ -550,6 +551,9 @@ final class ReadQueue implements ReadHandler {
             "the key's row in view %s has exceeded the limit of %d bytes; apply a coarser resolution or shorter values with --rebuild, or raise the nodes' heap size"
                 .formatted(view.name(), context.getRowStores().getMemory().getMaxRowBytes()));
         return true;
+      }
+      if (groupFeatures.getSize() <= maxBytes) {
+        plan.maskErasedKeys(i, groupFeatures, groupStart);
       }
     }
     ByteWriter features = groupFeatures;

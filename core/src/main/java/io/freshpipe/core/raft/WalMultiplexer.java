@@ -1,5 +1,6 @@
 package io.freshpipe.core.raft;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.WalDevice;
 import java.io.IOException;
@@ -37,6 +38,9 @@ public final class WalMultiplexer {
   private long purgedBytes;
   // The first file after the padding, or the highest value while that is unknown.
   private long purgeEndFile;
+  // The batch that ends a purge of a WAL without groups.
+  private long endBatchFile;
+  private AtomicBoolean isEndBatchDurable = new AtomicBoolean();
 
   public WalMultiplexer(WalDevice device) {
     this.device = device;
@@ -82,7 +86,15 @@ public final class WalMultiplexer {
   }
 
   synchronized boolean isPurging() {
-    return isPurgeRequested || releasedBeforeFile < purgeEndFile;
+    return isPurgeRequested || isPurgeUnfinished();
+  }
+
+  private boolean isPurgeUnfinished() {
+    return releasedBeforeFile < purgeEndFile;
+  }
+
+  private boolean hasGroups() {
+    return Collections.min(oldestNeededFiles.values()) != Long.MAX_VALUE;
   }
 
   synchronized void requestPurge() {
@@ -103,6 +115,13 @@ public final class WalMultiplexer {
     long remainingBytes = paddingEndBytes - getSubmittedBytes();
     if (remainingBytes <= 0) {
       purgedBytes = paddingEndBytes;
+      if (isPurgeUnfinished() && !hasGroups() && endBatchFile != purgeEndFile && !isLowOnSpace()) {
+        // No group is written again, so this batch starts the file that outlasts the others.
+        AtomicBoolean isDurable = new AtomicBoolean();
+        isEndBatchDurable = isDurable;
+        appendBatch(SharedWal.createPadding(0), () -> isDurable.set(true));
+        endBatchFile = purgeEndFile;
+      }
     } else if (!isLowOnSpace()) {
       appendBatch(
           SharedWal.createPadding((int) Math.min(remainingBytes, MAX_PADDING_BYTES)), () -> {});
@@ -126,7 +145,10 @@ public final class WalMultiplexer {
   synchronized void releaseFilesBefore(SharedWal wal, long fileNumber) {
     oldestNeededFiles.put(wal, fileNumber);
     long oldestNeededFile = Collections.min(oldestNeededFiles.values());
-    if (oldestNeededFile != Long.MAX_VALUE && oldestNeededFile > releasedBeforeFile) {
+    if (!hasGroups()) {
+      oldestNeededFile = isEndBatchDurable.get() ? endBatchFile : 0;
+    }
+    if (oldestNeededFile > releasedBeforeFile) {
       releasedBeforeFile = oldestNeededFile;
       device.releaseFilesBefore(oldestNeededFile);
     }
