@@ -45,6 +45,11 @@ public final class IoMeter {
 
   private record MeteredStore(FileStore files) implements FileStore {
     @Override
+    public List<String> listDamagedDirectories(String directory) throws IOException {
+      return files.listDamagedDirectories(directory);
+    }
+
+    @Override
     public List<FileInfo> listFiles(String directory) throws IOException {
       return files.listFiles(directory);
     }

@@ -14,9 +14,7 @@ public interface FileStore {
   List<FileInfo> listFiles(String directory) throws IOException;
 
   /** Returns the subdirectories of {@code directory} that the store has renamed as damaged. */
-  default List<String> listDamagedDirectories(String directory) throws IOException {
-    return List.of();
-  }
+  List<String> listDamagedDirectories(String directory) throws IOException;
 
   /** Opens a file. It stays readable until it is closed, even if it is deleted or replaced. */
   Reader openFile(String name) throws IOException;

@@ -84,6 +84,15 @@ public final class MemoryFileStore implements FileStore {
   }
 
   @Override
+  public synchronized List<String> listDamagedDirectories(String directory) {
+    return getDescendants(directory).keySet().stream()
+        .filter(name -> name.contains(".damaged-"))
+        .map(name -> name.substring(0, name.lastIndexOf('/')))
+        .distinct()
+        .toList();
+  }
+
+  @Override
   public synchronized List<FileInfo> listFiles(String directory) {
     return getDescendants(directory).entrySet().stream()
         .filter(file -> file.getKey().indexOf('/', directory.length() + 1) < 0)

@@ -1,5 +1,11 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.protocol.rejected.RejectedRecord;
+import io.freshpipe.client.RejectedRecordEncoder;
+import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.EncodedEvent;
+import java.util.Arrays;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -119,6 +125,22 @@ final class ErasureFixture implements AutoCloseable {
       }
     }
     return written;
+  }
+
+  void writeInvalidRecords(String... values) {
+    RoutingCore core = client.getCore();
+    List<EncodedEvent> events =
+        new RejectedRecordEncoder(
+                core.getEncoder(), core.getRoutingTable().catalog().findStream("payments"), 0)
+            .encodeRecords(
+                Arrays.stream(values)
+                    .map(value -> new RejectedRecord(random.nextLong(), "client", "reason", value.getBytes(StandardCharsets.UTF_8)))
+                    .toList(),
+                test.timeline.getWallMillis());
+    List<WriteResult> results = new ArrayList<>();
+    client.runOnLoop(() -> core.write(events, WriteOptions.DEFAULT, results::addAll));
+    runSeconds(2);
+    assertThat(results).hasSameSizeAs(events).allMatch(WriteResult::isAcknowledged);
   }
 
   void eraseKey(String entity, String key, boolean isUrgent) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.AdminCommand;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -193,6 +194,33 @@ class ErasureTest {
       machine.startProcess();
       cluster.waitUntilComplete();
       assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @Test
+  void batchDeletesADamagedDirectory() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      FileStore files = cluster.test.cluster.getMachines().getLast().getDisk().getFiles();
+      try (FileStore.Writer writer = files.createFile("partitions/0/bases.damaged-1/1-1.base")) {
+        writer.write(CARD.getBytes(UTF_8), 0, CARD.length());
+        writer.publish();
+      }
+      cluster.eraseKey("card", CARD, true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @Test
+  void sealMasksTheKeyFieldOfALaterInvalidRecordAndSearchesNothing() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, new ObjectStorage(storage.store(), 172_800_000, false), null)) {
+      cluster.eraseKey("card", CARD, false);
+      cluster.eraseKey("card", ErasureFixture.OTHER_CARD, true);
+      cluster.waitUntilComplete();
+      cluster.writeInvalidRecords("{\"card\":\"" + CARD + "\"}", ErasureFixture.OTHER_CARD);
+      cluster.runSeconds(60);
+      assertThat(cluster.findCopies(CARD)).noneMatch(name -> name.contains(".segment"));
+      assertThat(cluster.findCopies(ErasureFixture.OTHER_CARD)).anyMatch(name -> name.contains(".segment"));
     }
   }
 

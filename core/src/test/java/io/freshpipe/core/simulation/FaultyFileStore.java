@@ -19,7 +19,12 @@ final class FaultyFileStore implements FileStore {
   }
 
   @Override
-  public List<FileInfo> listFiles(String directory) throws IOException {
+    public List<String> listDamagedDirectories(String directory) throws IOException {
+      return files.listDamagedDirectories(directory);
+    }
+
+    @Override
+    public List<FileInfo> listFiles(String directory) throws IOException {
     injectError(directory);
     return files.listFiles(directory);
   }

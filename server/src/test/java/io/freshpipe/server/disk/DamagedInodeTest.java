@@ -73,4 +73,18 @@ class DamagedInodeTest {
       assertThat(files.listFiles("history")).containsExactly(new FileInfo("history/new", 0));
     }
   }
+
+  @Test
+  void renamedDirectoryIsListedUntilItsDeletion(@TempDir Path root) throws IOException {
+    try (DataDirectory directory = DataDirectory.openDirectory(root, "test", 1)) {
+      DiskFileStore files = new DiskFileStore(directory, 0);
+      assertThat(files.listDamagedDirectories("0")).isEmpty();
+      Path partition = Files.createDirectory(directory.getFilesDirectory().resolve("0"));
+      Files.createSymbolicLink(partition.resolve("history"), Path.of("history"));
+      assertThat(files.listFiles("0/history")).isEmpty();
+
+      files.deletePath(files.listDamagedDirectories("0").getFirst());
+      assertThat(partition).isEmptyDirectory();
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.server.format;
 
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,6 +110,26 @@ class ValueDecoderTest {
   void acceptsJsonBesideAnyFormat() {
     assertThat(decodeValue("avro", "{\"c\": 1}".getBytes(UTF_8))).isEqualTo(VALID);
     assertThat(decodeValue("avro", new byte[] {2})).startsWith("invalid: ").contains("schema id");
+  }
+
+  @Test
+  void recordsThePropertiesThatAnErasureCannotParse() {
+    registerSchema(1, SCHEMA);
+    assertThat(decodeRecord("avro", 1)).isEqualTo(VALID);
+    assertThat(findStoredProperties(new byte[] {0, 0, 0, 0, 1, 2})).isEqualTo("{\"c\":1}");
+    assertThat(findStoredProperties(new byte[] {0, 0, 0, 0, 1})).isNull();
+    String json = "{\"shop\":{\"id\":\"s\"},\"note\":\"%s\"}";
+    assertThat(findStoredProperties(json.formatted("x").getBytes(UTF_8))).isNull();
+    assertThat(findStoredProperties(json.formatted("x".repeat(RejectedFormat.CHUNK_BYTES)).getBytes(UTF_8)))
+        .isEqualTo("{\"shop\":{\"id\":\"s\"}}");
+  }
+
+  private String findStoredProperties(byte[] value) {
+    String storedReason =
+        DecodedProperties.appendProperties(
+            "has \0{}", decoder, createStream("avro"), ByteBuffer.wrap(value), _ -> {});
+    assertThat(RejectedFormat.removeProperties(storedReason)).isEqualTo("has \uFFFD{}");
+    return RejectedFormat.findProperties(storedReason);
   }
 
   @Test
