@@ -1,7 +1,6 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.erasure.LongKeys;
-import java.util.concurrent.TimeUnit;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** Adds an {@link Erasure} to the catalog. */
 public final class ErasureCommand {
@@ -95,7 +95,8 @@ public final class ErasureCommand {
    * A long field has stored the events of "0042" as those of "42", which may be somebody else's
    * key. Only the operator can decide to erase that too.
    */
-  private static void checkSpelling(AdminCommand.Erase command, Erasures erasures, long timeMillis) {
+  private static void checkSpelling(
+      AdminCommand.Erase command, Erasures erasures, long timeMillis) {
     String canonicalKey = LongKeys.findCanonicalKey(command.key());
     if (canonicalKey == null || canonicalKey.equals(command.key())) {
       return;

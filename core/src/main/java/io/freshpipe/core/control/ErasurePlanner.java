@@ -54,7 +54,7 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
                       Stream.concat(placement.hosts().stream(), placement.getReadHosts().stream()),
                   replica -> replica.purgedErasureId() >= progress.rebuiltId())
               && haveAllLeadersReported()
- && haveAllMembersPurged(progress.rebuiltId())
+              && haveAllMembersPurged(progress.rebuiltId())
           ? catalog.withErasureProgress(progress.finishPurge())
           : null;
     }

@@ -38,7 +38,10 @@ record ErasureWaits(ClusterMetadata metadata, Map<Integer, IndexedReport> report
     for (Map.Entry<Integer, IndexedReport> entry : reports.entrySet()) {
       PurgeReport purge = entry.getValue().getReport().health().purge();
       NodeEntry node = metadata.findNode(entry.getKey());
-      if (purge != null && purge.waitReason() != null && node != null && node.state() != NodeState.REMOVED) {
+      if (purge != null
+          && purge.waitReason() != null
+          && node != null
+          && node.state() != NodeState.REMOVED) {
         return "on node %d, %s".formatted(entry.getKey(), purge.waitReason());
       }
     }

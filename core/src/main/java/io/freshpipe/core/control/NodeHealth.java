@@ -42,7 +42,18 @@ public record NodeHealth(
       NodeActivity activity,
       List<RekeyReport> rekeys,
       @Nullable String storeProblem) {
-    this(startingReason, blockedProducers, rejectedRecordCounts, clockProblem, hasWrongClock, oversizedGroupIds, topicReaders, activity, rekeys, storeProblem, null);
+    this(
+        startingReason,
+        blockedProducers,
+        rejectedRecordCounts,
+        clockProblem,
+        hasWrongClock,
+        oversizedGroupIds,
+        topicReaders,
+        activity,
+        rekeys,
+        storeProblem,
+        null);
   }
 
   public static final NodeHealth HEALTHY =

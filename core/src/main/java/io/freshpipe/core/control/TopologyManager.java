@@ -1,10 +1,10 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.Erasures;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -231,7 +231,8 @@ final class TopologyManager {
           switch (node.state()) {
             case UP, DOWN -> tracker.isRunning(node, nowNanos) ? NodeState.UP : NodeState.DOWN;
             case DRAINING ->
-                Objects.requireNonNull(hostIds).contains(node.id()) || isPurging(node, metadata, nowNanos)
+                Objects.requireNonNull(hostIds).contains(node.id())
+                        || isPurging(node, metadata, nowNanos)
                     ? NodeState.DRAINING
                     : NodeState.REMOVED;
             case REMOVED -> NodeState.REMOVED;

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshpipe.core.erasure.JsonScalars.Scalar;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FieldType;
-import io.freshpipe.protocol.record.InputRules;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.InputRules;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -117,7 +117,8 @@ public final class InvalidRecordEraser {
       String storedReason = new String(copyField(record, RejectedFormat.REASON_FIELD), UTF_8);
       reason = RejectedFormat.removeProperties(storedReason);
       properties = RejectedFormat.findProperties(storedReason);
-      boolean isSearched = maxSearchedTime != NO_SEARCH && record.getLogAppendTimeMillis() <= maxSearchedTime;
+      boolean isSearched =
+          maxSearchedTime != NO_SEARCH && record.getLogAppendTimeMillis() <= maxSearchedTime;
       if (isSearched && search == null) {
         search = new KeySearch(erasures);
       }
@@ -174,7 +175,8 @@ public final class InvalidRecordEraser {
       }
       for (Scalar scalar : unknownScalars) {
         // Beside the entity's own key field, an equal number is more likely a quantity.
-        boolean isString = scalar.token() == JsonToken.VALUE_STRING || scalar.token() == JsonToken.PROPERTY_NAME;
+        boolean isString =
+            scalar.token() == JsonToken.VALUE_STRING || scalar.token() == JsonToken.PROPERTY_NAME;
         if ((isString || scalar.token().isNumeric())
             && !recordSearch
                 .findWords(scalar.text().getBytes(UTF_8), isString ? Set.of() : namedEntities)

@@ -36,7 +36,8 @@ record JsonScalars(List<Scalar> scalars, int parsedEnd) {
   /** Skips a schema prefix or a byte-order mark. */
   static JsonScalars parseValue(byte[] value) {
     int origin = hasSchemaPrefix(value) ? SCHEMA_PREFIX_BYTES : 0;
-    while (origin < value.length && " \t\r\n\u00EF\u00BB\u00BF".indexOf(value[origin] & 0xFF) >= 0) {
+    while (origin < value.length
+        && " \t\r\n\u00EF\u00BB\u00BF".indexOf(value[origin] & 0xFF) >= 0) {
       origin++;
     }
     // After a zero byte, the parser would assume UTF-16, and report no byte offsets.
@@ -53,8 +54,7 @@ record JsonScalars(List<Scalar> scalars, int parsedEnd) {
         if (token.isScalarValue() || token == JsonToken.PROPERTY_NAME) {
           int start = origin + (int) parser.currentTokenLocation().getByteOffset();
           String text = parser.getString();
-          parsedEnd =
-value[start] == '"' ? findStringEnd(value, start) : start + text.length();
+          parsedEnd = value[start] == '"' ? findStringEnd(value, start) : start + text.length();
           scalars.add(
               new Scalar(formatPath(parser.streamReadContext()), text, token, start, parsedEnd));
         }

@@ -1,7 +1,6 @@
 package io.freshpipe.core.erasure;
 
 import io.freshpipe.protocol.catalog.FieldType;
-
 import io.freshpipe.protocol.record.InputRules;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.freshpipe.core.erasure;
 
-import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
@@ -121,8 +121,7 @@ public record RecordEraser(Catalog catalog, long maxId) {
             <= Math.max(maxId, catalog.getErasures().getResendFilter().maxTimeMillis());
   }
 
-  static @Nullable ByteBuffer findKeyField(
-      StreamSchema stream, int field, FieldValues record) {
+  static @Nullable ByteBuffer findKeyField(StreamSchema stream, int field, FieldValues record) {
     if (record.isNull(field)) {
       return null;
     }

@@ -1,9 +1,9 @@
 package io.freshpipe.core.history;
 
-import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.core.erasure.InvalidRecordEraser;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.io.Closeable;

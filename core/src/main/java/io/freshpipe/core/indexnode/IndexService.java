@@ -1,15 +1,13 @@
 package io.freshpipe.core.indexnode;
 
-import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.core.runtime.FileStore;
-import java.util.TreeSet;
-import java.util.Set;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.serving.ReadHandler;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.view.ViewPrograms;
@@ -24,7 +22,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -291,7 +291,7 @@ final class NodeMonitor {
         describeActivity(),
         rekeyReports.get(),
         findStoreProblem(),
- purger.pollReport());
+        purger.pollReport());
   }
 
   private @Nullable String findStoreProblem() {

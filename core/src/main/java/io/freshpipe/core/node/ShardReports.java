@@ -1,9 +1,9 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.control.PurgeReport;
 import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.control.PurgeReport;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.rowstore.RowStoreManager;
@@ -87,7 +87,11 @@ final class ShardReports {
         NodeActivity.merge(parts.stream().map(NodeHealth::activity).toList()),
         concatLists(parts, NodeHealth::rekeys),
         findFirstReason(parts, NodeHealth::storeProblem),
- parts.stream().map(NodeHealth::purge).filter(Objects::nonNull).reduce(PurgeReport::mergeReport).orElse(null));
+        parts.stream()
+            .map(NodeHealth::purge)
+            .filter(Objects::nonNull)
+            .reduce(PurgeReport::mergeReport)
+            .orElse(null));
   }
 
   private static IngestStatistics.Sample mergeStreams(

@@ -1,9 +1,9 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.erasure.ErasedFields;
 import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
 import static io.freshpipe.protocol.record.RecordTimes.RESEND_WINDOW_MILLIS;
 
+import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
@@ -39,8 +39,7 @@ final class CopyAppender {
     this.write = write;
     eraser = RecordEraser.forAllErasures(host.getCatalog());
     Erasures erasures = host.getCatalog().getErasures();
-    batchEraser =
-RecordEraser.forRequestedBatch(host.getCatalog());
+    batchEraser = RecordEraser.forRequestedBatch(host.getCatalog());
     maskedAliases = new MaskedAliases(erasures, host.getPartitionCount());
     recentIds = Objects.requireNonNull(log.getRecentIds());
     write.resetCursor(record);

@@ -1,6 +1,5 @@
 package io.freshpipe.core.partition;
 
-import java.nio.ByteBuffer;
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.SegmentRange;
@@ -11,6 +10,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -84,9 +84,14 @@ final class ErasedIdTask implements SlicedTask<List<ErasedEvents>> {
         scans.remove().scanner().close();
         return;
       }
-      selector.addRecord(scan.stream(), scan.entityId(),
- ByteBuffer.wrap(record.getKeyArray(), record.getKeyStart(), record.getKeyLength()),
- ByteBuffer.wrap(record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength()), record, record.isBackfill());
+      selector.addRecord(
+          scan.stream(),
+          scan.entityId(),
+          ByteBuffer.wrap(record.getKeyArray(), record.getKeyStart(), record.getKeyLength()),
+          ByteBuffer.wrap(
+              record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength()),
+          record,
+          record.isBackfill());
     }
   }
 
@@ -98,9 +103,12 @@ final class ErasedIdTask implements SlicedTask<List<ErasedEvents>> {
       for (batch.resetCursor(record); record.next(); ) {
         StreamSchema stream = selector.getCatalog().findStream(record.getStreamId());
         if (stream != null) {
- selector.addRecord(stream, record.getEntityId(),
- ByteBuffer.wrap(record.getArray(), record.getKeyStart(), record.getKeyLength()),
- ByteBuffer.wrap(record.getArray(), record.getEventIdStart(), record.getEventIdLength()),
+          selector.addRecord(
+              stream,
+              record.getEntityId(),
+              ByteBuffer.wrap(record.getArray(), record.getKeyStart(), record.getKeyLength()),
+              ByteBuffer.wrap(
+                  record.getArray(), record.getEventIdStart(), record.getEventIdLength()),
               record,
               batch.backfill());
         }

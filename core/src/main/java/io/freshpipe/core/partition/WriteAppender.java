@@ -93,7 +93,8 @@ final class WriteAppender {
         fields = eraser.replaceErasedFields(cursor);
         mayHaveSurrogate = fields instanceof ErasedFields;
       } else if (mayHaveSurrogate) {
-        fields = RecordEraser.forRequestedBatch(host.getCatalog()).eraseLogRecord(cursor, logAppendTime);
+        fields =
+            RecordEraser.forRequestedBatch(host.getCatalog()).eraseLogRecord(cursor, logAppendTime);
       }
       RecordCursor record = eraser.encodeRecord(cursor, Objects.requireNonNull(fields));
       StoredCopy copy =

@@ -1,6 +1,5 @@
 package io.freshpipe.core.raft;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.WalDevice;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 

@@ -184,8 +184,12 @@ public final class RejectedRecordReader {
         .submitTask(
             WorkClass.MAINTENANCE,
             JOB_ID,
-            new RejectedScanTask(query, stream.retentionHorizon(), cursor,
- new InvalidRecordEraser(host.getCatalog().getErasures(), stream, InvalidRecordEraser.NO_SEARCH)),
+            new RejectedScanTask(
+                query,
+                stream.retentionHorizon(),
+                cursor,
+                new InvalidRecordEraser(
+                    host.getCatalog().getErasures(), stream, InvalidRecordEraser.NO_SEARCH)),
             onPage,
             onFailure);
   }

@@ -1,6 +1,5 @@
 package io.freshpipe.core.rejected;
 
-import io.freshpipe.core.erasure.InvalidRecordEraser;
 import static io.freshpipe.protocol.rejected.RejectedFormat.CHUNK_FIELD;
 import static io.freshpipe.protocol.rejected.RejectedFormat.CHUNK_START_FIELD;
 import static io.freshpipe.protocol.rejected.RejectedFormat.CLEARED_ID_FIELD;
@@ -11,6 +10,7 @@ import static io.freshpipe.protocol.rejected.RejectedFormat.REASON_FIELD;
 import static io.freshpipe.protocol.rejected.RejectedFormat.RECORD_INDEX_FIELD;
 import static io.freshpipe.protocol.rejected.RejectedFormat.VALUE_LENGTH_FIELD;
 
+import io.freshpipe.core.erasure.InvalidRecordEraser;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.rejected.RejectedEntry;
@@ -64,7 +64,8 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
 
   private record Value(ByteBuffer bytes, BitSet missingChunks) {}
 
-  RejectedScanTask(RejectedQuery query, long minEventTime, RejectedCursor cursor, InvalidRecordEraser eraser) {
+  RejectedScanTask(
+      RejectedQuery query, long minEventTime, RejectedCursor cursor, InvalidRecordEraser eraser) {
     this.eraser = eraser;
     this.query = query;
     this.minEventTime = minEventTime;
@@ -139,7 +140,9 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
     int entryBytes =
         RejectedRecord.OVERHEAD_BYTES
             + record.getStringLength(CLIENT_ID_FIELD)
-            + RejectedFormat.removeProperties(getText(record, REASON_FIELD)).getBytes(StandardCharsets.UTF_8).length
+            + RejectedFormat.removeProperties(getText(record, REASON_FIELD))
+                .getBytes(StandardCharsets.UTF_8)
+                .length
             + valueLength;
     lastId = Math.max(lastId, id);
     recordCount++;
@@ -213,7 +216,8 @@ final class RejectedScanTask implements SlicedTask<RejectedPage> {
           for (Selection selection : selections) {
             Value value = Objects.requireNonNull(valuesByIdentity.get(selection.identity()));
             // A peer with a later retention horizon can have removed some of the chunks.
-            if (value.missingChunks().isEmpty() && reasonsByIdentity.containsKey(selection.identity())) {
+            if (value.missingChunks().isEmpty()
+                && reasonsByIdentity.containsKey(selection.identity())) {
               RejectedRecord record =
                   new RejectedRecord(
                       selection.identity(),

@@ -76,7 +76,8 @@ record ErasedValueMasker(Erasures erasures, long appliedId, List<Set<String>> en
       maskedIndexes.addAll(input.readList(input::readVarInt));
     }
     output.writeByte(ValueTag.INCOMPLETE_FEATURES);
-    output.writeList(maskedIndexes.stream().distinct().sorted().toList(), index -> output.writeVarLong(index));
+    output.writeList(
+        maskedIndexes.stream().distinct().sorted().toList(), index -> output.writeVarLong(index));
     features.truncate(start);
     features.writeRaw(output.getArray(), 0, output.getSize());
   }

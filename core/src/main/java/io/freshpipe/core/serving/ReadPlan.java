@@ -1,9 +1,9 @@
 package io.freshpipe.core.serving;
 
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.core.control.MinEventTimeRepair;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ViewFingerprint;

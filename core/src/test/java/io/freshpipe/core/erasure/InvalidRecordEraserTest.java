@@ -1,9 +1,5 @@
 package io.freshpipe.core.erasure;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.freshpipe.protocol.catalog.FieldType;
-import io.freshpipe.protocol.catalog.StreamSchema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +11,8 @@ import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordWriter;
@@ -25,6 +23,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InvalidRecordEraserTest {
   private static final StreamSchema STREAM =
@@ -36,7 +36,9 @@ class InvalidRecordEraserTest {
               new StreamSchema.Field("card_id", FieldType.STRING),
               new StreamSchema.Field("merchant.id", FieldType.LONG),
               new StreamSchema.Field("amount", FieldType.LONG)),
-          List.of(new StreamSchema.KeyBinding(1, "card", 0), new StreamSchema.KeyBinding(2, "merchant", 1)),
+          List.of(
+              new StreamSchema.KeyBinding(1, "card", 0),
+              new StreamSchema.KeyBinding(2, "merchant", 1)),
           "event_id",
           "event_time",
           List.of());
@@ -90,7 +92,9 @@ class InvalidRecordEraserTest {
     String erasedKey = RejectedFormat.appendProperties("has 1250", "{\"merchant.id\":1250}");
     FieldValues erased = eraseRecord(value, erasedKey, InvalidRecordEraser.NO_SEARCH);
     assertThat(erased.getStringArray(RejectedFormat.CHUNK_FIELD)).containsOnly('*');
-    assertThat(erased.getStringArray(RejectedFormat.REASON_FIELD)).asString(UTF_8).isEqualTo("has *");
+    assertThat(erased.getStringArray(RejectedFormat.REASON_FIELD))
+        .asString(UTF_8)
+        .isEqualTo("has *");
   }
 
   @Test
@@ -177,6 +181,7 @@ class InvalidRecordEraserTest {
 
   private static Erasure createErasure(String entity, String key) {
     byte[] bytes = key.getBytes(UTF_8);
-    return new Erasure(0, entity, 1, Erasure.hashKey(1, bytes, 0, bytes.length), bytes.length, 2, 3);
+    return new Erasure(
+        0, entity, 1, Erasure.hashKey(1, bytes, 0, bytes.length), bytes.length, 2, 3);
   }
 }

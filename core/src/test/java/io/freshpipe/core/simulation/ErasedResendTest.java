@@ -1,25 +1,25 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.client.routing.RoutingCore;
-import io.freshpipe.client.WriteOptions;
-import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.protocol.catalog.Erasure;
-import org.opentest4j.AssertionFailedError;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.protocol.catalog.Erasure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A resend of an erased event stays erased, even if its event time is after the erasure. */
 class ErasedResendTest {
@@ -104,7 +104,9 @@ class ErasedResendTest {
       Map<String, Object> retry = createEvent(cluster, "late", 0);
       assertThat(writeEvent(cluster, retry)).isEqualTo(WriteStatus.DUPLICATE);
       assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
-      assertThat(cluster.readFeature("merchants", "7", "last_card")).asString().startsWith("erased-");
+      assertThat(cluster.readFeature("merchants", "7", "last_card"))
+          .asString()
+          .startsWith("erased-");
       // Until the batch, the merchant's record has the key, as its earlier ones would.
       assertThat(cluster.findCopies(CARD)).matches(copies -> !isAfterBatch || copies.isEmpty());
       // This batch seals the aliases, so only history has them after their resend window.

@@ -1,19 +1,17 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.protocol.rejected.RejectedRecord;
-import io.freshpipe.client.RejectedRecordEncoder;
-import io.freshpipe.client.routing.RoutingCore;
-import io.freshpipe.client.WriteOptions;
-import io.freshpipe.client.EncodedEvent;
-import java.util.Arrays;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.RejectedRecordEncoder;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
@@ -27,9 +25,11 @@ import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -66,7 +66,13 @@ final class ErasureFixture implements AutoCloseable {
     this(seed, 3, indexNodeCount, 3_600_000, storage, point);
   }
 
-  ErasureFixture(long seed, int nodeCount, int indexNodeCount, long replacementDelayMillis, ObjectStorage storage, RestorePoint point) {
+  ErasureFixture(
+      long seed,
+      int nodeCount,
+      int indexNodeCount,
+      long replacementDelayMillis,
+      ObjectStorage storage,
+      RestorePoint point) {
     random = new SplittableRandom(seed);
     SimulatedCluster.Shape shape =
         new SimulatedCluster.Shape(
@@ -134,7 +140,13 @@ final class ErasureFixture implements AutoCloseable {
                 core.getEncoder(), core.getRoutingTable().catalog().findStream("payments"), 0)
             .encodeRecords(
                 Arrays.stream(values)
-                    .map(value -> new RejectedRecord(random.nextLong(), "client", "reason", value.getBytes(StandardCharsets.UTF_8)))
+                    .map(
+                        value ->
+                            new RejectedRecord(
+                                random.nextLong(),
+                                "client",
+                                "reason",
+                                value.getBytes(StandardCharsets.UTF_8)))
                     .toList(),
                 test.timeline.getWallMillis());
     List<WriteResult> results = new ArrayList<>();

@@ -1,10 +1,10 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.ObjectStorage;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.io.IOException;
 import java.util.HashMap;
@@ -19,7 +19,11 @@ import org.opentest4j.AssertionFailedError;
 /** The known cases in which an erasure misses its key, or changes a count. */
 class ErasureLimitsTest {
   private final ErasureFixture cluster =
-      new ErasureFixture(0, 0, new ObjectStorage(StoreFixture.createStorage(false).store(), 172_800_000, false), null);
+      new ErasureFixture(
+          0,
+          0,
+          new ObjectStorage(StoreFixture.createStorage(false).store(), 172_800_000, false),
+          null);
 
   @AfterEach
   void closeCluster() {

@@ -1,10 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.core.control.AdminCommand;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.freshpipe.core.control.NodeState;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,7 +12,11 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.Response;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An erased key leaves all answers at once and all files later, and other entities keep their sums.
@@ -164,7 +164,9 @@ class ErasureTest {
       cluster.test.runCommand(1, new AdminCommand.Drain(nodeId));
       assertThat(
               cluster.test.timeline.runUntil(
-                  () -> cluster.test.cluster.getNewestMetadata().findNode(nodeId).state() == NodeState.REMOVED,
+                  () ->
+                      cluster.test.cluster.getNewestMetadata().findNode(nodeId).state()
+                          == NodeState.REMOVED,
                   200 * Timeline.SECOND,
                   10 * Timeline.MILLISECOND))
           .isTrue();
@@ -185,7 +187,9 @@ class ErasureTest {
       machine.killProcess();
       assertThat(
               cluster.test.timeline.runUntil(
-                  () -> cluster.test.cluster.getNewestMetadata().partitions().stream().noneMatch(placement -> placement.hosts().contains(nodeId)),
+                  () ->
+                      cluster.test.cluster.getNewestMetadata().partitions().stream()
+                          .noneMatch(placement -> placement.hosts().contains(nodeId)),
                   200 * Timeline.SECOND,
                   Timeline.SECOND))
           .isTrue();
@@ -213,14 +217,16 @@ class ErasureTest {
 
   @Test
   void sealMasksTheKeyFieldOfALaterInvalidRecordAndSearchesNothing() throws IOException {
-    try (ErasureFixture cluster = new ErasureFixture(0, 0, new ObjectStorage(storage.store(), 172_800_000, false), null)) {
+    try (ErasureFixture cluster =
+        new ErasureFixture(0, 0, new ObjectStorage(storage.store(), 172_800_000, false), null)) {
       cluster.eraseKey("card", CARD, false);
       cluster.eraseKey("card", ErasureFixture.OTHER_CARD, true);
       cluster.waitUntilComplete();
       cluster.writeInvalidRecords("{\"card\":\"" + CARD + "\"}", ErasureFixture.OTHER_CARD);
       cluster.runSeconds(60);
       assertThat(cluster.findCopies(CARD)).noneMatch(name -> name.contains(".segment"));
-      assertThat(cluster.findCopies(ErasureFixture.OTHER_CARD)).anyMatch(name -> name.contains(".segment"));
+      assertThat(cluster.findCopies(ErasureFixture.OTHER_CARD))
+          .anyMatch(name -> name.contains(".segment"));
     }
   }
 

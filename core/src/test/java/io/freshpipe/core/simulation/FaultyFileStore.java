@@ -19,12 +19,12 @@ final class FaultyFileStore implements FileStore {
   }
 
   @Override
-    public List<String> listDamagedDirectories(String directory) throws IOException {
-      return files.listDamagedDirectories(directory);
-    }
+  public List<String> listDamagedDirectories(String directory) throws IOException {
+    return files.listDamagedDirectories(directory);
+  }
 
-    @Override
-    public List<FileInfo> listFiles(String directory) throws IOException {
+  @Override
+  public List<FileInfo> listFiles(String directory) throws IOException {
     injectError(directory);
     return files.listFiles(directory);
   }

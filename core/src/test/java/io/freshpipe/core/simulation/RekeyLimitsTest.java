@@ -135,9 +135,6 @@ class RekeyLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The event was stored with the surrogate, so the erased key gets no alias of it",
-      withExceptions = AssertionFailedError.class)
   void retryOfAnEventThatArrivedErasedDuringTheRekeyDoesNotCount() {
     startCluster(3, 1);
     writeEvent(1, Map.of("card", "c"));

@@ -1,6 +1,5 @@
 package io.freshpipe.protocol.rejected;
 
-import org.jspecify.annotations.Nullable;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordWriter;
@@ -9,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a partition stores invalid Kafka records: as records of their stream with the entity id

@@ -86,7 +86,9 @@ public final class DecodedProperties {
       json.writeEndObject();
     } else if (value instanceof Long number) {
       json.writeNumberProperty(name, number);
-    } else if ((value instanceof String || value instanceof Number || value instanceof NumberLiteral)
+    } else if ((value instanceof String
+            || value instanceof Number
+            || value instanceof NumberLiteral)
         && value.toString().length() <= MAX_TEXT_LENGTH) {
       json.writeStringProperty(name, value.toString());
     }

@@ -1,8 +1,8 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.ArrayList;
 import java.util.List;

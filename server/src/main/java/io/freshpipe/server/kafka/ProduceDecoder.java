@@ -1,11 +1,11 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.server.format.DecodedProperties;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.rejected.RejectedRecord;
+import io.freshpipe.server.format.DecodedProperties;
 import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.server.http.EventHeap;
 import io.freshpipe.server.http.RequestMemory;

@@ -1,6 +1,5 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.server.format.DecodedProperties;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
@@ -16,6 +15,7 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.SourceProgress;
 import io.freshpipe.protocol.rejected.RejectedRecord;
+import io.freshpipe.server.format.DecodedProperties;
 import io.freshpipe.server.format.SchemaPendingException;
 import java.nio.ByteBuffer;
 import java.time.Duration;

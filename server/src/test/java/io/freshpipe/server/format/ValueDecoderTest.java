@@ -1,6 +1,5 @@
 package io.freshpipe.server.format;
 
-import io.freshpipe.protocol.rejected.RejectedFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.freshpipe.client.InputMapping;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.server.config.KafkaClusterConfig;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -120,7 +120,9 @@ class ValueDecoderTest {
     assertThat(findStoredProperties(new byte[] {0, 0, 0, 0, 1})).isNull();
     String json = "{\"shop\":{\"id\":\"s\"},\"note\":\"%s\"}";
     assertThat(findStoredProperties(json.formatted("x").getBytes(UTF_8))).isNull();
-    assertThat(findStoredProperties(json.formatted("x".repeat(RejectedFormat.CHUNK_BYTES)).getBytes(UTF_8)))
+    assertThat(
+            findStoredProperties(
+                json.formatted("x".repeat(RejectedFormat.CHUNK_BYTES)).getBytes(UTF_8)))
         .isEqualTo("{\"shop\":{\"id\":\"s\"}}");
   }
 
