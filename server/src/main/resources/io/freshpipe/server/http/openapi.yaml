@@ -851,7 +851,7 @@ components:
           type: object
           additionalProperties: {type: string}
         cause: {type: string, enum: [BOUND_EXCEEDED, UNAVAILABLE, VIEW_NOT_READY, FORBIDDEN, CLUSTER_RESTORED, UNKNOWN_VIEW, INVALID_REQUEST]}
-        error: {type: string, description: Why the result is REFUSED.}
+        error: {type: string, description: "Why the result is REFUSED. For a SKIPPED one, why the event's group failed."}
         warning: {type: string, description: Why the result is STALE.}
 
     StatusWarning:
