@@ -33,6 +33,8 @@ class CorrectedClocksTest {
     runWithFastClocks(
         () -> {
           nodes.applyPipeline(1, STREAM);
+          // The features of a younger stream get no earliest event time.
+          nodes.timeline.runFor(130 * SECOND);
           applyView(1, "status");
         });
     writeEvent("open", 0);

@@ -35,7 +35,8 @@ class PrematureFeatureTest {
       nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(86_400_000));
       nodes.timeline.runFor(5 * SECOND);
       nodes.applyPipeline(1, PIPELINE.lines().findFirst().orElseThrow());
-      nodes.timeline.runFor(5 * SECOND);
+      // The features of a younger stream get no earliest event time.
+      nodes.timeline.runFor(130 * SECOND);
       for (int version = 1; version <= 2; version++) {
         nodes.applyPipeline(1, PIPELINE.formatted(version));
         nodes.waitUntilReady("account", version);
