@@ -1,6 +1,8 @@
 package io.freshpipe.core.admission;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.HeapBudget;
@@ -54,8 +56,56 @@ class HeapShareSumTest {
   @Test
   void mergeLoadAndFoldsOfMaximalRowsFitBesideThose() {
     fillOtherShares();
+    startMaximalTasks(TASK_SHARES);
+
+    assertThat(sumUsedBytes()).isLessThan(heapBytes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ids take the heap that a throttled replay has borrowed, and nothing recalls its loan",
+      withExceptions = AssertionError.class)
+  void foldsOfMaximalRowsFitBesideTheLoanOfAThrottledReplay() {
+    assumeRowLimitFollowsHeap();
+    startTasks(HeapShare.REPLAY_FOLDS, heapBytes / 1024);
+    fillOtherShares();
+    startMaximalTasks(TASK_SHARES.stream().filter(share -> share != HeapShare.REPLAY_FOLDS).toList());
+
+    assertThat(sumUsedBytes()).isLessThan(heapBytes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a scan takes the share for a large key even if other shares have borrowed the heap",
+      withExceptions = AssertionError.class)
+  void largeKeyOfAScanFitsBesideFullSharesAndMaximalRows() {
+    assumeRowLimitFollowsHeap();
+    fillOtherShares();
+    startMaximalTasks(TASK_SHARES);
+    budget.getAccount(HeapShare.LARGE_SCAN_KEY).tryReserveAll();
+
+    assertThat(sumUsedBytes()).isLessThan(heapBytes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node starts with a heap that the minimums of the shares exceed",
+      withExceptions = AssertionError.class)
+  void minimumsFitInASmallHeap() {
+    HeapBudget small = new HeapBudget(128 << 20);
+
+    assertThat(Arrays.stream(HeapShare.values()).mapToLong(small::getBytes).sum())
+        .isLessThan(small.getHeapBytes());
+  }
+
+  /** In a larger heap, a maximal row is a smaller fraction. */
+  private void assumeRowLimitFollowsHeap() {
+    assumeTrue(heapBytes <= 8L << 30);
+  }
+
+  private void startMaximalTasks(List<HeapShare> shares) {
     try (RowMemory memory = new RowMemory(0, budget)) {
-      for (HeapShare share : TASK_SHARES) {
+      for (HeapShare share : shares) {
         startTasks(
             share,
             share == HeapShare.HISTORY_MERGES
@@ -63,8 +113,6 @@ class HeapShareSumTest {
                 : 2 * memory.getMaxRowBytes());
       }
     }
-
-    assertThat(sumUsedBytes()).isLessThan(heapBytes);
   }
 
   @Test
