@@ -25,7 +25,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The table of a job that has one entity's answers for each event of its {@link EventTable}. */
 final class ContextTable {
@@ -55,8 +54,7 @@ final class ContextTable {
         String stored = "feature_" + view.id() + "_" + index;
         String type = WorkDatabase.getSqlType(types.get(index)) + (isList ? "[]" : "");
         // A table function cannot return lists, so it returns their text.
-        String conversion =
-            !isList ? "%s" : (type.equals(TEXT_LIST_TYPE) ? "%s::JSON::" : "%s::") + type;
+        String conversion = isList ? "%s::" + type : "%s";
         columns.add(new OutputFile.Column(prefix + "__" + feature, stored, type, conversion));
       }
       return new View(view, columns, catalog);
@@ -200,7 +198,7 @@ final class ContextTable {
         }
         output.writeText(
             column.sqlType().equals(TEXT_LIST_TYPE)
-                ? JsonMapper.shared().writeValueAsString(elements)
+                ? WorkDatabase.formatTextList(elements)
                 : elements.toString());
       }
       case ValueTag.BIG_INTEGER, ValueTag.ERROR -> {

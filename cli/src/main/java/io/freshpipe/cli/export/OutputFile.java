@@ -127,7 +127,7 @@ final class OutputFile {
         ExportMarkers.formatCsvHeader(columns.stream().map(Column::name).toList()) + "\n";
     Path partialFile = job.getDirectory().resolve("output");
     long rowCount =
-        database.executeUpdate(
+        database.executeSortedCopy(
             "COPY (SELECT %s FROM (SELECT %s FROM %s ORDER BY %s) AS sorted) TO %s (%s)"
                 .formatted(
                     format == Format.JSON ? formatJsonLine(conversions.toString()) : conversions,
@@ -161,7 +161,9 @@ final class OutputFile {
   /** Each format has its {@link ExportMarkers marker}. A line of JSON is one unquoted cell. */
   private String formatCopyOptions(String csvHeader) {
     return switch (format) {
-      case PARQUET -> "FORMAT PARQUET, KV_METADATA {" + ExportMarkers.PARQUET_KEY + ": '1'}";
+      case PARQUET ->
+          "FORMAT PARQUET, %s, KV_METADATA {%s: '1'}"
+              .formatted(WorkDatabase.ROW_GROUP_OPTION, ExportMarkers.PARQUET_KEY);
       case JSON -> "FORMAT CSV, HEADER false, QUOTE '', ESCAPE '', DELIMITER '\u0001'";
       case CSV ->
           "FORMAT CSV, HEADER false, SUFFIX '\n', PREFIX " + WorkDatabase.quoteText(csvHeader);

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.export;
 
+import io.freshpipe.cli.CommandException;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -10,9 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.StringJoiner;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBFunctions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to the DuckDB file in which a job keeps its labels, and joins and sorts its rows.
@@ -22,6 +25,9 @@ final class WorkDatabase implements AutoCloseable {
    * Each takes a share of the memory limit. Eight exceeded it with 4 million rows of 45 columns.
    */
   private static final int MAX_THREAD_COUNT = 4;
+
+  /** A Parquet writer holds a whole row group, which by default has 122,880 rows of any size. */
+  static final String ROW_GROUP_OPTION = "ROW_GROUP_SIZE_BYTES '64MB'";
 
   private final DuckDBConnection connection;
 
@@ -51,6 +57,18 @@ final class WorkDatabase implements AutoCloseable {
 
   static String quoteName(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Returns text for a cast to {@code VARCHAR[]}. A cast from JSON takes more memory. */
+  static String formatTextList(List<@Nullable Object> elements) {
+    StringJoiner text = new StringJoiner(",", "[", "]");
+    for (Object element : elements) {
+      text.add(
+          element == null
+              ? "NULL"
+              : "'" + element.toString().replace("\\", "\\\\").replace("'", "\\'") + "'");
+    }
+    return text.toString();
   }
 
   static String getSqlType(FieldType type) {
@@ -87,6 +105,37 @@ final class WorkDatabase implements AutoCloseable {
   long executeUpdate(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       return statement.executeLargeUpdate(sql);
+    }
+  }
+
+  /**
+   * Runs a {@code COPY} of a sorted query, and returns the number of rows. The rows' size is
+   * unknown until they are joined, so a query that exceeds the memory limit runs again in the
+   * smallest steps that DuckDB has.
+   */
+  long executeSortedCopy(String sql) throws SQLException {
+    try {
+      return executeUpdate(sql);
+    } catch (SQLException e) {
+      requireOutOfMemory(e);
+    }
+    // Only this pragma makes a sort merge 2,048 rows at a time, instead of 122,880.
+    executeSql("SET threads = 1; PRAGMA verify_parallelism");
+    // A sort that fits in memory would leave none for the casts and the writer.
+    executeSql("SET operator_memory_limit = '500MB'");
+    try {
+      return executeUpdate(sql);
+    } catch (SQLException e) {
+      requireOutOfMemory(e);
+      throw new CommandException(
+          "2,048 rows of the output exceed the command's memory; select fewer views or shorter lists",
+          e);
+    }
+  }
+
+  private static void requireOutOfMemory(SQLException failure) throws SQLException {
+    if (!String.valueOf(failure.getMessage()).contains("Out of Memory Error")) {
+      throw failure;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.freshpipe.core.admission;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sizes from 2,457 MiB on are the default heaps of machines with 8, 32 and 80 GiB. */
 @ParameterizedClass
@@ -63,13 +63,15 @@ class HeapShareSumTest {
 
   @Test
   @ExpectedToFail(
-      value = "ids take the heap that a throttled replay has borrowed, and nothing recalls its loan",
+      value =
+          "ids take the heap that a throttled replay has borrowed, and nothing recalls its loan",
       withExceptions = AssertionError.class)
   void foldsOfMaximalRowsFitBesideTheLoanOfAThrottledReplay() {
     assumeRowLimitFollowsHeap();
     startTasks(HeapShare.REPLAY_FOLDS, heapBytes / 1024);
     fillOtherShares();
-    startMaximalTasks(TASK_SHARES.stream().filter(share -> share != HeapShare.REPLAY_FOLDS).toList());
+    startMaximalTasks(
+        TASK_SHARES.stream().filter(share -> share != HeapShare.REPLAY_FOLDS).toList());
 
     assertThat(sumUsedBytes()).isLessThan(heapBytes);
   }
