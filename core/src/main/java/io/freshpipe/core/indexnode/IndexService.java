@@ -215,13 +215,15 @@ public final class IndexService {
     if (host.getRowStores().getMemory().hasChainBacklog()) {
       restartLargestCatchUp();
     }
+    boolean ignoresStalledLogs = hasMinorityOfStalledLogs(nowNanos);
     for (IndexCopy copy : copies.values()) {
       copy.onTick(nowNanos, tickNanos);
       Feed feed = feedsByNodeId.computeIfAbsent(copy.getFeeder().getFeederId(), _ -> new Feed());
       IndexedWatermark mark = copy.index().getMark();
       feed.acknowledgments.add(new FeedMessage.Acknowledgment(copy.partition(), mark.index()));
       // A split's unlisted child serves nobody, and itself waits for slack.
-      if (copy.partition() < host.getPartitionCount()) {
+      if (copy.partition() < host.getPartitionCount()
+          && !(ignoresStalledLogs && hasStalledLog(copy, nowNanos))) {
         feed.worstAgeNanos =
             Math.max(feed.worstAgeNanos, mark.watermark().computeBoundNanos(nowNanos));
       }
@@ -243,6 +245,25 @@ public final class IndexService {
       feed.worstAgeNanos = 0;
     }
     return worstAgeNanos;
+  }
+
+  /**
+   * As on a replica, less replay cannot help a stalled log. If most logs look stalled, this node
+   * may be the cause.
+   */
+  private boolean hasMinorityOfStalledLogs(long nowNanos) {
+    int balance = 0;
+    for (IndexCopy copy : copies.values()) {
+      if (copy.partition() < host.getPartitionCount()) {
+        balance += hasStalledLog(copy, nowNanos) ? -1 : 1;
+      }
+    }
+    return balance > 0;
+  }
+
+  /** A copy tries every replica within the budget, so none of them has a newer watermark. */
+  private static boolean hasStalledLog(IndexCopy copy, long nowNanos) {
+    return copy.getLogWatermark().computeBoundNanos(nowNanos) > FreshnessBudget.NANOS;
   }
 
   /** A backlog stops the catch-ups, so it would never end while their own chains cause it. */
