@@ -205,6 +205,11 @@ public final class ScanService {
               hasEnded ? ErrorCode.UNAVAILABLE : ErrorCode.BEHIND,
               "it lacks a leader, the catalog or a part of its history");
         }
+      } else if (task.snapshot.catalog().getErasureProgress().batchId()
+          != host.getCatalog().getErasureProgress().batchId()) {
+        // The snapshot's log entries would outlast the batch.
+        hasEnded = true;
+        return createFailure(poll, ErrorCode.UNAVAILABLE, "a batch of erasures has started");
       } else if (failure != null) {
         hasEnded = true;
         ErrorCode code =

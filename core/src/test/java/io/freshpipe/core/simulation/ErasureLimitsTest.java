@@ -56,6 +56,25 @@ class ErasureLimitsTest {
 
   @Test
   @ExpectedToFail(
+      value = "Only a value that equals the key is masked",
+      withExceptions = AssertionFailedError.class)
+  void computedValueLosesTheKeyBeforeTheBatch() {
+    cluster.test.applyPipeline(
+        1,
+        """
+        views:
+          labels: {version: 1, entity: merchant, features: {label: {stream: payments, function: last, value: "upper(card)"}}}
+        """);
+    cluster.test.waitUntilReady("labels", 1);
+    cluster.postponeBatches();
+    cluster.writePayments(1);
+    cluster.eraseKey("card", CARD, false);
+    assertThat(cluster.readFeature("labels", "7", "label").toString().contains("FORGOTTEN"))
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "Each chunk of an undecodable value is searched apart",
       withExceptions = AssertionFailedError.class)
   void keyAcrossTwoChunksOfAnUndecodableValueIsMasked() throws IOException {

@@ -19,6 +19,7 @@ import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import io.freshpipe.protocol.scan.EventSelection;
@@ -216,6 +217,20 @@ class ErasureTest {
   }
 
   @Test
+  void batchSearchesAnUndecodableRecordThatWasStillInTheLog() throws IOException {
+    try (ErasureFixture cluster =
+        new ErasureFixture(0, 0, new ObjectStorage(storage.store(), 172_800_000, false), null)) {
+      cluster.writeInvalidRecords(CARD);
+      assertThat(cluster.findCopies(CARD))
+          .contains("WAL of node 1")
+          .noneMatch(name -> name.endsWith(".segment of node 1"));
+      cluster.eraseKey("card", CARD, true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+    }
+  }
+
+  @Test
   void sealMasksTheKeyFieldOfALaterInvalidRecordAndSearchesNothing() throws IOException {
     try (ErasureFixture cluster =
         new ErasureFixture(0, 0, new ObjectStorage(storage.store(), 172_800_000, false), null)) {
@@ -329,6 +344,41 @@ class ErasureTest {
       cluster.waitUntilComplete();
       assertThatThrownBy(() -> scanRows(cluster, ScanQuery.Kind.FIRST_KEY_EVENTS, 2, erasureId))
           .hasMessageContaining("a batch of erasures started during the command");
+    }
+  }
+
+  @Test
+  void openScanReturnsNoPageOnceABatchHasStarted() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.writePayments(1);
+      byte[] query =
+          new ScanQuery(
+                  ScanQuery.Kind.FIRST_KEY_EVENTS,
+                  1,
+                  List.of(),
+                  new EventSelection(1, 0, Long.MAX_VALUE),
+                  List.of())
+              .encode();
+      Request.Scan scan =
+          new Request.Scan(
+              1,
+              0,
+              ErasureFixture.PARTITION_COUNT,
+              1,
+              0,
+              cluster.test.getHistoryId(),
+              query,
+              new byte[0]);
+      // The first poll requests a proof, and the second pins the snapshot.
+      for (int poll = 0; poll < 2; poll++) {
+        assertThat(cluster.test.sendRequest(1, scan)).isInstanceOf(Response.Failure.class);
+        cluster.test.timeline.runFor(200 * Timeline.MILLISECOND);
+      }
+      cluster.eraseKey("card", CARD, true);
+      cluster.test.waitUntil(() -> cluster.getErasures().progress().rewrittenId() > 0);
+      assertThat(cluster.test.sendRequest(1, scan))
+          .asString()
+          .contains("a batch of erasures has started");
     }
   }
 
