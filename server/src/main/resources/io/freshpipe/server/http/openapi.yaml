@@ -492,7 +492,7 @@ paths:
                         event_time: {type: integer, format: int64}
                         source_time: {type: integer, format: int64}
                         fields: {type: object, additionalProperties: true}
-                  has_earlier_events: {type: boolean, description: Whether events has only the newest 10000 or 2 MiB.}
+                  has_earlier_events: {type: boolean, description: Whether events omits older ones because of its limits on count and size.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/pipeline:
