@@ -1,6 +1,7 @@
 package io.freshpipe.cli.backfill;
 
 import io.freshpipe.client.InputProperty;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +47,7 @@ record CsvHeader(
               endIndex,
               delimiter,
               line.contains("\""),
-              line.equals(ExportMarkers.formatCsvHeader(headings)),
+              hasExportMarker(line, headings, file.mapping().getSchema()),
               headings);
         }
       }
@@ -65,6 +66,12 @@ record CsvHeader(
         .skip(1)
         .filter(heading -> !heading.isBlank())
         .allMatch(heading -> !heading.equals(heading.strip()));
+  }
+
+  /** Other writers quote only the first name if that is empty, or has a comma or a space. */
+  private static boolean hasExportMarker(String line, List<String> headings, StreamSchema stream) {
+    return List.of(stream.eventIdField(), "event_id").contains(headings.getFirst())
+        && line.equals(ExportMarkers.formatCsvHeader(headings));
   }
 
   private static void checkTitles(

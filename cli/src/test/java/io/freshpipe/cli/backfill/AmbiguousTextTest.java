@@ -378,6 +378,13 @@ final class AmbiguousTextTest {
     assertThat(readText(text, "event_id")).containsExactly("a", "b", "c");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "last, first", "row number"})
+  void quotedNameOfAnotherColumnIsNoExportMarker(String name) throws IOException {
+    assertThat(readText('"' + name + "\"," + HEADER + "0,a,TIME,c,1.250,\n", "amount").getFirst())
+        .contains("--decimal-mark");
+  }
+
   @Test
   void doubleWithAnExponentMayBeRounded() throws IOException {
     assertThat(readText(HEADER + "a,TIME,c,1.2345678901234567e+16,\n", "amount"))
