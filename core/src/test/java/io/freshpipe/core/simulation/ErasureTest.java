@@ -276,6 +276,8 @@ class ErasureTest {
     try (ErasureFixture copy =
         new ErasureFixture(2, 0, storage, store.openRepository().readRestorePoint(id))) {
       copy.assertPaymentCounts(0, 30);
+      assertThat(copy.readFeature("merchants", "7", "last_card")).asString().startsWith("erased-");
+      assertThat(copy.getErasures().progress().rebuiltId()).as("the rows have the key").isZero();
       assertThat(copy.getErasures().entries())
           .as("a segment that the original has rewritten since may have any earlier id")
           .allMatch(erasure -> erasure.id() > erasure.timeMillis());
