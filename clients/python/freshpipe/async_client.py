@@ -245,8 +245,9 @@ class AsyncClient:
         untried_nodes = list(nodes)
         answer, context = await self._requests.send_request(untried_nodes, dict(body), timeout_s)
         self._nodes.sort(key=lambda node: node is not answer.node)
-        if context.status is not ReadStatus.FRESH:
-            self._nodes.sort(key=lambda node: node in nodes and node not in untried_nodes)
+        # One node's stale answer does not show that another node is better.
+        if context.status is not ReadStatus.FRESH and not untried_nodes:
+            self._nodes.sort(key=lambda node: node in nodes)
         return answer, context
 
     def _demote_silent_nodes(self) -> None:

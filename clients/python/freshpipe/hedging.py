@@ -29,11 +29,34 @@ _MIN_TIMEOUT_S = 0.001
 _NODE_TIMEOUT_FRACTION = 0.9
 
 
+class _RepeatBudget:
+    """Limits the repeats of answers that are not fresh, for each set of views apart.
+
+    A view that is stale on all nodes thus leaves the other views their repeats.
+    """
+
+    def __init__(self) -> None:
+        self._spent_counts: dict[frozenset[str], float] = {}
+
+    def refund_attempts(self, views: frozenset[str], attempt_count: float) -> None:
+        spent_count = self._spent_counts.pop(views, 0) - attempt_count
+        if spent_count > 0:
+            self._spent_counts[views] = spent_count
+
+    def try_acquire_attempts(self, views: frozenset[str], attempt_count: int) -> bool:
+        spent_count = self._spent_counts.get(views, 0) + attempt_count
+        if spent_count > _MAX_HEDGE_COUNT:
+            return False
+        self._spent_counts[views] = spent_count
+        return True
+
+
 class HedgedRequests:
     """Limits one client's hedges to a share of its calls, so that they add little to an overload."""
 
     def __init__(self) -> None:
         self._hedge_count = _MAX_HEDGE_COUNT
+        self._repeats = _RepeatBudget()
         self._timers_by_attempt: dict[asyncio.Task[Reply], asyncio.TimerHandle] = {}
 
     async def send_request(
@@ -44,6 +67,9 @@ class HedgedRequests:
         Every attempt may last until the deadline.
         """
         self._hedge_count = min(_MAX_HEDGE_COUNT, self._hedge_count + _HEDGES_PER_CALL)
+        views = frozenset(read["view"] for read in request["reads"])
+        self._repeats.refund_attempts(views, _HEDGES_PER_CALL)
+        repeat_count = 0
         deadline = time.monotonic() + timeout_s
         hedge_delay_s = min(_MAX_HEDGE_DELAY_S, timeout_s / len(untried_nodes))
         attempts: dict[asyncio.Task[Reply], tuple[NodeConnections, float]] = {}
@@ -57,10 +83,16 @@ class HedgedRequests:
         try:
             while (untried_nodes or attempts) and remaining_s > 0:
                 # An attempt is a hedge unless every earlier one has failed, or its node is silent.
-                is_hedge = any("session_token" in answer.reply for answer in answers) or not all(
-                    is_silent(node) for node, _ in attempts.values()
-                )
-                if untried_nodes and (needs_retry or not is_hedge or self._try_acquire_hedge()):
+                is_hedge = not all(is_silent(node) for node, _ in attempts.values())
+                is_allowed = needs_retry or repeat_count > 0
+                if untried_nodes and not is_allowed:
+                    if not any("session_token" in answer.reply for answer in answers):
+                        is_allowed = not is_hedge or self._try_acquire_hedge()
+                    elif self._repeats.try_acquire_attempts(views, len(untried_nodes)):
+                        # Only asking all nodes shows whether one of them is fresh.
+                        repeat_count = len(untried_nodes)
+                        is_allowed = True
+                if untried_nodes and is_allowed:
                     node = untried_nodes.pop(0)
                     post = _post_request(node, request, remaining_s, is_retry=sent_count > 0)
                     task = asyncio.create_task(post)
@@ -102,6 +134,7 @@ class HedgedRequests:
                         untried_nodes.insert(0, answers[-1].node)
                         needs_retry = True
                     elif _is_final(context, sent_count):
+                        self._repeats.refund_attempts(views, repeat_count)
                         return answers[-1], context
                 remaining_s = deadline - time.monotonic()
         except asyncio.CancelledError:

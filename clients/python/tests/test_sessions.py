@@ -160,6 +160,19 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
             await client.read_context(READS, timeout_ms=TIMEOUT_MS)
         self.assertLessEqual(sum(len(node.requests) for node in nodes), 30 + 20 + 3)
 
+    async def test_stale_view_leaves_another_view_its_repeats(self) -> None:
+        stale_reply = create_reply(create_result(0, status="STALE"))
+        nodes = [StubNode(stale_reply), StubNode(stale_reply)]
+        client = self.create_client(*nodes)
+        for _ in range(39):
+            await client.read_context([KeyRead("silent", "c-1")], timeout_ms=TIMEOUT_MS)
+        request_count = sum(len(node.requests) for node in nodes)
+
+        for _ in range(5):
+            await client.read_context(READS, timeout_ms=TIMEOUT_MS)
+
+        self.assertEqual(sum(len(node.requests) for node in nodes), request_count + 10)
+
     @mock.patch("freshpipe.hedging._MAX_HEDGE_DELAY_S", 60)
     async def test_leaves_a_silent_node_after_a_cancelled_call(self) -> None:
         node = StubNode(create_reply(create_result(0)))

@@ -77,6 +77,11 @@ public final class DeclaredSource implements AutoCloseable {
       public void onEventEncodedAgain(int eventIndex, EncodedEvent event) {
         lateIndexes.set(eventIndex, tracker.replaceEvent(events.set(eventIndex, event), event));
       }
+
+      @Override
+      public void onEventRejected(int eventIndex) {
+        tracker.releaseUnencodedEvent(events.get(eventIndex));
+      }
     };
   }
 

@@ -15,4 +15,7 @@ public interface KeyListener {
    * acknowledgments that were reported for the event remain valid.
    */
   default void onEventEncodedAgain(int eventIndex, EncodedEvent event) {}
+
+  /** Reports that the event at {@code eventIndex} is invalid under a confirmed catalog. */
+  default void onEventRejected(int eventIndex) {}
 }

@@ -109,6 +109,26 @@ class DeclaredSourceTest {
     assertThat(awaitCurrentReport().olderBarriers()).isEmpty();
   }
 
+  @Test
+  void rejectedEventHoldsNothingWhileItsBatchIsPending() throws InterruptedException {
+    node.ignoresWrites = true;
+    CompletableFuture<List<WriteResult>> results =
+        source.write(
+            List.of(
+                client.encode("payments", createEvent("b", "device_id", "text")),
+                client.encode("payments", EVENT)),
+            WriteOptions.DEFAULT);
+
+    // The hold lasts until the client has confirmed its catalog.
+    SourceProgress report = awaitCurrentReport();
+    while (report.partitionCount() == SourceTracker.ALL_PARTITIONS.partitionCount()) {
+      report = awaitCurrentReport();
+    }
+
+    assertThat(report.olderBarriers()).containsOnlyKeys(getPartition(0));
+    assertThat(results).isNotDone();
+  }
+
   /** Advances the source until a report has a barrier from well after this call. */
   private SourceProgress awaitCurrentReport() throws InterruptedException {
     long minSequence = node.barrierCount.get() + 8;

@@ -40,6 +40,7 @@ record EventCopies(StreamSchema stream) {
     String hashedFields =
         joinTerms(
             stream.fields().size(), ", ", index -> isTimeField(index) ? "0" : "field_" + index);
+    // DuckDB's own hash collides for strings that differ near the ends of two 8-byte blocks.
     database.executeSql(
         """
         CREATE OR REPLACE TABLE variants AS
@@ -47,7 +48,7 @@ record EventCopies(StreamSchema stream) {
           content_hash, min(key_index) AS first_key_index, bit_or(1 << key_index) AS key_mask,
           (any_value(expected_mask) & ~key_mask) <> 0 AS is_partial
         FROM (SELECT row_id, time, log_time, list_position(%s, entity) - 1 AS key_index,
-          hash(id, %s) AS content_hash, %s AS expected_mask FROM events)
+          md5_number(json_array(id, %s)::VARCHAR) AS content_hash, %s AS expected_mask FROM events)
         GROUP BY content_hash, time
         """
             .formatted(

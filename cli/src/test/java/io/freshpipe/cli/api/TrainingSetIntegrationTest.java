@@ -395,6 +395,34 @@ class TrainingSetIntegrationTest {
   }
 
   @Test
+  void exportKeepsEventsThatDifferOnlyInSimilarIds() throws Exception {
+    String streams = PIPELINE.substring(0, PIPELINE.indexOf("views:"));
+    fixture.runSuccessfully(
+        "apply", fixture.writeFile("similar.yaml", streams.replace("payments", "similar")));
+    long time = System.currentTimeMillis();
+    List<String> ids =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "term-%03d-%07d".formatted(index / 10, index % 10))
+            .toList();
+    String events =
+        ids.stream()
+            .map(
+                id ->
+                    "{\"event_id\": \"%s\", \"event_time\": %d, \"card\": \"c\", \"shop\": 1}"
+                        .formatted(id, time))
+            .collect(Collectors.joining("\n"));
+    assertThat(fixture.callRoute(1, "POST", "/v1/streams/similar/events", events).status())
+        .isEqualTo(200);
+    Path file = directory.resolve("similar.jsonl");
+
+    fixture.runSuccessfully("export", "similar", "--output", file.toString());
+
+    assertThat(readRows(file))
+        .map(row -> row.path("event_id").asString())
+        .containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  @Test
   void exportSelectsAKeyAndATimeRange() throws Exception {
     long time = eventsById.get("old-0").path("event_time").asLong();
     Path file = directory.resolve("key.jsonl");

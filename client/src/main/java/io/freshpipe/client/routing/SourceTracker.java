@@ -194,6 +194,11 @@ public final class SourceTracker {
     }
   }
 
+  /** Ends an invalid event's hold on all partitions, before the rest of its write has a result. */
+  public synchronized void releaseUnencodedEvent(EncodedEvent event) {
+    unacknowledgedRecords.removeUnencodedEvent(event);
+  }
+
   public synchronized void releaseEvent(EncodedEvent event) {
     unacknowledgedRecords.removeUnencodedEvent(event);
     event.getRecords().forEach(record -> releaseRecord(event.getEventTime(), record));

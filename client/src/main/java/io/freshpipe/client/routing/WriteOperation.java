@@ -383,7 +383,11 @@ final class WriteOperation {
     if (options.rejectsWholeBatch()) {
       rejectAllIfAnyIsInvalid();
     }
+    KeyListener listener = options.keyListener();
     for (int i = 0; i < events.size(); i++) {
+      if (listener != null && !isCatalogUnconfirmed && events.get(i).getError() != null) {
+        listener.onEventRejected(i);
+      }
       for (EncodedEvent.KeyRecord record : events.get(i).getRecords()) {
         records.add(new PendingRecord(i, record, table.metadataVersion()));
       }
