@@ -69,11 +69,11 @@ public final class FreshpipeClient implements AutoCloseable {
   private final WriteBuffer backfillBuffer = new WriteBuffer(BACKFILL_BUFFER_BYTES);
   private final long maxBlockNanos;
   private final Duration connectTimeout;
-  private final Map<SourceName, SourceTracker> trackersBySource = new ConcurrentHashMap<>();
+  private final Map<SourceId, SourceTracker> trackersBySource = new ConcurrentHashMap<>();
   private final Map<Object, CompletableFuture<Boolean>> pendingDecisions =
       new ConcurrentHashMap<>();
 
-  private record SourceName(String stream, String source) {}
+  private record SourceId(int streamId, String source) {}
 
   /** The settings of a client. Only {@link #bootstrap} is required. */
   public static final class Builder {
@@ -355,17 +355,21 @@ public final class FreshpipeClient implements AutoCloseable {
    * @throws IllegalArgumentException if the stream does not declare the source
    */
   public DeclaredSource openSource(String stream, String source, Duration maxDisorder) {
+    SourceTracker newTracker = new SourceTracker(maxDisorder, System::currentTimeMillis);
+    RoutingTable refreshed =
+        awaitResult(
+            refreshRouting(
+                table -> {
+                  StreamSchema schema = table.catalog().findStream(stream);
+                  return schema != null && schema.sources().contains(source);
+                }));
+    StreamSchema current = refreshed.catalog().findStream(stream);
+    if (current == null) {
+      throw new IllegalArgumentException("unknown stream '" + stream + "'");
+    }
     SourceTracker tracker =
-        trackersBySource.computeIfAbsent(
-            new SourceName(stream, source),
-            name -> new SourceTracker(maxDisorder, System::currentTimeMillis));
+        trackersBySource.computeIfAbsent(new SourceId(current.id(), source), id -> newTracker);
     tracker.reopenSource(maxDisorder);
-    awaitResult(
-        refreshRouting(
-            table -> {
-              StreamSchema schema = table.catalog().findStream(stream);
-              return schema != null && schema.sources().contains(source);
-            }));
     SourceReporter reporter =
         awaitResult(
             driver.submit(

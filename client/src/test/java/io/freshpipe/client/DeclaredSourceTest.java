@@ -82,6 +82,18 @@ class DeclaredSourceTest {
   }
 
   @Test
+  void sourceOfARecreatedStreamHasNoEarlierHold() throws InterruptedException {
+    node.ignoresWrites = true;
+    source.write(List.of(client.encode("payments", EVENT)), SHORT_TIMEOUT).join();
+    source.close();
+
+    defineStream(2, FieldType.STRING, CARD);
+    source = client.openSource("payments", "east", Duration.ZERO);
+
+    assertThat(awaitCurrentReport().olderBarriers()).isEmpty();
+  }
+
+  @Test
   void eventThatAnOutdatedCatalogRejectsHoldsAllPartitionsUntilItsResend()
       throws InterruptedException {
     Map<String, Object> event = createEvent("a", "device_id", "text");

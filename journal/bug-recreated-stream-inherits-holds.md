@@ -1,0 +1,11 @@
+# A recreated stream's source inherited the dropped stream's holds
+
+**Found by** an independent tester (a model), in the fix of [a reopened source](bug-reopened-source-lost-holds.md). No release had it.
+
+**Symptom.** A Java source had an `UNKNOWN` event when its stream was dropped and created again. After `openSource`, that event's partition stayed stale.
+
+**Cause.** The client kept a source's holds by the stream's name.
+
+**Fix.** It keeps them by the stream's id.
+
+**Test.** `DeclaredSourceTest.sourceOfARecreatedStreamHasNoEarlierHold`.
