@@ -1,12 +1,13 @@
-# Replicas with different JDKs gave different times
+# Replicas with different JDKs give different times
+
+**Open.**
 
 **Found by** a review, and reproduced by an independent tester (a model). One node's JDK had older time zone rules. Its `date_part` differed by an hour, in `FRESH` answers at one offset.
 
-**Cause.** Expressions used the JDK's rules, which change with each of its updates.
+**Cause.** Expressions use the JDK's rules, which change with each of its updates. After an update, a base file also keeps the values of the former rules.
 
-**Fix.** They use those of ThreeTen-Backport, a library in the release. Its version 1.7.5 has the rules 2026e.
+**Failed attempt.** The rules of ThreeTen-Backport, as part of the release. It was undone, since it [broke upgrades](bug-upgrade-changed-zone-rules.md) of clusters that had one JDK.
 
-**Cost.** 0.5 MB, and new rules need a release. Offsets before 1970 can differ from the JDK's, and the `SystemV/` names, which IANA has removed, are unknown.
-While two releases with different rules run together, their replicas can still differ for the changed zones.
+**Still to try.** Record the rules' version in each view's definition from a new feature level, ship each recorded version, and change it only by a rebuild.
 
-**Test.** `TimeZoneRulesTest`.
+**Test.** `TimeZoneRulesTest#nodesWithDifferentJdksAgree`, an expected failure.

@@ -4,6 +4,13 @@ import static io.freshpipe.protocol.catalog.FieldType.LONG;
 import static io.freshpipe.protocol.catalog.FieldType.STRING;
 
 import java.nio.charset.StandardCharsets;
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,19 +19,8 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.threeten.bp.DayOfWeek;
-import org.threeten.bp.Instant;
-import org.threeten.bp.LocalDate;
-import org.threeten.bp.ZoneId;
-import org.threeten.bp.ZonedDateTime;
-import org.threeten.bp.temporal.ChronoUnit;
-import org.threeten.bp.temporal.IsoFields;
 
-/**
- * {@code date_part} and {@code date_trunc}, on epoch milliseconds and IANA time zones. The zones'
- * rules are those of ThreeTen-Backport, since the JDK's can differ between replicas.
- */
+/** {@code date_part} and {@code date_trunc}, on epoch milliseconds and IANA time zones. */
 public final class SqlTimes {
   static final Map<String, ToLongFunction<ZonedDateTime>> PARTS =
       Map.ofEntries(
@@ -55,11 +51,8 @@ public final class SqlTimes {
           "second", truncateTime(ChronoUnit.SECONDS));
 
   private static final Map<String, ZoneId> ZONES =
-      Stream.concat(ZoneId.getAvailableZoneIds().stream(), Stream.of("UTC", "GMT", "GMT0"))
-          .collect(
-              Collectors.toUnmodifiableMap(
-                  id -> id.toLowerCase(Locale.ROOT),
-                  id -> ZoneId.of(id, Map.of("GMT0", "Etc/GMT0"))));
+      ZoneId.getAvailableZoneIds().stream()
+          .collect(Collectors.toUnmodifiableMap(id -> id.toLowerCase(Locale.ROOT), ZoneId::of));
 
   private SqlTimes() {}
 
