@@ -338,8 +338,10 @@ public final class BackupRepository {
     if (firstIds.isEmpty()) {
       return false;
     }
-    HistoryId stateId = readLatestPoint(history, StoredLogReader.Depth.ALL).computeStateId();
-    return firstIds.stream().anyMatch(id -> RestoreAttempt.restoresState(id, stateId));
+    RestorePoint point = readLatestPoint(history, StoredLogReader.Depth.ALL);
+    HistoryId stateId = point.computeStateId();
+    return firstIds.stream().anyMatch(id -> RestoreAttempt.restoresState(id, stateId))
+        || firstIds.contains(LegacyStateId.computeId(point));
   }
 
   private UploadHistory findHistory(String id) throws IOException {

@@ -71,6 +71,11 @@ public record RestorePoint(
     if (invalidRecordsKey != null) {
       state.writeString(invalidRecordsKey.format());
     }
+    return hashState(state);
+  }
+
+  /** Appends each log's last offset to {@code state}, and returns an id with the hash of that. */
+  HistoryId hashState(ByteWriter state) {
     logs.forEach(log -> state.writeVarLong(log.getLastOffset()));
     return new HistoryId(
         metadata.version() + 1,
@@ -208,7 +213,7 @@ public record RestorePoint(
   }
 
   /** Without a state, a topic with {@code start: latest} would silently start at its new end. */
-  private List<TopicState> listTopicStates() {
+  List<TopicState> listTopicStates() {
     List<TopicState> states = new ArrayList<>(topics);
     for (StreamSchema stream : metadata.catalog().streams()) {
       TopicKey key = TopicKey.of(stream);

@@ -109,6 +109,14 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
     return readMetadata(store, keys.getLast());
   }
 
+  /** Returns {@code metadata} in the encoding of the release that uploaded it. */
+  static byte[] readMetadataBytes(ObjectStore store, ClusterMetadata metadata) throws IOException {
+    ClusterKey key =
+        new ClusterKey(
+            ClusterKey.Kind.METADATA, metadata.history().getCurrentId(), metadata.version());
+    return Envelope.readContents(store, key.format()).readBytes();
+  }
+
   /** Returns the last time at which the cluster that had {@code ids} stored positions, or 0. */
   static long readLastTime(ObjectStore store, List<HistoryId> ids) throws IOException {
     Set<HistoryId> clusterIds = new HashSet<>(ids);

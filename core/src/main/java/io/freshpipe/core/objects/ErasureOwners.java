@@ -33,10 +33,10 @@ public final class ErasureOwners {
   /** Must precede {@link StoredErasures#writeErasure}. */
   public static void writeOwner(ObjectStore store, Erasure erasure, ClusterHistory history)
       throws IOException {
+    // Release 0.3.0 gave all restores of one backup the same first id.
     HistoryId owner =
         history.ids().stream()
-            .skip(Math.max(0, history.ids().size() - MAX_OWNER_AGE))
-            .filter(id -> !id.equals(HistoryId.INITIAL))
+            .skip(Math.max(1, history.ids().size() - MAX_OWNER_AGE))
             .findFirst()
             .orElseThrow(() -> new IOException("this node has no history id yet"));
     store.writeObject(

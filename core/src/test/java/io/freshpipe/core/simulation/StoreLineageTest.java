@@ -9,27 +9,38 @@ import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.objects.ClusterKey;
+import io.freshpipe.core.objects.Envelope;
 import io.freshpipe.core.objects.ErasureOwners;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.RestoreRecord;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.topic.TopicKey;
+import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.smile.SmileMapper;
 
 /** Clusters that share a store change only what their own lineage owns. */
 class StoreLineageTest {
@@ -85,6 +96,59 @@ class StoreLineageTest {
     UploadHistory.writePositions(store, getHistory(original), List.of(), startMillis + 1);
     assertThatThrownBy(() -> repository.readRestorePoint("latest"))
         .hasMessageContaining("needs exactly one cluster");
+  }
+
+  @Test
+  void restartSkipsTheErasureOfARehearsalWithTheSameFirstId() throws IOException {
+    StoreFixture production = restoreCluster();
+    ClusterHistory history = getHistory(production);
+    HistoryId firstId = history.ids().getFirst();
+    ClusterHistory rehearsal =
+        new ClusterHistory(List.of(firstId), firstId.metadataVersion())
+            .withId(new HistoryId(firstId.metadataVersion() + 1, 7), false);
+    Erasure erasure = new Erasure(0, "card", 1, 2, 3, production.test.timeline.getWallMillis(), 4);
+    ErasureOwners.writeOwner(store, erasure, rehearsal);
+    StoredErasures.writeErasure(store, erasure);
+
+    production.test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    production.test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    production.runSeconds(10);
+
+    assertThat(production.test.cluster.getNewestMetadata().catalog().getErasures().entries())
+        .isEmpty();
+    assertThat(getHistory(production).isValid(history.getCurrentId())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void latestFollowsARestoreByTheThirdReleaseOnlyIfItHadAllEvents(boolean hasAllEvents)
+      throws IOException {
+    ClusterHistory source = getHistory(original);
+    HistoryId successorId = restoreCluster().test.getHistoryId();
+    // That release has neither the component storeId, nor two components of a topic's state.
+    byte[] metadata = editStoredMetadata(source.getCurrentId(), tree -> tree.remove("storeId"));
+    List<TopicState> topics =
+        List.of(new TopicState(new TopicKey(1, 1), "id", Map.of(), Map.of(), "loss"));
+    UploadHistory.writePositions(store, source, topics, 1);
+    UploadHistory.writePositions(store, getHistory(clusters.getLast()), List.of(), 2);
+    ByteWriter state = new ByteWriter();
+    state.writeBytes(
+        editRecord(
+            TopicStoreService.encodeSnapshot(topics, metadata),
+            tree ->
+                tree.withObject("/states/0").remove(List.of("acceptedSchemaIds", "loadEndTime"))));
+    state.writeVarLong(5);
+    state.writeVarLong(hasAllEvents ? 5 : 4);
+    long nonce = UUID.nameUUIDFromBytes(state.toByteArray()).getMostSignificantBits();
+    editStoredMetadata(successorId, tree -> tree.withObject("/history/ids/0").put("nonce", nonce));
+
+    if (hasAllEvents) {
+      assertThat(repository.readRestorePoint("latest").metadata().history().getCurrentId())
+          .isEqualTo(successorId);
+    } else {
+      assertThatThrownBy(() -> repository.readRestorePoint("latest"))
+          .hasMessageContaining("needs exactly one cluster");
+    }
   }
 
   @Test
@@ -185,6 +249,29 @@ class StoreLineageTest {
     original.runSeconds(20);
     assertThat(store.listObjects("segments/2")).isEmpty();
     assertThat(store.listObjects("segments/3")).isEmpty();
+  }
+
+  /** Changes the newest stored metadata of {@code owner}, and returns its new encoding. */
+  private byte[] editStoredMetadata(HistoryId owner, Consumer<ObjectNode> edit) throws IOException {
+    String key =
+        ClusterKey.listKeys(store, ClusterKey.Kind.METADATA).stream()
+            .filter(candidate -> candidate.owner().equals(owner))
+            .toList()
+            .getLast()
+            .format();
+    byte[] metadata = editRecord(Envelope.readContents(store, key).readBytes(), edit);
+    store.writeObject(key, Envelope.encodeContents(writer -> writer.writeBytes(metadata)));
+    return metadata;
+  }
+
+  private static byte[] editRecord(byte[] encoded, Consumer<ObjectNode> edit) {
+    SmileMapper mapper = new SmileMapper();
+    ObjectNode tree = (ObjectNode) mapper.readTree(encoded, 1, encoded.length - 1);
+    edit.accept(tree);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(encoded[0]);
+    mapper.writeValue(output, tree);
+    return output.toByteArray();
   }
 
   private String createBackup() {
