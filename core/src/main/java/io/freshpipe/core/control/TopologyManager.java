@@ -7,6 +7,7 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Erasures;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -223,6 +224,7 @@ final class TopologyManager {
   private List<NodeEntry> findChangedNodes(ClusterMetadata metadata, long nowNanos) {
     List<NodeEntry> changedNodes = new ArrayList<>();
     Set<Integer> hostIds = null;
+    Set<String> endedBootIds = findEndedBootIds(metadata, nowNanos);
     for (NodeEntry node : metadata.nodes()) {
       if (node.state() == NodeState.DRAINING && hostIds == null) {
         hostIds = metadata.findHostIds();
@@ -241,6 +243,9 @@ final class TopologyManager {
       NodeInfo info =
           registrations.getOrDefault(
               node.id(), addresses.eraseWithheldAddress(node.info(), metadata));
+      if (endedBootIds.contains(info.bootId())) {
+        info = info.withBootId(null);
+      }
       NodeEntry updated =
           new NodeEntry(
               info, state, state == NodeState.DOWN && keepsClockVote(node, metadata, nowNanos));
@@ -255,6 +260,32 @@ final class TopologyManager {
     }
     changedNodes.forEach(node -> LOG.info("Node {} is {}", node.id(), node.state()));
     return changedNodes;
+  }
+
+  /**
+   * Returns the boot ids that a registration replaces, and that no running node has. A node that
+   * stays down after its host's reboot would otherwise count as a second kernel.
+   */
+  private Set<String> findEndedBootIds(ClusterMetadata metadata, long nowNanos) {
+    Set<String> endedIds = new HashSet<>();
+    if (registrations.isEmpty()) {
+      return endedIds;
+    }
+    Set<String> runningIds = new HashSet<>();
+    for (NodeEntry node : metadata.nodes()) {
+      String bootId = node.info().bootId();
+      if (bootId == null) {
+        continue;
+      }
+      if (registrations.containsKey(node.id())) {
+        endedIds.add(bootId);
+      } else if (tracker.getReports().containsKey(node.id()) && tracker.isRunning(node, nowNanos)) {
+        runningIds.add(bootId);
+      }
+    }
+    endedIds.removeAll(runningIds);
+    registrations.values().forEach(node -> endedIds.remove(node.bootId()));
+    return endedIds;
   }
 
   /** A removed node cannot report, so a running one first deletes the keys of open erasures. */
