@@ -20,6 +20,7 @@ final class LegacyStateId {
   private static final RecordCodec<Snapshot> SNAPSHOTS =
       new RecordCodec<>("topic snapshot", SNAPSHOT_FORMAT_VERSION, Snapshot.class);
 
+  @SuppressWarnings("ArrayRecordComponent") // The bytes are only encoded.
   record Snapshot(List<Topic> states, byte[] otherState) {}
 
   record Topic(
