@@ -8,6 +8,6 @@ Adding a renamed field's new name made its former field null. A decimal with an 
 
 **Fix.** A field fills every stream field that its name or an alias matches. `AvroValues` reads the annotations itself, and bytes of an unknown annotated type are no text.
 
-**Cost.** A `long` field now gets milliseconds from Debezium's microseconds and nanoseconds.
+**Failed attempt.** Converting Debezium's timestamps in every field changed a running stream's unit at the upgrade, as an independent tester (a model) showed. Only the event time is converted.
 
 **Test.** `AvroParserTest`.

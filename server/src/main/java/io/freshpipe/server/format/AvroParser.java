@@ -24,8 +24,10 @@ import org.jspecify.annotations.Nullable;
  * length a damaged record declares, so this class walks the schema with Avro's decoder.
  *
  * @param findMatchedName gives the stream's name that a dotted path fills, or null
+ * @param eventTimeName the stream's name of the event time
  */
-record AvroParser(Schema schema, Function<String, @Nullable String> findMatchedName)
+record AvroParser(
+    Schema schema, Function<String, @Nullable String> findMatchedName, String eventTimeName)
     implements PayloadParser {
   /** A null takes no byte, so the payload's size does not limit the values. */
   private static final int MAX_VALUE_COUNT = 1_000_000;
@@ -42,7 +44,7 @@ record AvroParser(Schema schema, Function<String, @Nullable String> findMatchedN
                 null);
     try {
       Object value =
-          new ValueReader(decoder, payload.remaining(), heapCounter, findMatchedName)
+          new ValueReader(decoder, payload.remaining(), heapCounter, findMatchedName, eventTimeName)
               .readValue(schema, null, "", 0);
       if (!decoder.isEnd()) {
         throw new InvalidInputException("invalid Avro: bytes follow the record's last field");
@@ -63,17 +65,20 @@ record AvroParser(Schema schema, Function<String, @Nullable String> findMatchedN
     private final int payloadBytes;
     private final LongConsumer heapCounter;
     private final Function<String, @Nullable String> findMatchedName;
+    private final String eventTimeName;
     private int valueCount;
 
     ValueReader(
         BinaryDecoder decoder,
         int payloadBytes,
         LongConsumer heapCounter,
-        Function<String, @Nullable String> findMatchedName) {
+        Function<String, @Nullable String> findMatchedName,
+        String eventTimeName) {
       this.decoder = decoder;
       this.payloadBytes = payloadBytes;
       this.heapCounter = heapCounter;
       this.findMatchedName = findMatchedName;
+      this.eventTimeName = eventTimeName;
     }
 
     @Nullable Object readValue(Schema type, Schema.@Nullable Field field, String path, int depth)
@@ -86,8 +91,8 @@ record AvroParser(Schema schema, Function<String, @Nullable String> findMatchedN
       return switch (type.getType()) {
         case NULL -> null;
         case BOOLEAN -> decoder.readBoolean();
-        case INT -> AvroValues.convertInteger(decoder.readInt(), type);
-        case LONG -> AvroValues.convertInteger(decoder.readLong(), type);
+        case INT -> AvroValues.convertInteger(decoder.readInt(), type, () -> isEventTime(path));
+        case LONG -> AvroValues.convertInteger(decoder.readLong(), type, () -> isEventTime(path));
         case FLOAT -> decoder.readFloat();
         case DOUBLE -> decoder.readDouble();
         case STRING -> readText();
@@ -143,6 +148,10 @@ record AvroParser(Schema schema, Function<String, @Nullable String> findMatchedN
           : List.copyOf(namesByMatch.values());
     }
 
+    private boolean isEventTime(String path) {
+      return eventTimeName.equals(findMatchedName.apply(path));
+    }
+
     private boolean hasFieldFor(String match, Schema record, String path) {
       return record.getFields().stream()
           .anyMatch(field -> match.equals(findMatchedName.apply(joinPath(path, field.name()))));
@@ -191,7 +200,7 @@ record AvroParser(Schema schema, Function<String, @Nullable String> findMatchedN
       byte[] bytes = readBytes(decoder.readLong());
       BinaryDecoder content = DecoderFactory.get().binaryDecoder(bytes, null);
       byte[] unscaledValue =
-          new ValueReader(content, bytes.length, heapCounter, findMatchedName)
+          new ValueReader(content, bytes.length, heapCounter, findMatchedName, eventTimeName)
               .readBytes(content.readLong());
       return PayloadParser.decodeDecimal(unscaledValue, content.readInt());
     }

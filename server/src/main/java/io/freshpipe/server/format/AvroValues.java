@@ -7,6 +7,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.apache.avro.JsonProperties;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
@@ -19,9 +20,14 @@ final class AvroValues {
 
   private AvroValues() {}
 
-  static Object convertInteger(long value, Schema type) {
+  /** Debezium's timestamps are plain longs in Avro, so only an event time is converted. */
+  static Object convertInteger(long value, Schema type, BooleanSupplier isEventTime) {
     LogicalType logicalType = type.getLogicalType();
-    return switch (logicalType == null ? type.getProp(CONNECT_NAME) : logicalType.getName()) {
+    String typeName = logicalType == null ? type.getProp(CONNECT_NAME) : logicalType.getName();
+    if (logicalType == null && (typeName == null || !isEventTime.getAsBoolean())) {
+      return value;
+    }
+    return switch (typeName) {
       case "date" -> LocalDate.ofEpochDay(value).toString();
       case "timestamp-millis" -> Instant.ofEpochMilli(value);
       case "timestamp-micros", "io.debezium.time.MicroTimestamp" ->

@@ -157,7 +157,9 @@ public final class ValueDecoder {
     }
     return stream.getTopic().format() == Format.AVRO
         ? new AvroParser(
-            registry.avro().getSchema(schemaId), name -> getMapping(stream).findMatchedName(name))
+            registry.avro().getSchema(schemaId),
+            name -> getMapping(stream).findMatchedName(name),
+            stream.eventTimeField())
         : registry.protobuf().getSchema(schemaId);
   }
 

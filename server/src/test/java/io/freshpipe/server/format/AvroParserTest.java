@@ -45,7 +45,7 @@ class AvroParserTest {
         {"name": "parent", "type": ["null", "Payment"]}]}
       """);
 
-  private final AvroParser parser = new AvroParser(SCHEMA, matchNames("amount"));
+  private final AvroParser parser = new AvroParser(SCHEMA, matchNames("amount"), "event_time");
 
   @Test
   void convertsLogicalTypesAliasesAndNestedValues() throws IOException {
@@ -102,7 +102,7 @@ class AvroParserTest {
             new Conversions.BigDecimalConversion()
                 .toBytes(new BigDecimal("1.25"), type, type.getLogicalType()));
     assertThat(
-            new AvroParser(new Schema.Parser().parse(schema.toString()), name -> name)
+            new AvroParser(new Schema.Parser().parse(schema.toString()), name -> name, "event_time")
                 .parsePayload(ByteBuffer.wrap(output.toByteArray()), _ -> {}))
         .containsEntry("price", new BigDecimal("1.25"));
   }
@@ -110,7 +110,7 @@ class AvroParserTest {
   @Test
   void fillsTheNewNameAndTheAliasOfARenamedField() throws IOException {
     assertThat(
-            new AvroParser(SCHEMA, matchNames("amount", "price"))
+            new AvroParser(SCHEMA, matchNames("amount", "price"), "event_time")
                 .parsePayload(ByteBuffer.wrap(encodePayment(1)), _ -> {}))
         .containsEntry("amount", new BigDecimal("-1.25"))
         .containsEntry("price", new BigDecimal("-1.25"));
@@ -144,6 +144,16 @@ class AvroParserTest {
   }
 
   @Test
+  void debeziumTimestampKeepsItsUnitOutsideTheEventTime() {
+    assertThat(
+            parseField(
+                "'type': {'type': 'long', 'connect.name': 'io.debezium.time.MicroTimestamp'}",
+                new byte[] {6},
+                "event_time"))
+        .containsEntry("v", 3L);
+  }
+
+  @Test
   void convertsDebeziumTypes() {
     assertThat(
             parseField(
@@ -158,9 +168,15 @@ class AvroParserTest {
   }
 
   private static Map<String, Object> parseField(String attributes, byte[] payload) {
+    return parseField(attributes, payload, "v");
+  }
+
+  private static Map<String, Object> parseField(
+      String attributes, byte[] payload, String eventTimeName) {
     String schema =
         "{'type': 'record', 'name': 'R', 'fields': [{'name': 'v', " + attributes + "}]}";
-    return new AvroParser(new Schema.Parser().parse(schema.replace('\'', '"')), matchNames("v"))
+    return new AvroParser(
+            new Schema.Parser().parse(schema.replace('\'', '"')), matchNames("v"), eventTimeName)
         .parsePayload(ByteBuffer.wrap(payload), _ -> {});
   }
 
