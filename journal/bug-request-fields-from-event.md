@@ -11,6 +11,10 @@ stored. A value of another type failed although it converted, and a text above 8
 a value that breaks one is an evaluation error. The client adds the properties that the stream does not store, as if `request` had them.
 In a past answer, a derived feature is incomplete if it uses a request field that nobody supplied, or one that its stream gained after the event.
 
-**Cost.** A decision is refused if an unstored property does not fit its request field. No format changes.
+**Failed attempts.** At first, an unstored property that did not fit its request field refused the decision, so its event was not stored. The client now sends a value of another type
+in its place, which nodes report as an evaluation error. And `compare` gave both versions the value in the later one's type, so a change of type showed false differences.
+It now sends the form that converts to the others, and a scan converts it for each version. The same tester found both.
 
-**Test.** `DecisionIntegrationTest.requestFieldsFollowTheInputRulesAndPastAnswersMarkUnknownOnes`.
+**Cost.** No format changes.
+
+**Test.** `DecisionIntegrationTest.requestFieldsFollowTheInputRulesAndPastAnswersMarkUnknownOnes`, `invalidUnstoredPropertyFailsOnlyItsFeatures` and `compareConvertsARequestFieldForEachVersion`.

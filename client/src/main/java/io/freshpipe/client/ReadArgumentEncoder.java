@@ -36,7 +36,8 @@ public final class ReadArgumentEncoder {
 
   /**
    * Adds the request fields that {@code event} has as properties which its stream does not store.
-   * The nodes take the others from its record. Throws like {@link #encode}.
+   * The nodes take the others from its record. An invalid property fails only the features that use
+   * it, so that the event is still written.
    */
   public static ReadArguments addUnstoredFields(
       ReadArguments arguments, ViewDefinition view, EncodedEvent event, Catalog catalog) {
@@ -57,8 +58,30 @@ public final class ReadArgumentEncoder {
       return arguments;
     }
     Map<String, @Nullable Object> values = new LinkedHashMap<>(arguments.request());
-    addFields(view, fields, input.properties(), values);
+    addEventFields(view, fields, input.properties(), values);
     return new ReadArguments(arguments.group(), values, arguments.features());
+  }
+
+  /**
+   * Like {@link #addFields}, but marks each invalid field in {@code values} instead of throwing.
+   */
+  private static void addEventFields(
+      ViewDefinition view,
+      List<StreamSchema.Field> fields,
+      Map<String, ? extends @Nullable Object> properties,
+      Map<String, @Nullable Object> values) {
+    try {
+      addFields(view, fields, properties, values);
+    } catch (IllegalArgumentException e) {
+      fields.forEach(field -> values.remove(field.name()));
+      if (fields.size() > 1) {
+        fields.forEach(field -> addEventFields(view, List.of(field), properties, values));
+        return;
+      }
+      // Nodes of every release report a value of another type as an evaluation error.
+      StreamSchema.Field field = fields.get(0);
+      values.put(field.name(), field.type() == FieldType.BOOLEAN ? "" : false);
+    }
   }
 
   /** Returns an error if {@code read} selects a feature that {@code view} lacks. */

@@ -138,6 +138,68 @@ final class DecisionIntegrationTest extends SharedClusterTest {
   }
 
   @Test
+  void invalidUnstoredPropertyFailsOnlyItsFeatures() throws Exception {
+    applyPipeline(
+        """
+        streams:
+          visits: {retention: 35d, fields: {card_id: string}, keys: {card: card_id}}
+        views:
+          visit_fields:
+            version: 1
+            entity: card
+            request: {score: double, device: string, agent: string, is_new: boolean, age: long}
+            features: {visit_count: {stream: visits, function: count, window: 1h}}
+            derived: {risk: request.score, os: request.device, browser: request.agent,
+              is_first: request.is_new, years: request.age}
+        """);
+    ObjectNode event =
+        createPayment("v-1", now, "unstored")
+            .put("score", "")
+            .put("agent", "x".repeat(9000))
+            .put("isNew", 3)
+            .put("age", "41");
+    event.putObject("device").put("os", "ios");
+
+    JsonNode result = decideOnEvent("visits", event, "visit_fields");
+
+    assertThat(result.path("feature_errors").propertyNames())
+        .containsExactlyInAnyOrder("risk", "os", "browser", "is_first");
+    assertThat(result.at("/feature_errors/browser").asString()).contains("8192 bytes");
+    assertThat(result.at("/features/years").asInt()).isEqualTo(41);
+    JsonNode next = decideOnEvent("visits", createPayment("v-2", now, "unstored"), "visit_fields");
+    assertThat(next.at("/features/visit_count").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void compareConvertsARequestFieldForEachVersion() throws Exception {
+    String pipeline =
+        """
+        streams:
+          bills: {retention: 35d, fields: {card_id: string, total: long, code: string}, keys: {card: card_id}}
+        views:
+          bill_fields:
+            version: %d
+            entity: card
+            request: {total: %s, code: %s}
+            features: {bill_count: {stream: bills, function: count, window: 1h}}
+            derived: {is_large: request.total > 100, is_seven: CAST(request.code AS BIGINT) = 7}
+        """;
+    applyPipeline(pipeline.formatted(1, "long", "string"));
+    applyPipeline(pipeline.formatted(2, "double", "long"));
+    decideOnEvent(
+        "bills",
+        createPayment("b-1", now, "types").put("total", 120).put("code", "007"),
+        "bill_fields");
+
+    JsonNode result =
+        fixture.runSuccessfully("compare", "bill_fields", "1", "2", "--json").parseJson();
+
+    assertThat(result.path("keys").asInt()).isEqualTo(1);
+    assertThat(result.path("features").findValuesAsString("different_keys"))
+        .containsExactly("0", "0", "0");
+  }
+
+  @Test
   void rejectedEventIsReadByItsOwnTimeAndId() throws Exception {
     applyPipeline(
         """

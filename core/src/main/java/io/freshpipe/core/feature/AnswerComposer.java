@@ -12,6 +12,7 @@ import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.InputRules;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -143,6 +144,19 @@ public final class AnswerComposer implements FieldValues {
     for (int slot = firstRequestSlot; slot < values.length; slot++) {
       String name = definition.request().get(slot - firstRequestSlot).name();
       unknownRequestSlots.set(slot, !arguments.request().containsKey(name));
+      if (values[slot].isError()) {
+        StreamSchema.Field field = definition.request().get(slot - firstRequestSlot);
+        loadRequestField(field, convertInput(field, arguments.request().get(name)), values[slot]);
+      }
+    }
+  }
+
+  /** A scan passes one value to all its versions, whose types for {@code field} may differ. */
+  private static @Nullable Object convertInput(StreamSchema.Field field, @Nullable Object input) {
+    try {
+      return input == null ? null : InputRules.convertValue(field.type(), input);
+    } catch (InputRules.ConversionException e) {
+      return input;
     }
   }
 
@@ -182,7 +196,12 @@ public final class AnswerComposer implements FieldValues {
           "the value of request."
               + field.name()
               + " is not a "
-              + field.type().name().toLowerCase(Locale.ROOT));
+              + field.type().name().toLowerCase(Locale.ROOT)
+              + (field.type() == FieldType.STRING
+                  ? ", or exceeds the limit of "
+                      + ReadArguments.MAX_REQUEST_STRING_BYTES
+                      + " bytes for the text of all request fields"
+                  : ""));
     }
   }
 

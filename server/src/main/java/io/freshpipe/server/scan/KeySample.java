@@ -80,6 +80,16 @@ final class KeySample {
     return keysByHash.values();
   }
 
+  /** Of one stored value's conversions, that with the highest rank converts to all the others. */
+  private static int getConversionRank(@Nullable Object value) {
+    return switch (value) {
+      case null -> 0;
+      case String _ -> 3;
+      case Long _ -> 2;
+      default -> 1;
+    };
+  }
+
   private void addKey(StreamSchema stream, ViewProgram program, ScanRow row) {
     RecordCursor event = RecordCursor.openRecord(row.record());
     byte[] rowKey = program.findRowKey(event);
@@ -93,7 +103,10 @@ final class KeySample {
           eventFields.completeRequest(ReadArguments.NONE.request(), version, event, Long.MAX_VALUE);
       for (StreamSchema.Field field : version.request()) {
         Object value = values.get(field.name());
-        request.put(field.name(), value instanceof ReadArguments.InvalidValue ? null : value);
+        Object validValue = value instanceof ReadArguments.InvalidValue ? null : value;
+        if (getConversionRank(validValue) >= getConversionRank(request.get(field.name()))) {
+          request.put(field.name(), validValue);
+        }
       }
     }
     List<Object> group =
