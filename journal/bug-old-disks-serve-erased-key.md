@@ -11,6 +11,8 @@ If the metadata leader lacks one, it records a loss, which imports them. That de
 **What cannot be fixed.** If the store does not answer, the nodes have the same disks and messages as after a power loss during an outage of the store. They must serve then, and so do here.
 They repeat the listing until it succeeds. Without a store there is no evidence at all. Release 0.3.0 stored no owner, so its erasures could be a rehearsal's, and are no evidence either.
 
-**Cost.** One listing at each start, for which reads wait up to 3 s.
+**Cost.** One listing at each start, for which reads wait up to 3 s, and during an outage of the store all 3 s.
 
 **Tests.** `OldDiskErasureTest`, whose `oldDisksNeverServeTheKeyDuringAnOutageOfTheStore` is expected to fail.
+
+Checked by a review (a model): the proof holds while the store is silent, since restarts must not depend on it; the 3 s are a choice. The fix was incomplete: one failed listing ended the wait, and the key was served for 5 s. Reads now wait while it is repeated (`oldDisksNeverServeTheKeyIfTheStoreAnswersWithinTheListingTimeout`).

@@ -22,6 +22,9 @@ final class ErasureCheck {
   /** Reads do not depend on the store, so they wait only this long for its first answer. */
   private static final long LISTING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** The delay after a failed listing while reads still wait. */
+  private static final long EARLY_RETRY_DELAY_NANOS = LISTING_TIMEOUT_NANOS / 10;
+
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final TaskExecutor executor;
@@ -70,10 +73,10 @@ final class ErasureCheck {
           listedId = metadata.history().getCurrentId();
           missingKeys = keys;
         },
-        _ -> {
-          waitDeadlineNanos = Long.MIN_VALUE;
-          listingNanos = nowNanos + RETRY_DELAY_NANOS;
-        });
+        _ ->
+            listingNanos =
+                nowNanos
+                    + (nowNanos < waitDeadlineNanos ? EARLY_RETRY_DELAY_NANOS : RETRY_DELAY_NANOS));
   }
 
   private static List<String> listMissingKeys(ObjectStore store, ClusterMetadata metadata)

@@ -76,6 +76,17 @@ class OldDiskErasureTest {
   }
 
   @Test
+  void oldDisksNeverServeTheKeyIfTheStoreAnswersWithinTheListingTimeout() throws IOException {
+    eraseCard();
+    cluster.getStore().setErrorProbability(1);
+    fixture.test.timeline.schedule(Timeline.SECOND, () -> cluster.getStore().setErrorProbability(0));
+
+    disks.restartNodes(3);
+
+    requireNoErasedEvents();
+  }
+
+  @Test
   void erasureOfAnotherClusterIsNoLoss() throws IOException {
     Erasure erasure = new Erasure(0, "card", 1, 2, 3, fixture.test.timeline.getWallMillis(), 4);
     storeErasure(erasure, ClusterHistory.INITIAL.withId(new HistoryId(5, 6), false));
