@@ -76,12 +76,18 @@ class DataCompatibilityTest {
       assertResults(fixture, 1, expected.path("results"));
       assertEventOrder(fixture, 1, archive, expected);
 
-      fixture.runSuccessfully("finalize-upgrade");
       String nextVersions = Files.readString(archive.getPath("next-versions.yaml"));
       fixture.runSuccessfully(
           "apply", fixture.writeFile("next.yaml", nextVersions), "--rebuild", "--wait");
       assertResults(fixture, 2, expected.path("results"));
       assertEventOrder(fixture, 2, archive, expected);
+
+      fixture.runSuccessfully("finalize-upgrade");
+      String finalizedVersions = nextVersions.replace("version: 2", "version: 3");
+      fixture.runSuccessfully(
+          "apply", fixture.writeFile("finalized.yaml", finalizedVersions), "--rebuild", "--wait");
+      assertResults(fixture, 3, expected.path("results"));
+      assertEventOrder(fixture, 3, archive, expected);
 
       ObjectNode newEvent = ((ObjectNode) JSON.readTree(events.getFirst())).put("event_id", "new");
       assertThat(fixture.writePayments(newEvent)).containsExactly("ACCEPTED");

@@ -112,6 +112,7 @@ class ErasedResendTest {
       // This batch seals the aliases, so only history has them after their resend window.
       cluster.eraseKey("card", "unknown", true);
       cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(CARD)).isEmpty();
       cluster.runSeconds(135);
       restartNodes(cluster);
       assertThat(writeEvent(cluster, retry)).isEqualTo(WriteStatus.DUPLICATE);

@@ -415,6 +415,33 @@ class OnlineBackupTest {
   }
 
   @Test
+  void latestHasAnEventThatWasSentBeforeAllNodesKnewOfALoss() throws IOException {
+    original.writeEvents(1);
+    original.runSeconds(3);
+    HistoryId formerId = original.test.getHistoryId();
+    NodeInspector.reportLoss(original.findLeader().getNode(), 0);
+    original.test.waitUntil(() -> !original.test.getHistoryId().equals(formerId));
+    List<Map<String, Object>> events =
+        StoreFixture.CARDS.stream().map(original::createEvent).toList();
+
+    List<WriteResult> results = original.test.writeEvents(original.client, "payments", events);
+    for (int index = 0; index < events.size(); index++) {
+      if (!results.get(index).isAcknowledged()) {
+        assertThat(results.get(index).status()).isEqualTo(WriteStatus.UNKNOWN);
+        assertThat(results.get(index).error()).contains("restored");
+        assertThat(
+                original.test.writeEvents(original.client, "payments", List.of(events.get(index))))
+            .allMatch(WriteResult::isAcknowledged);
+      }
+    }
+    original.runSeconds(3);
+
+    assertThat(repository.readRestorePoint("latest").logs())
+        .extracting(StoredLog::getLastOffset)
+        .containsOnly(2L);
+  }
+
+  @Test
   void latestIsAmbiguousAfterRestoreOfOlderBackup() throws IOException {
     String id = store.tryBackup(original.test.cluster, List.of(), 8);
     original.writeEvents(30);

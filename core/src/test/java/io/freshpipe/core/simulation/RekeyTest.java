@@ -547,6 +547,21 @@ class RekeyTest {
         .noneMatch(machine -> machine.getDisk().hasTextInWal(IP + "\3p-1"));
   }
 
+  @Test
+  void recentEventOfAKeyThatIsErasedAfterTheScanLeavesTheWalWithTheBatch() {
+    writeEvent(createEvent(1, -5000));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.timeline.runFor(300 * MILLISECOND);
+    test.runCommand(1, new AdminCommand.Erase("ip", IP, false, 1, 2));
+
+    assertThat(readAmounts()).isEqualTo(List.of());
+    assertThat(test.cluster.getMachines()).allMatch(machine -> machine.getDisk().hasTextInWal(IP));
+    waitForErasures();
+
+    assertThat(readAmounts()).isEqualTo(List.of());
+    assertThat(test.cluster.getMachines()).noneMatch(machine -> machine.getDisk().hasTextInWal(IP));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 200})
   void eventIsCopiedAfterTheAliasOfItsResend(int pauseSeconds) {
