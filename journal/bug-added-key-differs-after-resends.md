@@ -16,3 +16,5 @@ A rekey sees only what the earlier keys stored, and copies each first key apart.
 **Cost.** One more scan for each page that has the alias of a conflict.
 
 **Tests.** `RekeyLimitsTest.aliasWithAnotherValueCountsForThatValue`, and three expected failures beside it.
+
+Checked by a review (a model): both "no rekey can fix it" hold for what is stored today. Storing every conflicting resend would fix the first for later writes, so it is open; only the erased event is unavoidable.

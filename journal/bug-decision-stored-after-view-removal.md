@@ -7,8 +7,8 @@
 **Fix.** A leader refuses a decision's write from before the last removal that it has seen. The client refreshes its catalog, and rejects the event if a name is gone and no key can have it.
 If one key may have it, the write is completed.
 
-**Limit.** A leader that has yet to learn of the removal stores the event. Waiting for a proof of its catalog would add a round trip to every decision.
+**Limit.** A leader that has yet to learn of the removal stores the event. Waiting for a proof of its catalog would add a round trip to every decision. The event is also stored if the client first tries a former leader, whose redirect counts as a possible append.
 
 **Cost.** One more round trip and 10 ms for a client's first decision after a removal, or after a leader's start.
 
-**Test.** `DecisionPositionTest.decisionOnANameThatWasJustRemovedStoresNothing`.
+**Test.** `DecisionPositionTest.decisionOnANameThatWasJustRemovedStoresNothing`. `OutdatedCatalogTest.leaderThatLacksTheRemovalOfAViewStoresNoEventOfItsDecision` is expected to fail.

@@ -20,3 +20,5 @@ The status has the reason for which the metadata leader refuses a node that is d
 **Cost.** None.
 
 **Tests.** `RunningDiskCopyTest`, whose `pairMissesNoEventAfterACopyFromBeforeRecover` is expected to fail; `PairRestoreTest`.
+
+Checked by a review (a model): the proof holds while the pair reaches no witness. It does not exclude detection through the object store or a larger cluster's metadata when those answer.

@@ -8,4 +8,4 @@
 
 **Cost.** Programs that read a duplicate's `source_time` find none over HTTP, and 0 in Java.
 
-**Test.** `DuplicateResultTest.duplicateDoesNotReportTheTimeOfItsResend`.
+**Test.** `DuplicateResultTest.duplicateDoesNotReportTheTimeOfItsResend`. `DecisionPositionTest.duplicateReportsTheOffsetOfItsStoredCopy` is expected to fail.

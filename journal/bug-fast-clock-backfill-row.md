@@ -18,3 +18,5 @@ A live event's clock can be checked against its arrival, but a row arrives at an
 Letting every live event beat every row would pass the first. The second is plain use with correct clocks: a backfill after a producer's outage would then leave outdated values in `last`.
 
 **Tests.** `EventOrderTest#olderRowFromAFastClockDoesNotReplaceALiveValue` is expected to fail, and `newerRowReplacesALiveValue` is the second execution.
+
+Checked by a review (a model): the proof holds for the documented event order. Letting live events always win would keep "Live first" in both executions, and answer wrongly in the second.

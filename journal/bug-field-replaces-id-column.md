@@ -10,4 +10,4 @@
 
 **Cost.** DuckDB cannot write such names to Parquet, so that export is refused, and the error names the other formats.
 
-**Test.** `FileCommandsIntegrationTest.fieldNamedLikeTheIdColumnGetsAPrefix` and `exportKeepsNamesThatDifferInCase`.
+**Test.** `FileCommandsIntegrationTest.fieldNamedLikeTheIdColumnGetsAPrefix` and `exportKeepsNamesThatDifferInCase`. `parquetExportKeepsNamesThatDifferInCase` is expected to fail.

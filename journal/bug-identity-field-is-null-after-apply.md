@@ -22,3 +22,5 @@ The expected failure wrote before the `apply` had returned, which nothing promis
 
 A later review listed that earlier write as a suspected bug. It is none: an event that is concurrent with an `apply` may take effect before it, and every event from before it has null in a new field.
 The catalog check for any other new field also covers only commands that have succeeded.
+
+Checked by a review (a model): that holds. "One meaning" covers only events that are sent after `apply` has succeeded, and the earlier write equals one that arrived before the command.

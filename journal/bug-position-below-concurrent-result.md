@@ -2,7 +2,7 @@
 
 **Found by** a review. A `before_write` result can be below one that its client received after the event was first sent.
 
-**Status.** Open, since no client can prevent it and keep the other promises. The case of an offset that was received before the first send [is fixed](bug-retry-preceded-session.md).
+**Status.** Open, since no client can prevent it, give every first copy and retry its position, and keep a stall from other keys. The case of an offset that was received before the first send [is fixed](bug-retry-preceded-session.md).
 
 **Why.** A position is fixed by the log, so a client can only choose when to deliver it, or replace it with a `latest` read. Delivery in offset order was worked through, and not built. Each of these histories defeats it:
 
@@ -16,3 +16,5 @@ A denied position counts the decision's own event and later ones, which is the e
 
 **Test.** `DecisionOrderTest` has the second history: `positionsArriveInTheOrderOfTheirOffsets` is expected to fail, and the other test shows the promises that exclude it.
 `DecisionPositionTest.retryKeepsItsPositionAfterReadsThatFollowedItsFirstSend` has the first.
+
+Checked by a review (a model): the second history proves that. The third alone does not, since a client could send such payments one at a time. A `latest` read instead of the position would keep every promise in docs/guarantees.md and never move backward, but break docs/decisions.md, so this is a choice between two promises.

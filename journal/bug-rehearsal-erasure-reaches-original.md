@@ -12,4 +12,4 @@ Importing only the ancestors' erasures would bring a key back when one backup is
 
 **Cost.** One more object for each erasure. Erasures of 0.3.0 have no owner, and still apply to all. An erasure on a rehearsal after the original has stopped for good still applies to the next restore, because that rehearsal cannot be told from a replacement.
 
-**Tests.** `StoreLineageTest`.
+**Tests.** `StoreLineageTest`. `LateRehearsalErasureTest` is expected to fail.

@@ -1,6 +1,6 @@
 # A rekey's hold lasts while the metadata has no quorum
 
-**Found by** an independent tester (a model). **Open:** the hold has no safe end without the metadata.
+**Found by** an independent tester (a model). **Open:** this hold has no safe end without the metadata, and a rekey without a hold was not attempted.
 
 Two metadata voters were paused during a hold. The stream's writes stayed `UNKNOWN`, also in a partition that had its quorum.
 
@@ -26,3 +26,5 @@ The argument assumes that the new key applies records in the order of arrival. I
 That needs a new kind of record, a second append of each, and duplicate detection that changes its verdict. It was not attempted.
 
 **Test.** `RekeyLimitsTest.holdEndsWithoutAMetadataQuorum` is an expected failure.
+
+Checked by a review (a model): the argument holds for this protocol, after a leader's last report. It does not show that the outage is unavoidable, since staging or a veto would remove or shorten it.

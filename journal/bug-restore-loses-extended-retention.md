@@ -10,4 +10,4 @@
 
 **Limits.** A cold copy has no later catalog, nor has a backup whose source's uploads were deleted. Nodes that restore on both sides of an extension refuse each other, and must restore again.
 
-**Test.** `OnlineBackupTest.restoreAdoptsARetentionThatWasExtendedAfterTheBackup`.
+**Test.** `OnlineBackupTest.restoreAdoptsARetentionThatWasExtendedAfterTheBackup`. `ColdCopyRetentionTest.restoreKeepsTheEventUntilTheApplyIsRepeated` is expected to fail.

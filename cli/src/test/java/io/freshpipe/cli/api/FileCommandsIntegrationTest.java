@@ -24,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The files that {@code export}, {@code backfill} and {@code training-set} read and write. */
 class FileCommandsIntegrationTest {
@@ -159,6 +161,21 @@ class FileCommandsIntegrationTest {
     assertThat(Files.readString(csv)).endsWith(",card,ID\n" + CSV_ROW + ",b\n");
     assertThat(fixture.runCommand("export", "cases", "--output", csv + ".parquet").errors())
         .contains("'ID'", "write .jsonl or .csv");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "DuckDB renames Parquet columns that differ only in case, so the export is refused",
+      withExceptions = AssertionFailedError.class)
+  void parquetExportKeepsNamesThatDifferInCase() throws Exception {
+    writeEvent("cases", JSON_ROW.replace("event_id", "id") + ", 'ID': 'b'}");
+    Path output = directory.resolve("cases.parquet");
+
+    String errors = fixture.runCommand("export", "cases", "--output", output.toString()).errors();
+
+    assertThat(Files.exists(output)).as("%s", errors).isTrue();
+    assertThat(executeSql("SELECT name FROM parquet_schema('%s')".formatted(output)))
+        .contains("id", "ID");
   }
 
   @Test

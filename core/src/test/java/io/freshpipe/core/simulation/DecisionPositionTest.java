@@ -27,6 +27,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+import io.freshpipe.client.WriteResult;
 
 /** Which duplicates get the position of their stored copy, and which get a latest read. */
 class DecisionPositionTest {
@@ -88,6 +91,21 @@ class DecisionPositionTest {
 
     assertThat(result.beforeWrite()).isFalse();
     assertThat(result.offset()).isEqualTo(observedOffset).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader stores no offset for an event id, so a duplicate reports the log's end",
+      withExceptions = AssertionFailedError.class)
+  void duplicateReportsTheOffsetOfItsStoredCopy() {
+    Map<String, Object> payment = createPayment("a");
+    WriteResult first = nodes.writeEvents(producer, "payments", List.of(payment)).getFirst();
+    nodes.writeEvents(producer, "payments", List.of(createPayment("b")));
+
+    WriteResult resend = nodes.writeEvents(producer, "payments", List.of(payment)).getFirst();
+
+    assertThat(resend).matches(result -> result.status() == WriteStatus.DUPLICATE);
+    assertThat(resend.offsets()).isEqualTo(first.offsets());
   }
 
   @Test

@@ -27,6 +27,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.ReadOptions;
 
 /** An outdated catalog, in a client or a node, loses no field and denies no name. */
 class OutdatedCatalogTest {
@@ -115,6 +119,39 @@ class OutdatedCatalogTest {
     test.cluster.getMachines().get(leaderId - 1).killProcess();
     test.applyPipeline(metadataIds.getFirst(), pipeline);
     assertEventIdIsStoredAsAField();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The isolated leader may have appended the event, so the client completes the write",
+      withExceptions = AssertionFailedError.class)
+  void leaderThatLacksTheRemovalOfAViewStoresNoEventOfItsDecision() {
+    test.applyPipeline(1, NEW_FIELD);
+    test.waitUntilReady("totals", 1);
+    client = test.connectClient();
+    int leaderId =
+        NodeInspector.findGroup(
+                test.cluster.findProcess(replicaIds.getFirst()).getNode(), partition)
+            .getLeaderId();
+    // Its followers would relay the metadata over uncut links.
+    test.cutLinks(List.of(leaderId), test.listNodesExcept(List.of(leaderId)));
+    assertThat(test.runCommand(metadataIds.getFirst(), new AdminCommand.DropView("totals")))
+        .matches(result -> result.status() == AdminResult.Status.OK);
+    List<DecisionContext> decisions = new ArrayList<>();
+
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .decide(
+                    client.encodePayment(createEvent("a", 500)),
+                    /* isRetry= */ false,
+                    List.of(KeyRead.ofEvent("totals")),
+                    ReadOptions.DEFAULT.withTimeout(Duration.ofSeconds(1)),
+                    decisions::add));
+    test.timeline.runFor(2 * SECOND);
+
+    assertThat(decisions.getFirst().write().isAcknowledged()).as("%s", decisions).isFalse();
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each outcome is the text {@code value N}, {@code invalid: REASON} or {@code waits: REASON}. */
 class ValueDecoderTest {
@@ -85,6 +86,18 @@ class ValueDecoderTest {
     assertThat(decodeRecord("avro", 2)).startsWith("waits: schema 2 is unusable");
     assertThat(decodeRecord("json", 1)).startsWith("waits: schema 1 is unusable");
     assertThat(decodeRecord("protobuf", 1)).startsWith("waits: schema 1 is unusable");
+  }
+
+  /** A restored topic has its backup's format, so only this wait protects a later format's records. */
+  @Test
+  @ExpectedToFail(
+      value = "Under the format json, a payload that starts with '{' skips the schema's type check",
+      withExceptions = AssertionError.class)
+  void waitsWithAWrongFormatIfTheAvroPayloadStartsWithABrace() {
+    registerSchema(1, SCHEMA);
+
+    // Avro encodes the int -62 as this byte.
+    assertThat(decodeValue("json", new byte[] {0, 0, 0, 0, 1, '{'})).startsWith("waits: ");
   }
 
   @Test
