@@ -17,3 +17,5 @@ from the first one's registration until the second one's.
 **Cost.** 36 bytes a node in the metadata, from feature level 4.
 
 **Tests.** `SharedKernelTest`.
+
+Checked by a review (a model): a safe fix could pass that script, by counting one kernel as one clock in every cluster, at the cost above. So the exception is a choice. Processes that are checkpointed and restored together on such a kernel still need one `machine`.

@@ -79,7 +79,8 @@ class OldDiskErasureTest {
   void oldDisksNeverServeTheKeyIfTheStoreAnswersWithinTheListingTimeout() throws IOException {
     eraseCard();
     cluster.getStore().setErrorProbability(1);
-    fixture.test.timeline.schedule(Timeline.SECOND, () -> cluster.getStore().setErrorProbability(0));
+    fixture.test.timeline.schedule(
+        Timeline.SECOND, () -> cluster.getStore().setErrorProbability(0));
 
     disks.restartNodes(3);
 

@@ -4,9 +4,11 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
@@ -29,8 +31,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
-import io.freshpipe.client.DecisionContext;
-import io.freshpipe.client.ReadOptions;
 
 /** An outdated catalog, in a client or a node, loses no field and denies no name. */
 class OutdatedCatalogTest {

@@ -25,8 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.json.JsonMapper;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Each outcome is the text {@code value N}, {@code invalid: REASON} or {@code waits: REASON}. */
 class ValueDecoderTest {
@@ -88,7 +88,9 @@ class ValueDecoderTest {
     assertThat(decodeRecord("protobuf", 1)).startsWith("waits: schema 1 is unusable");
   }
 
-  /** A restored topic has its backup's format, so only this wait protects a later format's records. */
+  /**
+   * A restored topic has its backup's format, so only this wait protects a later format's records.
+   */
   @Test
   @ExpectedToFail(
       value = "Under the format json, a payload that starts with '{' skips the schema's type check",
