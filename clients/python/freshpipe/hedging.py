@@ -30,9 +30,9 @@ _NODE_TIMEOUT_FRACTION = 0.9
 
 
 class _RepeatBudget:
-    """Limits the repeats of answers that are not fresh, for each set of views apart.
+    """Limits the further attempts of calls that end with no fresh answer, for each set of views.
 
-    A view that is stale on all nodes thus leaves the other views their repeats.
+    A view that is stale on all nodes thus leaves the other views their attempts.
     """
 
     def __init__(self) -> None:
@@ -69,7 +69,9 @@ class HedgedRequests:
         self._hedge_count = min(_MAX_HEDGE_COUNT, self._hedge_count + _HEDGES_PER_CALL)
         views = frozenset(read["view"] for read in request["reads"])
         self._repeats.refund_attempts(views, _HEDGES_PER_CALL)
+        # The further attempts that this call has taken from the views' budget.
         repeat_count = 0
+        asks_all_nodes = False
         deadline = time.monotonic() + timeout_s
         hedge_delay_s = min(_MAX_HEDGE_DELAY_S, timeout_s / len(untried_nodes))
         attempts: dict[asyncio.Task[Reply], tuple[NodeConnections, float]] = {}
@@ -84,14 +86,15 @@ class HedgedRequests:
             while (untried_nodes or attempts) and remaining_s > 0:
                 # An attempt is a hedge unless every earlier one has failed, or its node is silent.
                 is_hedge = not all(is_silent(node) for node, _ in attempts.values())
-                is_allowed = needs_retry or repeat_count > 0
+                is_allowed = needs_retry or asks_all_nodes
                 if untried_nodes and not is_allowed:
                     if not any("session_token" in answer.reply for answer in answers):
-                        is_allowed = not is_hedge or self._try_acquire_hedge()
+                        is_allowed = not is_hedge or self._try_acquire_hedge(views)
+                        repeat_count += is_hedge and is_allowed
                     elif self._repeats.try_acquire_attempts(views, len(untried_nodes)):
                         # Only asking all nodes shows whether one of them is fresh.
-                        repeat_count = len(untried_nodes)
-                        is_allowed = True
+                        repeat_count += len(untried_nodes)
+                        is_allowed = asks_all_nodes = True
                 if untried_nodes and is_allowed:
                     node = untried_nodes.pop(0)
                     post = _post_request(node, request, remaining_s, is_retry=sent_count > 0)
@@ -159,8 +162,8 @@ class HedgedRequests:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    def _try_acquire_hedge(self) -> bool:
-        if self._hedge_count < 1:
+    def _try_acquire_hedge(self, views: frozenset[str]) -> bool:
+        if self._hedge_count < 1 or not self._repeats.try_acquire_attempts(views, 1):
             return False
         self._hedge_count -= 1
         return True

@@ -85,6 +85,19 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(list_offsets(await slow_read), [(10, False)])
         self.assertEqual(node.requests[2][1]["consistency"], "latest")
 
+    @unittest.expectedFailure
+    async def test_overtaken_decision_is_not_repeated(self) -> None:
+        slow_reply = create_reply(create_result(4), write="ACCEPTED").hold()
+        node = StubNode(slow_reply, create_reply(create_result(9), write="ACCEPTED"))
+        client = self.create_client(node)
+        slow_read = await self.start_held_read(client, node, write=WRITE)
+        other_write = EventWrite("payments", {"event_id": "p-2", "event_time": 1})
+        await client.read_context(READS, write=other_write, timeout_ms=TIMEOUT_MS)
+        slow_reply.release()
+        await slow_read
+
+        self.assertEqual(len(node.requests), 2)
+
     async def test_position_below_an_earlier_result_becomes_a_latest_read(self) -> None:
         node = StubNode(
             create_reply(create_result(4)),
