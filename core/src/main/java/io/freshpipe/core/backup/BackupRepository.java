@@ -12,6 +12,7 @@ import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
@@ -230,14 +231,11 @@ public final class BackupRepository {
   public RestorePoint readRestorePoint(String id) throws IOException {
     RestorePoint point = readStoredPoint(id);
     HistoryId sourceId = point.metadata().history().getCurrentId();
-    for (UploadHistory history : UploadHistory.listHistories(store).intact()) {
-      if (history.metadata().history().isValid(sourceId)) {
-        return point
-            .withRetentionsOf(history.metadata().catalog())
-            .withTopicChangesOf(history.metadata().catalog());
-      }
+    List<Catalog> laterCatalogs = LaterCatalogs.listCatalogs(store, sourceId);
+    for (Catalog later : laterCatalogs) {
+      point = point.withRetentionsOf(later);
     }
-    return point;
+    return point.withTopicChangesOf(laterCatalogs);
   }
 
   private RestorePoint readStoredPoint(String id) throws IOException {

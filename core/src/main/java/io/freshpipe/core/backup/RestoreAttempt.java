@@ -4,6 +4,9 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.RestoreRecord;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
@@ -24,13 +27,54 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
   /** The bits of a first history id's nonce that differ between the restores of one state. */
   private static final long ATTEMPT_MASK = 0xFFFF_FFFFL;
 
+  private static final RecordObjects<Changes> CHANGES =
+      new RecordObjects<>("restore changes", Changes.class);
+
+  /** The parts of a {@link RestorePoint} that depend on the {@link LaterCatalogs}. */
+  record Changes(List<StreamSchema> streams, List<TopicState> topics) {}
+
   /**
    * Returns the newest attempt on the nodes of {@code founding}, or a new one if that has started
-   * and {@code nodeId} was part of it. It changes nothing in the store.
+   * and {@code nodeId} was part of it. It changes nothing in the store. If the source's catalog has
+   * changed since the first command of an attempt that still lacks the node, it returns that
+   * attempt.
    */
   public static RestoreAttempt selectAttempt(
       RestorePoint point, ClusterMetadata founding, int nodeId) throws IOException {
     List<ClusterKey> keys = ClusterKey.listKeys(point.store(), ClusterKey.Kind.RESTORES);
+    RestoreAttempt current = selectAttemptOfState(point, founding, nodeId, keys);
+    if (keys.stream().anyMatch(key -> key.owner().equals(current.getFirstId()))) {
+      return current;
+    }
+    for (ClusterKey key : ClusterKey.listKeys(point.store(), ClusterKey.Kind.RESTORE_CHANGES)) {
+      if (key.number() == point.completeTime()
+          && key.owner().metadataVersion() == current.getFirstId().metadataVersion()
+          && !keys.contains(new ClusterKey(ClusterKey.Kind.RESTORES, key.owner(), nodeId))) {
+        Changes changes;
+        try {
+          changes = CHANGES.readValue(point.store(), key);
+        } catch (MalformedDataException _) {
+          // A new attempt needs no earlier one, and the nodes of different attempts refuse each
+          // other.
+          continue;
+        }
+        RestoreAttempt earlier =
+            selectAttemptOfState(
+                point.withChanges(changes.streams(), changes.topics()), founding, nodeId, keys);
+        if (earlier.getFirstId().equals(key.owner())) {
+          return earlier;
+        }
+      }
+    }
+    return current;
+  }
+
+  private HistoryId getFirstId() {
+    return metadata.history().getCurrentId();
+  }
+
+  private static RestoreAttempt selectAttemptOfState(
+      RestorePoint point, ClusterMetadata founding, int nodeId, List<ClusterKey> keys) {
     Set<HistoryId> usedIds = keys.stream().map(ClusterKey::owner).collect(Collectors.toSet());
     HistoryId stateId = point.computeStateId();
     byte[] encodedFounding = MetadataCodec.encodeMetadata(founding);
@@ -68,8 +112,12 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
     if (sourceRestore != null) {
       ancestorIds.addAll(sourceRestore.ancestorIds());
     }
+    CHANGES.writeValue(
+        point.store(),
+        new ClusterKey(ClusterKey.Kind.RESTORE_CHANGES, getFirstId(), point.completeTime()),
+        new Changes(point.metadata().catalog().streams(), point.topics()));
     new RestoreRecord(source.ids(), ancestorIds, readSourceEndMillis())
-        .writeObject(point.store(), metadata.history().getCurrentId(), nodeId);
+        .writeObject(point.store(), getFirstId(), nodeId);
   }
 
   /** Earlier restores keep the time once the source's continuous upload is deleted. */

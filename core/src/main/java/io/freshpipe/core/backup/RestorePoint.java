@@ -30,9 +30,13 @@ import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +56,9 @@ public record RestorePoint(
     long completeTime,
     @Nullable ClusterKey invalidRecordsKey) {
   private static final long SEGMENT_INPUT_BYTES = 8 << 20;
+  private static final Comparator<StreamSchema> CHANGE_ORDER =
+      Comparator.<StreamSchema>comparingInt(stream -> stream.getTopic().generation())
+          .thenComparingInt(stream -> stream.fields().size());
 
   /** Returns the restored metadata on the nodes of {@code founding}, with one history id. */
   public ClusterMetadata createMetadata(ClusterMetadata founding, long historyNonce) {
@@ -92,10 +99,14 @@ public record RestorePoint(
         catalog.streams().stream()
             .map(stream -> extendRetention(stream, later.findStream(stream.id())))
             .toList();
+    return withChanges(streams, topics);
+  }
+
+  RestorePoint withChanges(List<StreamSchema> streams, List<TopicState> newTopics) {
     return new RestorePoint(
         store,
-        metadata.withCatalog(catalog.withStreams(streams)),
-        topics,
+        metadata.withCatalog(metadata.catalog().withStreams(streams)),
+        newTopics,
         logs,
         completeTime,
         invalidRecordsKey);
@@ -112,12 +123,19 @@ public record RestorePoint(
   }
 
   /**
-   * Marks the topics that the source has changed after the backup, up to its catalog {@code later}.
-   * A repeated {@code apply} of {@code start: latest} would silently start at the topic's new end.
+   * Marks the topics that have changed after the backup, in one of {@code laterCatalogs}. A
+   * repeated {@code apply} of {@code start: latest} would silently start at the topic's new end.
    */
-  RestorePoint withTopicChangesOf(Catalog later) {
+  RestorePoint withTopicChangesOf(List<Catalog> laterCatalogs) {
     Catalog catalog = metadata.catalog();
+    Map<Integer, StreamSchema> laterStreamsById = new TreeMap<>();
+    for (Catalog later : laterCatalogs) {
+      for (StreamSchema stream : later.streams()) {
+        laterStreamsById.merge(stream.id(), stream, BinaryOperator.maxBy(CHANGE_ORDER));
+      }
+    }
     List<TopicState> newTopics = new ArrayList<>();
+    Catalog later = Catalog.EMPTY.withStreams(List.copyOf(laterStreamsById.values()));
     topics.forEach(state -> newTopics.add(AddedFieldHold.holdTopic(state, catalog, later)));
     for (StreamSchema laterStream : later.streams()) {
       StreamSchema stream = catalog.findStream(laterStream.id());

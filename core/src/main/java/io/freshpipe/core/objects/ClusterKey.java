@@ -26,6 +26,8 @@ public record ClusterKey(Kind kind, HistoryId owner, long number) {
     BACKUPS,
     /** See {@link RestoreRecord}. The number is a node id, or 0. */
     RESTORES,
+    /** What the first node of a restore took from later catalogs. The number is a cluster time. */
+    RESTORE_CHANGES,
     /** The invalid Kafka records from before release 0.3.0. The number is a cluster time. */
     INVALID_RECORDS;
 

@@ -9,6 +9,7 @@ import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.objects.ClusterKey;
@@ -29,6 +30,7 @@ import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -250,6 +252,44 @@ class StoreLineageTest {
   }
 
   @Test
+  void nodesOfOneRestoreAgreeDespiteAnApplyBetweenTheirCommands() throws IOException {
+    RestoreAttempt first = selectAttempt(1);
+    first.recordNode(1);
+    extendRetention(original);
+
+    assertThat(MetadataCodec.encodeMetadata(selectAttempt(2).metadata()))
+        .isEqualTo(MetadataCodec.encodeMetadata(first.metadata()));
+
+    // A repeated command starts an attempt with the change, which the other nodes then join.
+    RestoreAttempt second = selectAttempt(1);
+    assertThat(second.metadata().catalog().findStream(1).retentionMillis())
+        .isEqualTo(Duration.ofDays(90).toMillis());
+    second.recordNode(1);
+    assertThat(selectAttempt(2).metadata()).isEqualTo(second.metadata());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondRestoreAdoptsTheChangesOfAReplacementButNotOfARehearsal(boolean isRehearsal)
+      throws IOException {
+    StoreFixture copy = restoreCluster();
+    extendRetention(copy);
+    long startMillis = copy.test.timeline.getWallMillis();
+    UploadHistory.writePositions(store, getHistory(copy), List.of(), startMillis);
+    UploadHistory.writePositions(
+        store, getHistory(original), List.of(), startMillis + (isRehearsal ? 1 : -1));
+
+    assertThat(
+            repository
+                .readRestorePoint(backupId)
+                .metadata()
+                .catalog()
+                .findStream(1)
+                .retentionMillis())
+        .isEqualTo(Duration.ofDays(isRehearsal ? 35 : 90).toMillis());
+  }
+
+  @Test
   void partitionsThatOnlyADeletedClusterHadAreCollected() throws IOException {
     StoreFixture copy = new StoreFixture(2, 3, storage, null);
     clusters.add(copy);
@@ -292,6 +332,12 @@ class StoreLineageTest {
     output.write(encoded[0]);
     mapper.writeValue(output, tree);
     return output.toByteArray();
+  }
+
+  private static void extendRetention(StoreFixture cluster) {
+    cluster.test.applyPipeline(
+        1, "streams: {payments: {retention: 90d, fields: {card: string}, keys: {card: card}}}");
+    cluster.runSeconds(3);
   }
 
   private String createBackup() {

@@ -1,0 +1,45 @@
+package io.freshpipe.core.backup;
+
+import io.freshpipe.core.objects.RestoreRecord;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.HistoryId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the catalogs with the changes that a restore would otherwise discard. */
+final class LaterCatalogs {
+  private LaterCatalogs() {}
+
+  /**
+   * Returns the newest catalogs of the cluster that had {@code sourceId}, and of the clusters that
+   * descend from it and started after its end. One that started earlier is a rehearsal.
+   */
+  static List<Catalog> listCatalogs(ObjectStore store, HistoryId sourceId) throws IOException {
+    List<UploadHistory> histories = UploadHistory.listHistories(store).intact();
+    List<Catalog> catalogs = new ArrayList<>();
+    long sourceEndMillis = 0;
+    for (UploadHistory history : histories) {
+      if (history.metadata().history().containsId(sourceId)) {
+        catalogs.add(history.metadata().catalog());
+        sourceEndMillis = Math.max(sourceEndMillis, history.getLastTime());
+      }
+    }
+    // The records keep that time once the source's continuous upload is deleted.
+    for (RestoreRecord restore : RestoreRecord.readRecords(store, _ -> true)) {
+      if (restore.sourceIds().contains(sourceId)) {
+        sourceEndMillis = Math.max(sourceEndMillis, restore.sourceEndMillis());
+      }
+    }
+    for (UploadHistory history : histories) {
+      if (history.getFirstTime() > sourceEndMillis) {
+        RestoreRecord restore = RestoreRecord.findRecord(store, history.metadata().history());
+        if (restore != null && restore.ancestorIds().contains(sourceId)) {
+          catalogs.add(history.metadata().catalog());
+        }
+      }
+    }
+    return catalogs;
+  }
+}
