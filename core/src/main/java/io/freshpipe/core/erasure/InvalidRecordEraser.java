@@ -3,6 +3,7 @@ package io.freshpipe.core.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshpipe.core.erasure.JsonScalars.Scalar;
+import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -17,12 +18,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
 /**
- * Overwrites erased keys in a stream's invalid Kafka records. A key field is compared as a whole,
- * the stream's other fields never change, and {@link KeySearch} gets all remaining bytes. Used by
+ * Overwrites erased keys in a stream's invalid Kafka records. A valid key is compared as a whole,
+ * the stream's value fields never change, and {@link KeySearch} gets all remaining bytes. Used by
  * one thread at a time.
  */
 public final class InvalidRecordEraser {
@@ -95,6 +97,22 @@ public final class InvalidRecordEraser {
         .anyMatch(erasure -> erasure.entity().equals(binding.entity()));
   }
 
+  /** Returns whether {@code path} is a nested copy of a key field of {@code entity}. */
+  private boolean endsInKeyField(String path, String entity) {
+    for (int index = path.indexOf('.'); index >= 0; index = path.indexOf('.', index + 1)) {
+      List<StreamSchema.KeyBinding> keys = findKeys(path.substring(index + 1));
+      if (keys != null && keys.stream().anyMatch(key -> key.entity().equals(entity))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the key is too long to equal a quantity or a part of a time by chance. */
+  private static boolean isDistinctive(Erasure erasure) {
+    return erasure.keyLength() >= KeySearch.MIN_SUBSTRING_KEY_BYTES;
+  }
+
   private static byte[] copyField(FieldValues record, int field) {
     int start = record.getStringStart(field);
     return Arrays.copyOfRange(
@@ -160,13 +178,13 @@ public final class InvalidRecordEraser {
         if (keys == null || scalar.token() == JsonToken.PROPERTY_NAME) {
           continue;
         }
+        if (scalar.path().equals(stream.eventTimeField())) {
+          searchScalar(scalar, text, InvalidRecordEraser::isDistinctive);
+        }
         for (StreamSchema.KeyBinding key : keys) {
           namedEntities.add(key.entity());
-          if (scalar.token() != JsonToken.VALUE_NULL
-              && (isErased(key, scalar.text())
-                  || (getField(key).type() == FieldType.LONG
-                      && isErased(key, LongKeys.findCanonicalKey(scalar.text()))))) {
-            maskScalar(scalar, text);
+          if (scalar.token() != JsonToken.VALUE_NULL) {
+            maskKeyField(key, scalar, text);
           }
         }
       }
@@ -174,16 +192,50 @@ public final class InvalidRecordEraser {
         return;
       }
       for (Scalar scalar : unknownScalars) {
-        // Beside the entity's own key field, an equal number is more likely a quantity.
+        // Beside the entity's own key field, an equal short number is more likely a quantity.
         boolean isString =
             scalar.token() == JsonToken.VALUE_STRING || scalar.token() == JsonToken.PROPERTY_NAME;
-        if ((isString || scalar.token().isNumeric())
-            && !recordSearch
-                .findWords(scalar.text().getBytes(UTF_8), isString ? Set.of() : namedEntities)
-                .isEmpty()) {
-          maskScalar(scalar, text);
+        if (isString || scalar.token().isNumeric()) {
+          searchScalar(
+              scalar,
+              text,
+              erasure ->
+                  isString
+                      || isDistinctive(erasure)
+                      || !namedEntities.contains(erasure.entity())
+                      || endsInKeyField(scalar.path(), erasure.entity()));
         }
       }
+    }
+
+    private void maskKeyField(StreamSchema.KeyBinding key, Scalar scalar, byte[] text) {
+      boolean isLong = getField(key).type() == FieldType.LONG;
+      String stripped = scalar.text().strip();
+      String canonicalKey = isLong ? LongKeys.findCanonicalKey(stripped) : stripped;
+      if (isErased(key, scalar.text()) || isErased(key, canonicalKey)) {
+        maskScalar(scalar, text);
+      } else if (canonicalKey == null) {
+        // A value that the field refuses cannot be another key.
+        searchScalar(scalar, text, erasure -> erasure.entity().equals(key.entity()));
+      }
+    }
+
+    /** Masks {@code scalar} if it has, as a whole word, a key that {@code filter} accepts. */
+    private void searchScalar(Scalar scalar, byte[] text, Predicate<Erasure> filter) {
+      if (recordSearch != null
+          && !recordSearch.findWords(scalar.text().getBytes(UTF_8), filter).isEmpty()) {
+        maskScalar(scalar, text);
+        // The reason may quote an abbreviation of the value.
+        searchReason(recordSearch, filter);
+      }
+    }
+
+    private void searchReason(KeySearch keySearch, Predicate<Erasure> filter) {
+      byte[] reasonText = reason.getBytes(UTF_8);
+      BitSet matches = keySearch.findWords(reasonText, filter);
+      matches.stream().forEach(index -> reasonText[index] = MASK);
+      reason = new String(reasonText, UTF_8);
+      isChanged |= !matches.isEmpty();
     }
 
     /** A number becomes a string of the same length, so that the value still parses. */
@@ -194,6 +246,9 @@ public final class InvalidRecordEraser {
         text[scalar.end() - 1] = '"';
       }
       reason = reason.replace(scalar.text(), "*");
+      if (!scalar.text().isBlank()) {
+        reason = reason.replace(scalar.text().strip(), "*");
+      }
       isChanged = true;
     }
 
@@ -203,16 +258,14 @@ public final class InvalidRecordEraser {
       }
       byte[] remainder = Arrays.copyOfRange(chunk, start, chunk.length);
       boolean isBinary = start == 0 && (!isFirstChunk || JsonScalars.hasSchemaPrefix(chunk));
-      BitSet matches = recordSearch.findWords(remainder, excludedEntities);
+      Predicate<Erasure> filter = erasure -> !excludedEntities.contains(erasure.entity());
+      BitSet matches = recordSearch.findWords(remainder, filter);
       if (isBinary) {
-        matches.or(recordSearch.findInBinary(remainder, excludedEntities));
+        matches.or(recordSearch.findInBinary(remainder, filter));
       }
       matches.stream().forEach(index -> chunk[start + index] = MASK);
-      byte[] reasonText = reason.getBytes(UTF_8);
-      BitSet reasonMatches = recordSearch.findWords(reasonText, excludedEntities);
-      reasonMatches.stream().forEach(index -> reasonText[index] = MASK);
-      reason = new String(reasonText, UTF_8);
-      isChanged |= !matches.isEmpty() || !reasonMatches.isEmpty();
+      isChanged |= !matches.isEmpty();
+      searchReason(recordSearch, filter);
     }
   }
 }

@@ -8,7 +8,7 @@ import io.freshpipe.protocol.catalog.Erasures;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  */
 final class KeySearch {
   /** A shorter key would match binary data by chance. */
-  private static final int MIN_SUBSTRING_KEY_BYTES = 8;
+  static final int MIN_SUBSTRING_KEY_BYTES = 8;
 
   private static final int MAX_VARINT_BYTES = 10;
   private static final Pattern JSON_ESCAPE =
@@ -34,8 +34,8 @@ final class KeySearch {
   }
 
   /** Finds the keys that no letter or digit adjoins, with or without JSON's escapes. */
-  BitSet findWords(byte[] text, Set<String> excludedEntities) {
-    BitSet matches = findSubstrings(text, Integer.MAX_VALUE, excludedEntities);
+  BitSet findWords(byte[] text, Predicate<Erasure> filter) {
+    BitSet matches = findSubstrings(text, Integer.MAX_VALUE, filter);
     String source = new String(text, ISO_8859_1);
     Matcher escape = JSON_ESCAPE.matcher(source);
     if (!escape.find()) {
@@ -59,21 +59,21 @@ final class KeySearch {
       }
     }
     sourceIndexes[length] = text.length;
-    findSubstrings(Arrays.copyOf(unescaped, length), Integer.MAX_VALUE, excludedEntities).stream()
+    findSubstrings(Arrays.copyOf(unescaped, length), Integer.MAX_VALUE, filter).stream()
         .forEach(index -> matches.set(sourceIndexes[index], sourceIndexes[index + 1]));
     return matches;
   }
 
   /** Finds words, longer keys anywhere, and longer integers as Avro's and Protobuf's varints. */
-  BitSet findInBinary(byte[] value, Set<String> excludedEntities) {
-    BitSet matches = findSubstrings(value, MIN_SUBSTRING_KEY_BYTES, excludedEntities);
+  BitSet findInBinary(byte[] value, Predicate<Erasure> filter) {
+    BitSet matches = findSubstrings(value, MIN_SUBSTRING_KEY_BYTES, filter);
     for (int start = 0; start < value.length; start++) {
       long number = 0;
       for (int count = 0; count < MAX_VARINT_BYTES && start + count < value.length; count++) {
         number |= (value[start + count] & 0x7FL) << (7 * count);
         if (value[start + count] >= 0) {
-          if (isErasedInteger(number, excludedEntities)
-              || isErasedInteger((number >>> 1) ^ -(number & 1), excludedEntities)) {
+          if (isErasedInteger(number, filter)
+              || isErasedInteger((number >>> 1) ^ -(number & 1), filter)) {
             matches.set(start, start + count + 1);
           }
           break;
@@ -83,13 +83,13 @@ final class KeySearch {
     return matches;
   }
 
-  private BitSet findSubstrings(byte[] text, int minSubstringBytes, Set<String> excludedEntities) {
+  private BitSet findSubstrings(byte[] text, int minSubstringBytes, Predicate<Erasure> filter) {
     BitSet matches = new BitSet();
     for (int length : keyLengths) {
       for (int start = 0; start + length <= text.length; start++) {
         if ((length >= minSubstringBytes
                 || (isDelimiter(text, start - 1) && isDelimiter(text, start + length)))
-            && isErased(text, start, length, excludedEntities)) {
+            && isErased(text, start, length, filter)) {
           matches.set(start, start + length);
         }
       }
@@ -97,14 +97,14 @@ final class KeySearch {
     return matches;
   }
 
-  private boolean isErasedInteger(long number, Set<String> excludedEntities) {
+  private boolean isErasedInteger(long number, Predicate<Erasure> filter) {
     byte[] key = Long.toString(number).getBytes(UTF_8);
-    return key.length >= MIN_SUBSTRING_KEY_BYTES && isErased(key, 0, key.length, excludedEntities);
+    return key.length >= MIN_SUBSTRING_KEY_BYTES && isErased(key, 0, key.length, filter);
   }
 
-  private boolean isErased(byte[] array, int start, int length, Set<String> excludedEntities) {
+  private boolean isErased(byte[] array, int start, int length, Predicate<Erasure> filter) {
     return erasures.findErasures(array, start, length).stream()
-        .anyMatch(erasure -> !excludedEntities.contains(erasure.entity()));
+        .anyMatch(filter);
   }
 
   private static String decodeEscape(String escape) {

@@ -25,6 +25,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InvalidRecordEraserTest {
   private static final StreamSchema STREAM =
@@ -67,12 +68,28 @@ class InvalidRecordEraserTest {
           {"shop":1250,"url":"/c-1/","c-1":"c-17"}     | {"shop":"**","url":"*****","***":"c-17"}
           {"amount":1250,,"card_id":"j\\u00e9="        | {"amount":1250,,"card_id":"********"
           {"card_id":"card-10000                       | {"card_id":"**********
+          {"card_id":"c-1  ","merchant.id":" 01250"}   | {"card_id":"*****","merchant.id":"******"}
+          {"merchant.id":"1250,0"}                     | {"merchant.id":"******"}
+          {"merchant.id":-1250,"card_id":"c-1-2","event_time":"1250-01-01"} |
+          {"merchant.id":7,"old":{"merchant":{"id":1250}}} | {"merchant.id":7,"old":{"merchant":{"id":"**"}}}
+          {"merchant.id":7,"pan":4111111111111111}     | {"merchant.id":7,"pan":"**************"}
+          {"event_time":"card-10000"}                  | {"event_time":"**********"}
           c-1,c-17,card-100001,card-10000              | ***,c-17,card-100001,**********
           """)
   void masksKeyFieldsAndWholeWordsOutsideTheFields(String value, String expected) {
     byte[] erased = eraseValue(value.getBytes(UTF_8), "reason", Long.MAX_VALUE);
     assertThat(erased).asString(UTF_8).isEqualTo(expected == null ? value : expected);
     assertThat(eraseValue(erased, "reason", Long.MAX_VALUE)).isEqualTo(erased);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"4111111111111111   ", "4111111111111111,0"})
+  void reasonLosesTheKeyOfARefusedValue(String key) {
+    byte[] value = "{\"merchant.id\":\"%s\"}".formatted(key).getBytes(UTF_8);
+    FieldValues erased = eraseRecord(value, "is '4111111111111111...'", Long.MAX_VALUE);
+    assertThat(erased.getStringArray(RejectedFormat.REASON_FIELD))
+        .asString(UTF_8)
+        .doesNotContain("4111");
   }
 
   @Test
