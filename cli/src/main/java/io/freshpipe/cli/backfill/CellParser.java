@@ -60,7 +60,21 @@ final class CellParser {
     return isPointNumber ? InputOptions.DecimalMark.POINT : InputOptions.DecimalMark.COMMA;
   }
 
+  /** For an invalid key of a label, returns the exception, since another key may find its event. */
   @Nullable Object parseCell(InputProperty property, String cell, boolean isPointDecimal) {
+    try {
+      return convertCell(property, cell, isPointDecimal);
+    } catch (InvalidInputException e) {
+      if (options.isLookup
+          && property.role() == InputProperty.Role.KEY
+          && options.eventIdFields.isEmpty()) {
+        return e;
+      }
+      throw e;
+    }
+  }
+
+  private @Nullable Object convertCell(InputProperty property, String cell, boolean isPointDecimal) {
     String text = stripSpaces(cell);
     if (options.nullValues.contains(text)) {
       return null;

@@ -15,11 +15,15 @@ import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads one JSON event a line. Values have the same types as in the HTTP API. */
 final class JsonLinesSource implements RowSource {
   private static final int MAX_WARNING_COUNT = 20;
+  private static final ObjectReader LABEL_READER =
+ JsonMapper.shared().reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
   private final Reader reader;
   private final DoubleSupplier progress;
@@ -108,7 +112,7 @@ final class JsonLinesSource implements RowSource {
     }
     RowSources.checkDecoded(text, options);
     Map<String, @Nullable Object> properties =
-        switch (EventParser.parseEvent(text)) {
+        switch (options.isLookup ? EventParser.parseEventWithNonFiniteNumbers(text) : EventParser.parseEvent(text)) {
           case ParsedEvent.Valid valid -> valid.properties();
           case ParsedEvent.Invalid invalid -> throw new InvalidInputException(invalid.error());
         };
@@ -125,7 +129,7 @@ final class JsonLinesSource implements RowSource {
   /** Returns the properties of a valid line that fill no property of the stream. */
   private Map<String, @Nullable LabelCell> listOtherCells(String text) {
     Map<String, @Nullable LabelCell> cells = new LinkedHashMap<>();
-    try (JsonParser parser = JsonMapper.shared().createParser(text)) {
+    try (JsonParser parser = LABEL_READER.createParser(text)) {
       parser.nextToken();
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         JsonToken token = parser.nextToken();

@@ -4,6 +4,7 @@ import io.freshpipe.cli.CommandException;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;
+import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.server.http.EventParser;
 import java.io.IOException;
@@ -176,15 +177,42 @@ public final class LabelReader {
     return cells;
   }
 
+  /** Converts {@code values} in place. An invalid key becomes null if another key is valid. */
+  private static void convertValues(InputMapping mapping, @Nullable Object[] values) {
+    InvalidInputException keyError = null;
+    boolean hasKey = false;
+    for (InputProperty property : mapping.getProperties()) {
+      boolean isKey = property.role() == InputProperty.Role.KEY;
+      try {
+        if (values[property.index()] instanceof InvalidInputException e) {
+          throw e;
+        }
+        // Python writes a missing value as NaN, whose text must not become an id or a key.
+        values[property.index()] =
+            values[property.index()] instanceof NumberLiteral number && number.text().equals("NaN")
+                ? null
+                : property.convertValue(values[property.index()]);
+        hasKey |= isKey && values[property.index()] != null;
+      } catch (InvalidInputException e) {
+        if (!isKey) {
+          throw e;
+        }
+        values[property.index()] = null;
+        keyError = Objects.requireNonNullElse(keyError, e);
+      }
+    }
+    if (keyError != null && !hasKey) {
+      throw keyError;
+    }
+  }
+
   private Label convertRow(
       StreamSchema stream,
       InputMapping mapping,
       Row row,
       Map<String, @Nullable LabelCell> directoryCells) {
     @Nullable Object[] values = row.converter().get();
-    for (InputProperty property : mapping.getProperties()) {
-      values[property.index()] = property.convertValue(values[property.index()]);
-    }
+    convertValues(mapping, values);
     Map<String, @Nullable LabelCell> cells = new LinkedHashMap<>(row.otherCells().get());
     directoryCells.keySet().stream()
         .filter(name -> !cells.containsKey(name))

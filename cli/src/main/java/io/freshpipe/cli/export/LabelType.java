@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /** Infers the type that holds every value of a text file's label column without a change. */
 final class LabelType {
-  private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,18}");
+  private static final Pattern INTEGER = Pattern.compile("-?(0|[1-9]\\d{0,18})");
   private static final Pattern UNTYPED_DOUBLE =
       Pattern.compile("-?(0|[1-9]\\d{0,20})(\\.\\d{1,340}([eE][-+]?\\d{1,3})?|[eE][-+]\\d{1,3})");
   private static final Pattern JSON_DOUBLE =
@@ -69,7 +69,7 @@ final class LabelType {
       return "BIGINT";
     }
     if (Set.of(Kind.INTEGER, Kind.DOUBLE, Kind.AMBIGUOUS_NUMBER, Kind.NON_FINITE).containsAll(kinds)
-        && !kinds.equals(Set.of(Kind.NON_FINITE))
+        && !(isUntyped && kinds.equals(Set.of(Kind.NON_FINITE)))
         && (isPointDecimal || !kinds.contains(Kind.AMBIGUOUS_NUMBER))) {
       return "DOUBLE";
     }
@@ -97,8 +97,11 @@ final class LabelType {
     if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
       return Kind.BOOLEAN;
     }
+    if (NON_FINITE.matcher(text).matches()) {
+      return Kind.NON_FINITE;
+    }
     if (isUntyped) {
-      return NON_FINITE.matcher(text).matches() ? Kind.NON_FINITE : Kind.TEXT;
+      return Kind.TEXT;
     }
     return text.startsWith("[") || text.startsWith("{") ? Kind.NESTED : Kind.LONG_NUMBER;
   }

@@ -2,6 +2,7 @@ package io.freshpipe.core.serving;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshpipe.core.expression.ReturnedVariables;
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -146,13 +147,14 @@ record ErasedValueMasker(Erasures erasures, long appliedId, List<Set<String>> en
         .collect(Collectors.toSet());
   }
 
-  /** A computed number can equal a key by chance, so only the plain field counts for a long. */
+  /** A computed number can equal a key by chance, so a long must be selected or cast. */
   private static boolean mayReturnField(String expression, StreamSchema.Field field) {
     String text = expression.replace("\"", "").strip();
-    return field.type() == FieldType.LONG
-        ? text.equalsIgnoreCase(field.name())
-        : Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(field.name()) + "(?!\\w)")
+    return Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(field.name()) + "(?!\\w)")
             .matcher(text)
-            .find();
+            .find()
+        && (field.type() != FieldType.LONG
+            || text.equalsIgnoreCase(field.name())
+            || ReturnedVariables.mayReturnVariable(expression, field.name()));
   }
 }

@@ -130,6 +130,30 @@ class ErasureTest {
   }
 
   @Test
+  void selectedLongKeyIsMaskedBeforeTheBatch() {
+    try (ErasureFixture cluster = new ErasureFixture(1, 0, storage, null)) {
+      cluster.test.applyPipeline(
+          1,
+          """
+          views:
+            shops:
+              version: 1
+              entity: card
+              features:
+                selected: {stream: payments, function: last, value: "coalesce(merchant, 0)"}
+                computed: {stream: payments, function: last, value: "if(merchant > 0, amount - 3, 0)"}
+          """);
+      cluster.test.waitUntilReady("shops", 1);
+      cluster.postponeBatches();
+      cluster.writePayments(1);
+      cluster.eraseKey("merchant", "7", false);
+      assertThat(cluster.readFeature("shops", CARD, "selected"))
+          .isEqualTo(cluster.getErasures().entries().getLast().surrogate());
+      assertThat(cluster.readFeature("shops", CARD, "computed")).isEqualTo(7L);
+    }
+  }
+
+  @Test
   void otherSpellingOfALongKeyIsRefusedUntilThatKeyIsErased() {
     try (ErasureFixture cluster = new ErasureFixture(1, 0, storage, null)) {
       cluster.test.applyPipeline(

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonReadFeature;
 
 /**
  * Parses JSON events into maps without loss. The client's encoder then applies the input rules.
@@ -77,6 +78,14 @@ public final class EventParser {
   /** Parses text that holds exactly one JSON object. */
   public static ParsedEvent parseEvent(String text) {
     try (JsonParser parser = Json.MAPPER.createParser(text)) {
+      return new EventParser(null, 0, _ -> {}).readOnlyEvent(parser);
+    }
+  }
+
+  /** Like {@link #parseEvent}, but accepts the bare NaN and Infinity that Python writes. */
+  public static ParsedEvent parseEventWithNonFiniteNumbers(String text) {
+    try (JsonParser parser =
+        Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).createParser(text)) {
       return new EventParser(null, 0, _ -> {}).readOnlyEvent(parser);
     }
   }
