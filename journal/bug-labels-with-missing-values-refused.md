@@ -11,4 +11,4 @@ No fix was attempted. The earlier reader was not restored, since it changed valu
 
 **Cost.** None in speed or format.
 
-**Tests.** `FileCommandsIntegrationTest`, which has an expected failure for each open case.
+**Tests.** `IrregularLabelsIntegrationTest`, which has an expected failure for each open case.

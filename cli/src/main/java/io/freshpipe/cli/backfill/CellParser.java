@@ -74,7 +74,8 @@ final class CellParser {
     }
   }
 
-  private @Nullable Object convertCell(InputProperty property, String cell, boolean isPointDecimal) {
+  private @Nullable Object convertCell(
+      InputProperty property, String cell, boolean isPointDecimal) {
     String text = stripSpaces(cell);
     if (options.nullValues.contains(text)) {
       return null;

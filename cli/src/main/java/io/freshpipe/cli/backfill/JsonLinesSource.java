@@ -23,7 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class JsonLinesSource implements RowSource {
   private static final int MAX_WARNING_COUNT = 20;
   private static final ObjectReader LABEL_READER =
- JsonMapper.shared().reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+      JsonMapper.shared().reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
   private final Reader reader;
   private final DoubleSupplier progress;
@@ -112,7 +112,9 @@ final class JsonLinesSource implements RowSource {
     }
     RowSources.checkDecoded(text, options);
     Map<String, @Nullable Object> properties =
-        switch (options.isLookup ? EventParser.parseEventWithNonFiniteNumbers(text) : EventParser.parseEvent(text)) {
+        switch (options.isLookup
+            ? EventParser.parseEventWithNonFiniteNumbers(text)
+            : EventParser.parseEvent(text)) {
           case ParsedEvent.Valid valid -> valid.properties();
           case ParsedEvent.Invalid invalid -> throw new InvalidInputException(invalid.error());
         };

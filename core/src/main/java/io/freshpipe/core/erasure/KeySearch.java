@@ -103,8 +103,7 @@ final class KeySearch {
   }
 
   private boolean isErased(byte[] array, int start, int length, Predicate<Erasure> filter) {
-    return erasures.findErasures(array, start, length).stream()
-        .anyMatch(filter);
+    return erasures.findErasures(array, start, length).stream().anyMatch(filter);
   }
 
   private static String decodeEscape(String escape) {
