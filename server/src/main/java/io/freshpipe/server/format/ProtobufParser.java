@@ -1,5 +1,9 @@
 package io.freshpipe.server.format;
 
+import io.freshpipe.protocol.record.InputRules;
+import io.freshpipe.client.InputProperty;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -48,17 +52,81 @@ final class ProtobufParser implements PayloadParser {
           _ -> true,
           type -> !type.getOptions().getMapEntry());
 
+  private static final String STRUCT_FILE = "google/protobuf/struct.proto";
+  private static final Pattern VALUE_PATH = Pattern.compile("(?i).+\\.(string|number|bool|null)[-_ ]*value");
+
   private final FileDescriptor file;
+  private final boolean importsStruct;
   private final ExtensionRegistry extensions = ExtensionRegistry.newInstance();
   private final Map<Descriptor, List<FieldDescriptor>> extensionsByType = new HashMap<>();
 
   ProtobufParser(FileDescriptor file) {
     this.file = file;
-    addExtensions(file, new HashSet<>());
+    Set<FileDescriptor> files = new HashSet<>();
+    addExtensions(file, files);
+    importsStruct = files.stream().anyMatch(each -> each.getName().equals(STRUCT_FILE));
   }
 
   @Override
   public Map<String, @Nullable Object> parsePayload(ByteBuffer payload, LongConsumer heapCounter) {
+    return convertMessage(readMessage(payload, heapCounter), heapCounter);
+  }
+
+  /**
+   * Returns a parser that also fills those of {@code inputs} that name a field of a {@code Value} message, such as {@code attrs.fields.channel.string_value}.
+   */
+  PayloadParser withValuePaths(List<InputProperty> inputs) {
+    if (!importsStruct) {
+      return this;
+    }
+    return (payload, heapCounter) -> {
+      Message message = readMessage(payload, heapCounter);
+      Map<String, @Nullable Object> members = convertMessage(message, heapCounter);
+      for (InputProperty input : inputs) {
+        if (VALUE_PATH.matcher(input.name()).matches()) {
+          Object value = findValueField(message, input.name(), name -> name, heapCounter);
+          if (value == null) {
+            value = findValueField(message, InputRules.normalizeName(input.name()), InputRules::normalizeName, heapCounter);
+          }
+          if (value != null) {
+            members.put(input.name(), value);
+          }
+        }
+      }
+      return members;
+    };
+  }
+
+  /** Returns the field of a {@code Value} at {@code path} below {@code message}, or null. */
+  private @Nullable Object findValueField(Message message, String path, UnaryOperator<String> normalizer, LongConsumer heapCounter) {
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      String name = normalizer.apply(field.getName());
+      if (path.equals(name) && field.getFile().getName().equals(STRUCT_FILE)) {
+        return convertField(message, field, heapCounter);
+      } else if (!path.startsWith(name + ".")) {
+        continue;
+      }
+      String remainingPath = path.substring(name.length() + 1);
+      if (field.isMapField()) {
+        // The last entry of a key wins.
+        for (Object element : ((List<?>) message.getField(field)).reversed()) {
+          Message entry = (Message) element;
+          String prefix = normalizer.apply(entry.getField(field.getMessageType().findFieldByNumber(1)) + ".");
+          if (remainingPath.startsWith(prefix) && entry.getField(field.getMessageType().findFieldByNumber(2)) instanceof Message nested) {
+            Object value = findValueField(nested, remainingPath.substring(prefix.length()), normalizer, heapCounter);
+            if (value != null) {
+              return value;
+            }
+          }
+        }
+      } else if (message.getField(field) instanceof Message nested && message.hasField(field)) {
+        return findValueField(nested, remainingPath, normalizer, heapCounter);
+      }
+    }
+    return null;
+  }
+
+  private Message readMessage(ByteBuffer payload, LongConsumer heapCounter) {
     try {
       CodedInputStream input = CodedInputStream.newInstance(payload);
       List<Descriptor> types = readMessageTypes(input);
@@ -66,10 +134,10 @@ final class ProtobufParser implements PayloadParser {
       for (Descriptor type : types.size() > 1 ? types : List.<Descriptor>of()) {
         Message message = tryParseKnownFields(type, body, heapCounter);
         if (message != null) {
-          return convertMessage(message, heapCounter);
+          return message;
         }
       }
-      return convertMessage(parseMessage(types.getFirst(), body, heapCounter), heapCounter);
+      return parseMessage(types.getFirst(), body, heapCounter);
     } catch (IOException e) {
       throw new InvalidInputException("invalid Protobuf: " + e.getMessage());
     }
@@ -241,7 +309,7 @@ final class ProtobufParser implements PayloadParser {
       return switch (type.getFile().getName()) {
         case "google/protobuf/wrappers.proto" ->
             convertField(message, type.findFieldByNumber(1), heapCounter);
-        case "google/protobuf/struct.proto" -> convertJsonMessage(message, heapCounter);
+        case STRUCT_FILE -> convertJsonMessage(message, heapCounter);
         case "google/protobuf/timestamp.proto" ->
             Instant.ofEpochSecond((Long) getField.apply(1), (Integer) getField.apply(2));
         case "google/type/decimal.proto" -> getField.apply(1);

@@ -160,7 +160,7 @@ public final class ValueDecoder {
             registry.avro().getSchema(schemaId),
             name -> getMapping(stream).findMatchedName(name),
             stream.eventTimeField())
-        : registry.protobuf().getSchema(schemaId);
+        : registry.protobuf().getSchema(schemaId).withValuePaths(getMapping(stream).getProperties());
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing all fields would cost more than decoding.

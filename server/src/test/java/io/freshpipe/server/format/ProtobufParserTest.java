@@ -1,5 +1,8 @@
 package io.freshpipe.server.format;
 
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.client.InputMapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -213,6 +216,38 @@ class ProtobufParserTest {
                     "import \"google/protobuf/struct.proto\"; message M { optional google.protobuf.Struct shop = 1; }")
                 .parsePayload(ByteBuffer.wrap(payload.toByteArray()), _ -> {}))
         .isEqualTo(Map.of("shop", Map.of("id", 7L, "city", "Bern")));
+  }
+
+  @Test
+  void fillsFieldsThatNameTheMessagesOfAStruct() throws IOException {
+    Struct address = Struct.newBuilder().putFields("zip", Value.newBuilder().setNumberValue(7).build()).build();
+    Struct struct =
+        Struct.newBuilder()
+            .putFields("address", Value.newBuilder().setStructValue(address).build())
+            .putFields("City", Value.newBuilder().setStringValue("Bern").build())
+            .build();
+    ByteArrayOutputStream payload = new ByteArrayOutputStream();
+    payload.writeBytes(new byte[] {0, 0x0a});
+    struct.writeDelimitedTo(payload);
+    InputMapping mapping = new InputMapping(
+        PipelineCompiler.apply(Catalog.EMPTY, """
+            streams:
+              s:
+                retention: 1d
+                keys: {city: shop.city}
+                fields:
+                  shop.city: string
+                  shop.fields.city.string_value: string
+                  shop.fields.city.bool_value: boolean
+                  shop.fields.address.struct_value.fields.zip.number_value: double
+            """, 0).catalog().findStream("s"));
+
+    Map<String, Object> properties =
+        createParser("import \"google/protobuf/struct.proto\"; message M { optional google.protobuf.Struct shop = 1; }")
+            .withValuePaths(mapping.getProperties())
+            .parsePayload(ByteBuffer.wrap(payload.toByteArray()), _ -> {});
+
+    assertThat(mapping.matchNames(properties).values()).startsWith("Bern", "Bern", null, 7.0);
   }
 
   @Test

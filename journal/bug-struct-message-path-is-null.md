@@ -1,0 +1,13 @@
+# A field that named a Struct's messages became null
+
+**Found by** an independent tester (a model). **Fixed** before the release.
+
+Release 0.3.0 read a Protobuf `Struct` as `attrs.fields.channel.string_value`. After an upgrade, that field was silently null.
+
+**Cause.** `ProtobufParser` gave only the JSON form, `attrs.channel`.
+
+**Fix.** It also looks up each field of the stream that ends in a field of `Value`. A stream can use both forms.
+
+**Cost.** One pattern match for each field and record, if the schema imports `struct.proto`. With `on_unknown_field: reject`, the JSON form's names must be fields too.
+
+**Test.** `ProtobufParserTest.fillsFieldsThatNameTheMessagesOfAStruct`.
