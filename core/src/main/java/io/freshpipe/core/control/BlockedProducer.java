@@ -1,13 +1,20 @@
 package io.freshpipe.core.control;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A producer whose live writes fail, or wait longer than the staleness budget.
  *
  * @param name its Kafka {@code client.id} or declared source; empty if it has neither
  * @param stream empty for the Java client, whose refused writes a node does not decode
+ * @param unusableSchemaId the missing or unusable schema for which a Kafka batch waits, or null
  */
 public record BlockedProducer(
-    Protocol protocol, String name, String stream, long blockedMillis, String reason) {
+    Protocol protocol, String name, String stream, long blockedMillis, String reason, @Nullable Integer unusableSchemaId) {
+  public BlockedProducer(Protocol protocol, String name, String stream, long blockedMillis, String reason) {
+    this(protocol, name, stream, blockedMillis, reason, null);
+  }
+
   /** The interface through which a producer writes. */
   public enum Protocol {
     JAVA,

@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import org.jspecify.annotations.Nullable;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -29,7 +30,7 @@ final class ProducerMonitor {
 
   private record ProducerKey(BlockedProducer.Protocol protocol, String name, String stream) {}
 
-  private record Period(long startNanos, long endNanos, String reason) {}
+  private record Period(long startNanos, long endNanos, String reason, @Nullable Integer unusableSchemaId) {}
 
   ProducerMonitor(NodeClock clock) {
     this.clock = clock;
@@ -55,10 +56,10 @@ final class ProducerMonitor {
         new Period(
             nowNanos - TimeUnit.MILLISECONDS.toNanos(producer.blockedMillis()),
             nowNanos,
-            producer.reason()),
+            producer.reason(), producer.unusableSchemaId()),
         (earlier, later) ->
             new Period(
-                Math.min(earlier.startNanos(), later.startNanos()), nowNanos, later.reason()));
+                Math.min(earlier.startNanos(), later.startNanos()), nowNanos, later.reason(), later.unusableSchemaId() == null ? earlier.unusableSchemaId() : later.unusableSchemaId()));
     if (periods.size() > MAX_PRODUCER_COUNT) {
       periods.pollLastEntry();
     }
@@ -97,7 +98,7 @@ final class ProducerMonitor {
                     key.name(),
                     key.stream(),
                     TimeUnit.NANOSECONDS.toMillis(blockedNanos),
-                    period.reason()));
+                    period.reason(), period.unusableSchemaId()));
           }
         });
     return producers;

@@ -58,9 +58,12 @@ public sealed interface TopicCommand {
       Map<Integer, Long> newOffsets)
       implements TopicCommand {}
 
-  /** Clears the state's loss if it equals {@code loss}. */
-  record AcceptLoss(TopicKey key, String loss) implements TopicCommand {}
-
-  /** Adds to the state's {@code acceptedSchemaIds}. It needs feature level 4. */
-  record AcceptSchemaLoss(TopicKey key, List<Integer> schemaIds) implements TopicCommand {}
+  /**
+   * Clears the state's loss if it equals {@code loss}, and adds {@code schemaIds} to its {@code acceptedSchemaIds}. Release 0.3.0 ignores {@code schemaIds}. If its replica later leads, the records wait for another acceptance.
+   */
+  record AcceptLoss(TopicKey key, String loss, List<Integer> schemaIds) implements TopicCommand {
+    public AcceptLoss(TopicKey key, String loss) {
+      this(key, loss, List.of());
+    }
+  }
 }

@@ -61,9 +61,8 @@ public final class TopicStore {
               .withLoss(advance.loss() == null ? state.loss() : advance.loss());
       case TopicCommand.Reset reset when state.topicId().equals(reset.topicId()) ->
           resetPositions(state, reset);
-      case TopicCommand.AcceptLoss accept when accept.loss().equals(state.loss()) ->
-          state.withLoss(null);
-      case TopicCommand.AcceptSchemaLoss accept -> state.acceptSchemaIds(accept.schemaIds());
+      case TopicCommand.AcceptLoss accept ->
+          state.withLoss(accept.loss().equals(state.loss()) ? null : state.loss()).acceptSchemaIds(accept.schemaIds());
       default -> state;
     };
   }

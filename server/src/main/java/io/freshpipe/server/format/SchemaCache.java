@@ -84,8 +84,9 @@ final class SchemaCache<T> {
       entry.fetch =
           CompletableFuture.runAsync(() -> fetchSchema(id, entry), Thread::startVirtualThread);
     }
-    throw new SchemaPendingException(
-        failure.message(), entry.fetch, failure.cause() == Cause.UNUSABLE_SCHEMA ? id : null);
+    // Under JSON, only an invalid value needs its schema, so no answer makes that value readable.
+    boolean isUnusable = failure.cause() == Cause.UNUSABLE_SCHEMA || format == StreamTopic.Format.JSON;
+    throw new SchemaPendingException(failure.message(), entry.fetch, isUnusable ? id : null);
   }
 
   private void fetchSchema(int id, Entry<T> entry) {

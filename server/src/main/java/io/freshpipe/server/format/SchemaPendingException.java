@@ -1,5 +1,7 @@
 package io.freshpipe.server.format;
 
+import java.util.List;
+import io.freshpipe.client.EncodedEvent;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +30,17 @@ public final class SchemaPendingException extends RuntimeException {
 
   /**
    * Returns the schema's id if the registry has answered that it lacks the schema, or with one that
-   * cannot be compiled. Such a wait may never end by itself.
+   * cannot be compiled; or if the record is binary and the format is JSON. Such a wait may never end by itself.
    */
   public @Nullable Integer getUnusableSchemaId() {
     return unusableSchemaId;
+  }
+
+  /** Returns an invalid event if {@code acceptedSchemaIds} has the schema, or else throws this. */
+  public EncodedEvent createInvalidEventOrThrow(List<Integer> acceptedSchemaIds) {
+    if (unusableSchemaId != null && acceptedSchemaIds.contains(unusableSchemaId)) {
+      return EncodedEvent.createInvalid(String.valueOf(getMessage()));
+    }
+    throw this;
   }
 }

@@ -126,13 +126,14 @@ final class StatusProblems {
         };
     addProblem(
         Severity.CRITICAL,
-        "%s%s have been blocked for %d s on node %d: %s"
+        "%s%s have been blocked for %d s on node %d: %s%s"
             .formatted(
                 subject,
                 producer.name().isEmpty() ? "" : " from " + producer.name(),
                 Math.ceilDiv(producer.blockedMillis(), 1000),
                 nodeId,
-                producer.reason()));
+                producer.reason(),
+ producer.unusableSchemaId() == null ? "" : "; correct the registry or the topic's format, or store the records with schema id %d as invalid with 'freshpipe accept-loss %s'".formatted(producer.unusableSchemaId(), producer.stream())));
   }
 
   private void addPartitions(List<ClusterStatus.Partition> partitions) {

@@ -3,7 +3,6 @@ package io.freshpipe.server.http;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterStatus;
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.core.pipeline.TopicCompiler;
 import io.freshpipe.core.topic.TopicCommand;
@@ -107,9 +106,9 @@ final class TopicRoutes {
   private CompletableFuture<ApiResponse> acceptLoss(ApiRequest request) {
     String name = request.getString("stream");
     StreamSchema stream = node.getCatalog().findStream(name);
-    if (stream == null || !stream.getTopic().hasReader()) {
+    if (stream == null || stream.getTopic().cluster().isEmpty()) {
       throw new ApiException(
-          HttpResponseStatus.NOT_FOUND, "no stream '" + name + "' reads a topic");
+          HttpResponseStatus.NOT_FOUND, "no stream '" + name + "' has a topic");
     }
     TopicKey key = TopicKey.of(stream);
     return submitCommand(new TopicCommand.Load(key))
@@ -130,27 +129,43 @@ final class TopicRoutes {
                 ApiResponse.createJson(json -> json.writeStringProperty("message", message)));
   }
 
-  /** Ends the waits of the stream's readers for schemas that are missing or unusable. */
+  /** Ends the waits of the stream's readers and producers for missing or unusable schemas. */
   private CompletableFuture<String> acceptSchemaLoss(StreamSchema stream, ClusterStatus status) {
-    List<Integer> schemaIds =
-        TopicSummary.listReaders(status).stream()
-            .filter(reader -> reader.stream().equals(stream.name()))
-            .flatMap(reader -> Stream.ofNullable(reader.unusableSchemaId()))
-            .distinct()
-            .toList();
+    List<Integer> schemaIds = listUnusableSchemaIds(stream.name(), status);
     if (schemaIds.isEmpty()) {
       return CompletableFuture.completedFuture("the topic has no recorded loss");
-    } else if (status.featureLevel() < FeatureLevels.FOURTH) {
-      throw new ApiException(
-          HttpResponseStatus.CONFLICT,
-          "accepting the loss of a schema needs 'freshpipe finalize-upgrade' first");
     }
-    return submitCommand(new TopicCommand.AcceptSchemaLoss(TopicKey.of(stream), schemaIds))
+    TopicKey key = TopicKey.of(stream);
+    // Without a reader, nothing else creates the state.
+    CompletableFuture<?> start =
+        stream.getTopic().hasReader()
+            ? CompletableFuture.completedFuture(null)
+            : submitCommand(new TopicCommand.Start(new TopicState(key, "", Map.of(), Map.of(), null), null));
+    return start
+        .thenCompose(_ -> submitCommand(new TopicCommand.AcceptLoss(key, "", schemaIds)))
         .thenApply(
-            _ ->
-                "accepted that the records with the schema ids "
-                    + schemaIds
-                    + " are stored as invalid");
+            state -> {
+              if (state.isEmpty()) {
+                throw new ApiException(HttpResponseStatus.CONFLICT, "the topic's reader has not started; see 'freshpipe status'");
+              } else if (!state.get().acceptedSchemaIds().containsAll(schemaIds)) {
+                throw new ApiException(HttpResponseStatus.CONFLICT, "the metadata leader runs release 0.3.0; upgrade that node first");
+              }
+              return "accepted that the records with the schema ids " + schemaIds + " are stored as invalid";
+            });
+  }
+
+  private static List<Integer> listUnusableSchemaIds(String stream, ClusterStatus status) {
+    return Stream.concat(
+            TopicSummary.listReaders(status).stream()
+                .filter(reader -> reader.stream().equals(stream))
+                .flatMap(reader -> Stream.ofNullable(reader.unusableSchemaId())),
+            status.nodes().stream()
+                .flatMap(node -> Stream.ofNullable(node.health()))
+                .flatMap(health -> health.blockedProducers().stream())
+                .filter(producer -> producer.stream().equals(stream))
+                .flatMap(producer -> Stream.ofNullable(producer.unusableSchemaId())))
+        .distinct()
+        .toList();
   }
 
   private CompletableFuture<Optional<TopicState>> submitCommand(TopicCommand command) {

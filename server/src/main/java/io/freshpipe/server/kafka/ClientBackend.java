@@ -1,5 +1,7 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.RejectedRecordEncoder;
@@ -94,6 +96,12 @@ public record ClientBackend(
   @Override
   public ValueDecoder getDecoder() {
     return decoder;
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> loadAcceptedSchemaIds(TopicKey key) {
+    return node.submitTopicCommand(new TopicCommand.Load(key))
+        .thenApply(result -> result.state() == null ? List.of() : result.state().acceptedSchemaIds());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.RejectedRecordEncoder;
 import io.freshpipe.client.WriteResult;
@@ -29,6 +30,9 @@ public interface KafkaBackend {
   RequestMemory getRequestMemory();
 
   ValueDecoder getDecoder();
+
+  /** Returns the schema ids that an operator has accepted as lost, or none after a timeout. */
+  CompletableFuture<List<Integer>> loadAcceptedSchemaIds(TopicKey key);
 
   /** Returns a stream whose events can be encoded, or null. */
   @Nullable StreamSchema findStream(String name);

@@ -1,5 +1,7 @@
 package io.freshpipe.server.kafka;
 
+import java.util.Map;
+import io.freshpipe.core.topic.TopicKey;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -42,15 +44,18 @@ final class ProduceDecoder {
   private final KafkaLimits limits;
   private final String clientId;
   private final LongConsumer heapCounter;
+  private final Map<TopicKey, List<Integer>> acceptedSchemaIds;
   private final List<ProduceResponseData> responses = new ArrayList<>();
   private final List<ProduceBatch> batches = new ArrayList<>();
   private long decodedBytes;
   private long heapBytes;
   private @Nullable SchemaPendingException pendingSchema;
+  private @Nullable StreamSchema pendingStream;
 
   /** See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. */
   ProduceDecoder(
-      KafkaBackend backend, KafkaLimits limits, String clientId, LongConsumer heapCounter) {
+      KafkaBackend backend, KafkaLimits limits, String clientId, LongConsumer heapCounter, Map<TopicKey, List<Integer>> acceptedSchemaIds) {
+    this.acceptedSchemaIds = acceptedSchemaIds;
     this.heapCounter = heapCounter;
     this.backend = backend;
     this.limits = limits;
@@ -82,6 +87,11 @@ final class ProduceDecoder {
   /** Returns why a batch could not yet be decoded, or null. */
   @Nullable SchemaPendingException getPendingSchema() {
     return pendingSchema;
+  }
+
+  /** Returns the stream of {@link #getPendingSchema}, which must not be null. */
+  StreamSchema getPendingStream() {
+    return Objects.requireNonNull(pendingStream);
   }
 
   /** Returns a response for each decoded request. It changes as the request's batches fail. */
@@ -143,6 +153,7 @@ final class ProduceDecoder {
           batch.fail(Errors.forException(e), String.valueOf(e.getMessage()));
         } catch (SchemaPendingException e) {
           pendingSchema = e;
+ pendingStream = batch.getSchema();
           batch.fail(Errors.REQUEST_TIMED_OUT, String.valueOf(e.getMessage()));
         } catch (RequestMemory.LimitException e) {
           batch.fail(Errors.RECORD_LIST_TOO_LARGE, String.valueOf(e.getMessage()));
@@ -210,16 +221,17 @@ final class ProduceDecoder {
         DefaultRecordBatch.incrementSequence(header.baseSequence(), header.countOrNull()));
   }
 
+  private EncodedEvent decodeValue(StreamSchema stream, ByteBuffer value) {
+    try {
+      return backend.getDecoder().decodeValue(stream, value, this::countBytes, properties -> backend.encodeEvent(stream, properties));
+    } catch (SchemaPendingException e) {
+      return e.createInvalidEventOrThrow(acceptedSchemaIds.getOrDefault(TopicKey.of(stream), List.of()));
+    }
+  }
+
   private void decodeRecord(ProduceBatch batch, KafkaRecord record) {
     ByteBuffer value = Objects.requireNonNull(record.value());
-    EncodedEvent event =
-        backend
-            .getDecoder()
-            .decodeValue(
-                batch.getSchema(),
-                value,
-                this::countBytes,
-                properties -> backend.encodeEvent(batch.getSchema(), properties));
+    EncodedEvent event = decodeValue(batch.getSchema(), value);
     countBytes(EventHeap.estimateBytes(event));
     String reason = event.getError();
     if (reason == null) {

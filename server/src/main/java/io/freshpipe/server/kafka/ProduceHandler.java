@@ -1,5 +1,8 @@
 package io.freshpipe.server.kafka;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Limits;
 import io.freshpipe.client.WriteResult;
@@ -41,6 +44,7 @@ final class ProduceHandler {
   private final Executor eventLoop;
   private final String remoteHost;
   private final SequenceGuard sequenceGuard;
+  private final Map<TopicKey, List<Integer>> acceptedSchemaIds = new HashMap<>();
   private @Nullable Attempt runningAttempt;
   private long writeStartNanos;
   private long lastRunningMillis;
@@ -114,7 +118,7 @@ final class ProduceHandler {
       this.clientId = clientId;
       this.requests = requests;
       this.isFirst = isFirst;
-      decoder = new ProduceDecoder(backend, limits, clientId, heapCounter);
+      decoder = new ProduceDecoder(backend, limits, clientId, heapCounter, acceptedSchemaIds);
       batches = decoder.decodeRequests(requests);
     }
 
@@ -154,8 +158,12 @@ final class ProduceHandler {
         recordBlockedProducer(batches, reason);
         return failWithTimeout(reason);
       }
-      return pendingSchema
-          .getRetrySignal()
+      TopicKey key = TopicKey.of(decoder.getPendingStream());
+      CompletableFuture<?> acceptanceLoad =
+          pendingSchema.getUnusableSchemaId() == null
+              ? CompletableFuture.completedFuture(null)
+              : backend.loadAcceptedSchemaIds(key).thenAcceptAsync(ids -> acceptedSchemaIds.put(key, ids), eventLoop);
+      return CompletableFuture.allOf(pendingSchema.getRetrySignal(), acceptanceLoad)
           .thenApply(_ -> true)
           .completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS)
           .thenComposeAsync(
@@ -253,7 +261,14 @@ final class ProduceHandler {
               stream ->
                   backend.recordBlockedProducer(
                       new BlockedProducer(
-                          BlockedProducer.Protocol.KAFKA, name, stream, blockedMillis, reason)));
+                          BlockedProducer.Protocol.KAFKA, name, stream, blockedMillis, reason, findUnusableSchemaId(stream))));
+    }
+
+    private @Nullable Integer findUnusableSchemaId(String stream) {
+      SchemaPendingException pendingSchema = decoder.getPendingSchema();
+      return pendingSchema != null && decoder.getPendingStream().name().equals(stream)
+          ? pendingSchema.getUnusableSchemaId()
+          : null;
     }
 
     private CompletableFuture<Outcome> failWithTimeout(String reason) {

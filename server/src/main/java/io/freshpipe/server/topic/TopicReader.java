@@ -293,11 +293,7 @@ final class TopicReader {
     try {
       return host.decodeValue(value);
     } catch (SchemaPendingException e) {
-      Integer schemaId = e.getUnusableSchemaId();
-      if (schemaId != null && acceptedSchemaIds.contains(schemaId)) {
-        return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
-      }
-      throw e;
+      return e.createInvalidEventOrThrow(acceptedSchemaIds);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.core.topic.TopicKey;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshpipe.client.EncodedEvent;
@@ -179,6 +180,11 @@ final class FakeBackend implements KafkaBackend {
   @Override
   public ValueDecoder getDecoder() {
     return new ValueDecoder(Map.of());
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> loadAcceptedSchemaIds(TopicKey key) {
+    return completedFuture(List.of());
   }
 
   @Override
