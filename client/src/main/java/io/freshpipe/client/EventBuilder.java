@@ -262,7 +262,8 @@ public final class EventBuilder {
     boolean hasEarlierKey = false;
     for (StreamSchema.KeyBinding binding : schema.keys()) {
       // Release 0.3.0 scans an event only under its first non-null key, which must have a record.
-      if ((binding.addedTime() == 0 || !hasEarlierKey) && "".equals(strings[binding.fieldIndex()])) {
+      if ((binding.addedTime() == 0 || !hasEarlierKey)
+          && "".equals(strings[binding.fieldIndex()])) {
         isPresent[binding.fieldIndex()] = false;
       }
       hasEarlierKey |= isPresent[binding.fieldIndex()];

@@ -219,18 +219,32 @@ class TopicIntegrationTest {
 
   @Test
   void acceptsTheLossOfASchemaThatBlocksAProducerAtTheKafkaPort() throws Exception {
-    int schemaId = kafka.registerSchema("port-value", "AVRO", AVRO_SCHEMA.replace("AMOUNT_FIELD", "{\"name\": \"amount\", \"type\": \"long\"}"));
+    int schemaId =
+        kafka.registerSchema(
+            "port-value",
+            "AVRO",
+            AVRO_SCHEMA.replace("AMOUNT_FIELD", "{\"name\": \"amount\", \"type\": \"long\"}"));
     String pipeline = createPipeline("port", "").replace("name: port", "format: avro");
     fixture.runSuccessfully("apply", fixture.writeFile("port.yaml", pipeline), "--wait");
-    try (var direct = createProducer(Map.of("bootstrap.servers", fixture.getCluster().getNode(2).kafkaAddress()))) {
+    try (var direct =
+        createProducer(
+            Map.of("bootstrap.servers", fixture.getCluster().getNode(2).kafkaAddress()))) {
       direct.send(new ProducerRecord<>("port", 0, null, createAvro(schemaId + 200, 100)));
       var result = direct.send(new ProducerRecord<>("port", 0, null, createAvro(schemaId, 1)));
-      await().atMost(TIMEOUT).untilAsserted(
-          () -> assertThat(fixture.callRoute(2, "GET", "/v1/status", "").json().toString()).contains("freshpipe accept-loss port"));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(fixture.callRoute(2, "GET", "/v1/status", "").json().toString())
+                      .contains("freshpipe accept-loss port"));
       assertThat(result).isNotDone();
 
-      await().atMost(TIMEOUT).untilAsserted(
-          () -> assertThat(fixture.runSuccessfully("accept-loss", "port").output()).contains("[" + (schemaId + 200) + "]"));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(fixture.runSuccessfully("accept-loss", "port").output())
+                      .contains("[" + (schemaId + 200) + "]"));
 
       result.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }

@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param unusableSchemaId the missing or unusable schema for which a Kafka batch waits, or null
  */
 public record BlockedProducer(
-    Protocol protocol, String name, String stream, long blockedMillis, String reason, @Nullable Integer unusableSchemaId) {
-  public BlockedProducer(Protocol protocol, String name, String stream, long blockedMillis, String reason) {
+    Protocol protocol,
+    String name,
+    String stream,
+    long blockedMillis,
+    String reason,
+    @Nullable Integer unusableSchemaId) {
+  public BlockedProducer(
+      Protocol protocol, String name, String stream, long blockedMillis, String reason) {
     this(protocol, name, stream, blockedMillis, reason, null);
   }
 

@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-import org.jspecify.annotations.Nullable;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks the producers that were recently blocked on this node, and since when. */
 final class ProducerMonitor {
@@ -30,7 +30,8 @@ final class ProducerMonitor {
 
   private record ProducerKey(BlockedProducer.Protocol protocol, String name, String stream) {}
 
-  private record Period(long startNanos, long endNanos, String reason, @Nullable Integer unusableSchemaId) {}
+  private record Period(
+      long startNanos, long endNanos, String reason, @Nullable Integer unusableSchemaId) {}
 
   ProducerMonitor(NodeClock clock) {
     this.clock = clock;
@@ -56,10 +57,16 @@ final class ProducerMonitor {
         new Period(
             nowNanos - TimeUnit.MILLISECONDS.toNanos(producer.blockedMillis()),
             nowNanos,
-            producer.reason(), producer.unusableSchemaId()),
+            producer.reason(),
+            producer.unusableSchemaId()),
         (earlier, later) ->
             new Period(
-                Math.min(earlier.startNanos(), later.startNanos()), nowNanos, later.reason(), later.unusableSchemaId() == null ? earlier.unusableSchemaId() : later.unusableSchemaId()));
+                Math.min(earlier.startNanos(), later.startNanos()),
+                nowNanos,
+                later.reason(),
+                later.unusableSchemaId() == null
+                    ? earlier.unusableSchemaId()
+                    : later.unusableSchemaId()));
     if (periods.size() > MAX_PRODUCER_COUNT) {
       periods.pollLastEntry();
     }
@@ -98,7 +105,8 @@ final class ProducerMonitor {
                     key.name(),
                     key.stream(),
                     TimeUnit.NANOSECONDS.toMillis(blockedNanos),
-                    period.reason(), period.unusableSchemaId()));
+                    period.reason(),
+                    period.unusableSchemaId()));
           }
         });
     return producers;

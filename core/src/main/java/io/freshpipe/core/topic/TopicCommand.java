@@ -59,7 +59,9 @@ public sealed interface TopicCommand {
       implements TopicCommand {}
 
   /**
-   * Clears the state's loss if it equals {@code loss}, and adds {@code schemaIds} to its {@code acceptedSchemaIds}. Release 0.3.0 ignores {@code schemaIds}. If its replica later leads, the records wait for another acceptance.
+   * Clears the state's loss if it equals {@code loss}, and adds {@code schemaIds} to its {@code
+   * acceptedSchemaIds}. Release 0.3.0 ignores {@code schemaIds}. If its replica later leads, the
+   * records wait for another acceptance.
    */
   record AcceptLoss(TopicKey key, String loss, List<Integer> schemaIds) implements TopicCommand {
     public AcceptLoss(TopicKey key, String loss) {

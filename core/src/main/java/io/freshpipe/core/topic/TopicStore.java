@@ -62,7 +62,9 @@ public final class TopicStore {
       case TopicCommand.Reset reset when state.topicId().equals(reset.topicId()) ->
           resetPositions(state, reset);
       case TopicCommand.AcceptLoss accept ->
-          state.withLoss(accept.loss().equals(state.loss()) ? null : state.loss()).acceptSchemaIds(accept.schemaIds());
+          state
+              .withLoss(accept.loss().equals(state.loss()) ? null : state.loss())
+              .acceptSchemaIds(accept.schemaIds());
       default -> state;
     };
   }

@@ -35,8 +35,18 @@ class EmptyAddedKeyTest {
     test.applyPipeline(1, NEW_KEYS);
     test.waitUntilReady("accounts", 1);
     client = test.connectClient();
-    Map<String, ?> event = Map.of("event_id", "e", "event_time", test.timeline.getWallMillis() - 1000, "ip", "", "account", "a");
-    assertThat(test.writeEvents(client, "payments", List.of(event))).allMatch(WriteResult::isAcknowledged);
+    Map<String, ?> event =
+        Map.of(
+            "event_id",
+            "e",
+            "event_time",
+            test.timeline.getWallMillis() - 1000,
+            "ip",
+            "",
+            "account",
+            "a");
+    assertThat(test.writeEvents(client, "payments", List.of(event)))
+        .allMatch(WriteResult::isAcknowledged);
     assertThat(readFeature("event_count")).isEqualTo(1L);
   }
 

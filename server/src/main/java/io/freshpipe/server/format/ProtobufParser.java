@@ -1,9 +1,5 @@
 package io.freshpipe.server.format;
 
-import io.freshpipe.protocol.record.InputRules;
-import io.freshpipe.client.InputProperty;
-import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -14,7 +10,9 @@ import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.ExtensionRegistry;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
+import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;
+import io.freshpipe.protocol.record.InputRules;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -29,6 +27,8 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,8 @@ final class ProtobufParser implements PayloadParser {
           type -> !type.getOptions().getMapEntry());
 
   private static final String STRUCT_FILE = "google/protobuf/struct.proto";
-  private static final Pattern VALUE_PATH = Pattern.compile("(?i).+\\.(string|number|bool|null)[-_ ]*value");
+  private static final Pattern VALUE_PATH =
+      Pattern.compile("(?i).+\\.(string|number|bool|null)[-_ ]*value");
 
   private final FileDescriptor file;
   private final boolean importsStruct;
@@ -73,7 +74,8 @@ final class ProtobufParser implements PayloadParser {
   }
 
   /**
-   * Returns a parser that also fills those of {@code inputs} that name a field of a {@code Value} message, such as {@code attrs.fields.channel.string_value}.
+   * Returns a parser that also fills those of {@code inputs} that name a field of a {@code Value}
+   * message, such as {@code attrs.fields.channel.string_value}.
    */
   PayloadParser withValuePaths(List<InputProperty> inputs) {
     if (!importsStruct) {
@@ -86,7 +88,12 @@ final class ProtobufParser implements PayloadParser {
         if (VALUE_PATH.matcher(input.name()).matches()) {
           Object value = findValueField(message, input.name(), name -> name, heapCounter);
           if (value == null) {
-            value = findValueField(message, InputRules.normalizeName(input.name()), InputRules::normalizeName, heapCounter);
+            value =
+                findValueField(
+                    message,
+                    InputRules.normalizeName(input.name()),
+                    InputRules::normalizeName,
+                    heapCounter);
           }
           if (value != null) {
             members.put(input.name(), value);
@@ -98,7 +105,8 @@ final class ProtobufParser implements PayloadParser {
   }
 
   /** Returns the field of a {@code Value} at {@code path} below {@code message}, or null. */
-  private @Nullable Object findValueField(Message message, String path, UnaryOperator<String> normalizer, LongConsumer heapCounter) {
+  private @Nullable Object findValueField(
+      Message message, String path, UnaryOperator<String> normalizer, LongConsumer heapCounter) {
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
       String name = normalizer.apply(field.getName());
       if (path.equals(name) && field.getFile().getName().equals(STRUCT_FILE)) {
@@ -111,9 +119,14 @@ final class ProtobufParser implements PayloadParser {
         // The last entry of a key wins.
         for (Object element : ((List<?>) message.getField(field)).reversed()) {
           Message entry = (Message) element;
-          String prefix = normalizer.apply(entry.getField(field.getMessageType().findFieldByNumber(1)) + ".");
-          if (remainingPath.startsWith(prefix) && entry.getField(field.getMessageType().findFieldByNumber(2)) instanceof Message nested) {
-            Object value = findValueField(nested, remainingPath.substring(prefix.length()), normalizer, heapCounter);
+          String prefix =
+              normalizer.apply(entry.getField(field.getMessageType().findFieldByNumber(1)) + ".");
+          if (remainingPath.startsWith(prefix)
+              && entry.getField(field.getMessageType().findFieldByNumber(2))
+                  instanceof Message nested) {
+            Object value =
+                findValueField(
+                    nested, remainingPath.substring(prefix.length()), normalizer, heapCounter);
             if (value != null) {
               return value;
             }

@@ -85,7 +85,8 @@ final class SchemaCache<T> {
           CompletableFuture.runAsync(() -> fetchSchema(id, entry), Thread::startVirtualThread);
     }
     // Under JSON, only an invalid value needs its schema, so no answer makes that value readable.
-    boolean isUnusable = failure.cause() == Cause.UNUSABLE_SCHEMA || format == StreamTopic.Format.JSON;
+    boolean isUnusable =
+        failure.cause() == Cause.UNUSABLE_SCHEMA || format == StreamTopic.Format.JSON;
     throw new SchemaPendingException(failure.message(), entry.fetch, isUnusable ? id : null);
   }
 

@@ -1,7 +1,7 @@
 package io.freshpipe.server.format;
 
-import java.util.List;
 import io.freshpipe.client.EncodedEvent;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,8 @@ public final class SchemaPendingException extends RuntimeException {
 
   /**
    * Returns the schema's id if the registry has answered that it lacks the schema, or with one that
-   * cannot be compiled; or if the record is binary and the format is JSON. Such a wait may never end by itself.
+   * cannot be compiled; or if the record is binary and the format is JSON. Such a wait may never
+   * end by itself.
    */
   public @Nullable Integer getUnusableSchemaId() {
     return unusableSchemaId;

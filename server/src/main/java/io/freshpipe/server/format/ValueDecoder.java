@@ -160,7 +160,10 @@ public final class ValueDecoder {
             registry.avro().getSchema(schemaId),
             name -> getMapping(stream).findMatchedName(name),
             stream.eventTimeField())
-        : registry.protobuf().getSchema(schemaId).withValuePaths(getMapping(stream).getProperties());
+        : registry
+            .protobuf()
+            .getSchema(schemaId)
+            .withValuePaths(getMapping(stream).getProperties());
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing all fields would cost more than decoding.

@@ -133,7 +133,10 @@ final class StatusProblems {
                 Math.ceilDiv(producer.blockedMillis(), 1000),
                 nodeId,
                 producer.reason(),
- producer.unusableSchemaId() == null ? "" : "; correct the registry or the topic's format, or store the records with schema id %d as invalid with 'freshpipe accept-loss %s'".formatted(producer.unusableSchemaId(), producer.stream())));
+                producer.unusableSchemaId() == null
+                    ? ""
+                    : "; correct the registry or the topic's format, or store the records with schema id %d as invalid with 'freshpipe accept-loss %s'"
+                        .formatted(producer.unusableSchemaId(), producer.stream())));
   }
 
   private void addPartitions(List<ClusterStatus.Partition> partitions) {

@@ -107,8 +107,7 @@ final class TopicRoutes {
     String name = request.getString("stream");
     StreamSchema stream = node.getCatalog().findStream(name);
     if (stream == null || stream.getTopic().cluster().isEmpty()) {
-      throw new ApiException(
-          HttpResponseStatus.NOT_FOUND, "no stream '" + name + "' has a topic");
+      throw new ApiException(HttpResponseStatus.NOT_FOUND, "no stream '" + name + "' has a topic");
     }
     TopicKey key = TopicKey.of(stream);
     return submitCommand(new TopicCommand.Load(key))
@@ -140,17 +139,24 @@ final class TopicRoutes {
     CompletableFuture<?> start =
         stream.getTopic().hasReader()
             ? CompletableFuture.completedFuture(null)
-            : submitCommand(new TopicCommand.Start(new TopicState(key, "", Map.of(), Map.of(), null), null));
+            : submitCommand(
+                new TopicCommand.Start(new TopicState(key, "", Map.of(), Map.of(), null), null));
     return start
         .thenCompose(_ -> submitCommand(new TopicCommand.AcceptLoss(key, "", schemaIds)))
         .thenApply(
             state -> {
               if (state.isEmpty()) {
-                throw new ApiException(HttpResponseStatus.CONFLICT, "the topic's reader has not started; see 'freshpipe status'");
+                throw new ApiException(
+                    HttpResponseStatus.CONFLICT,
+                    "the topic's reader has not started; see 'freshpipe status'");
               } else if (!state.get().acceptedSchemaIds().containsAll(schemaIds)) {
-                throw new ApiException(HttpResponseStatus.CONFLICT, "the metadata leader runs release 0.3.0; upgrade that node first");
+                throw new ApiException(
+                    HttpResponseStatus.CONFLICT,
+                    "the metadata leader runs release 0.3.0; upgrade that node first");
               }
-              return "accepted that the records with the schema ids " + schemaIds + " are stored as invalid";
+              return "accepted that the records with the schema ids "
+                  + schemaIds
+                  + " are stored as invalid";
             });
   }
 

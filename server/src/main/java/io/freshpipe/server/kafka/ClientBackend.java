@@ -1,7 +1,5 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.core.topic.TopicCommand;
-import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.RejectedRecordEncoder;
@@ -12,6 +10,8 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -101,7 +101,8 @@ public record ClientBackend(
   @Override
   public CompletableFuture<List<Integer>> loadAcceptedSchemaIds(TopicKey key) {
     return node.submitTopicCommand(new TopicCommand.Load(key))
-        .thenApply(result -> result.state() == null ? List.of() : result.state().acceptedSchemaIds());
+        .thenApply(
+            result -> result.state() == null ? List.of() : result.state().acceptedSchemaIds());
   }
 
   @Override

@@ -1,12 +1,12 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.RejectedRecordEncoder;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.server.format.ValueDecoder;

@@ -1,9 +1,8 @@
 package io.freshpipe.server.kafka;
 
-import java.util.Map;
-import io.freshpipe.core.topic.TopicKey;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.rejected.RejectedRecord;
@@ -14,6 +13,7 @@ import io.freshpipe.server.http.RequestMemory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
@@ -54,7 +54,11 @@ final class ProduceDecoder {
 
   /** See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. */
   ProduceDecoder(
-      KafkaBackend backend, KafkaLimits limits, String clientId, LongConsumer heapCounter, Map<TopicKey, List<Integer>> acceptedSchemaIds) {
+      KafkaBackend backend,
+      KafkaLimits limits,
+      String clientId,
+      LongConsumer heapCounter,
+      Map<TopicKey, List<Integer>> acceptedSchemaIds) {
     this.acceptedSchemaIds = acceptedSchemaIds;
     this.heapCounter = heapCounter;
     this.backend = backend;
@@ -153,7 +157,7 @@ final class ProduceDecoder {
           batch.fail(Errors.forException(e), String.valueOf(e.getMessage()));
         } catch (SchemaPendingException e) {
           pendingSchema = e;
- pendingStream = batch.getSchema();
+          pendingStream = batch.getSchema();
           batch.fail(Errors.REQUEST_TIMED_OUT, String.valueOf(e.getMessage()));
         } catch (RequestMemory.LimitException e) {
           batch.fail(Errors.RECORD_LIST_TOO_LARGE, String.valueOf(e.getMessage()));
@@ -223,9 +227,16 @@ final class ProduceDecoder {
 
   private EncodedEvent decodeValue(StreamSchema stream, ByteBuffer value) {
     try {
-      return backend.getDecoder().decodeValue(stream, value, this::countBytes, properties -> backend.encodeEvent(stream, properties));
+      return backend
+          .getDecoder()
+          .decodeValue(
+              stream,
+              value,
+              this::countBytes,
+              properties -> backend.encodeEvent(stream, properties));
     } catch (SchemaPendingException e) {
-      return e.createInvalidEventOrThrow(acceptedSchemaIds.getOrDefault(TopicKey.of(stream), List.of()));
+      return e.createInvalidEventOrThrow(
+          acceptedSchemaIds.getOrDefault(TopicKey.of(stream), List.of()));
     }
   }
 

@@ -1,18 +1,18 @@
 package io.freshpipe.server.kafka;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Limits;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.control.BlockedProducer;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.server.format.SchemaPendingException;
 import io.freshpipe.server.http.RequestMemory;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -162,7 +162,9 @@ final class ProduceHandler {
       CompletableFuture<?> acceptanceLoad =
           pendingSchema.getUnusableSchemaId() == null
               ? CompletableFuture.completedFuture(null)
-              : backend.loadAcceptedSchemaIds(key).thenAcceptAsync(ids -> acceptedSchemaIds.put(key, ids), eventLoop);
+              : backend
+                  .loadAcceptedSchemaIds(key)
+                  .thenAcceptAsync(ids -> acceptedSchemaIds.put(key, ids), eventLoop);
       return CompletableFuture.allOf(pendingSchema.getRetrySignal(), acceptanceLoad)
           .thenApply(_ -> true)
           .completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS)
@@ -261,7 +263,12 @@ final class ProduceHandler {
               stream ->
                   backend.recordBlockedProducer(
                       new BlockedProducer(
-                          BlockedProducer.Protocol.KAFKA, name, stream, blockedMillis, reason, findUnusableSchemaId(stream))));
+                          BlockedProducer.Protocol.KAFKA,
+                          name,
+                          stream,
+                          blockedMillis,
+                          reason,
+                          findUnusableSchemaId(stream))));
     }
 
     private @Nullable Integer findUnusableSchemaId(String stream) {

@@ -51,10 +51,12 @@ class BinaryJsonValueTest {
 
   @Test
   void isInvalidOnceItsSchemaIdIsAccepted() {
-    SchemaPendingException pending = catchThrowableOfType(SchemaPendingException.class, this::decodeValue);
+    SchemaPendingException pending =
+        catchThrowableOfType(SchemaPendingException.class, this::decodeValue);
 
     assertThat(pending.getUnusableSchemaId()).isEqualTo(SCHEMA_ID);
-    assertThat(pending.createInvalidEventOrThrow(List.of(SCHEMA_ID)).getError()).contains("ids/" + SCHEMA_ID);
+    assertThat(pending.createInvalidEventOrThrow(List.of(SCHEMA_ID)).getError())
+        .contains("ids/" + SCHEMA_ID);
   }
 
   @Test

@@ -1,8 +1,5 @@
 package io.freshpipe.server.format;
 
-import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.core.pipeline.PipelineCompiler;
-import io.freshpipe.client.InputMapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +9,9 @@ import com.google.protobuf.Struct;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.Value;
 import com.google.type.Money;
+import io.freshpipe.client.InputMapping;
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.protocol.catalog.Catalog;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -220,7 +220,8 @@ class ProtobufParserTest {
 
   @Test
   void fillsFieldsThatNameTheMessagesOfAStruct() throws IOException {
-    Struct address = Struct.newBuilder().putFields("zip", Value.newBuilder().setNumberValue(7).build()).build();
+    Struct address =
+        Struct.newBuilder().putFields("zip", Value.newBuilder().setNumberValue(7).build()).build();
     Struct struct =
         Struct.newBuilder()
             .putFields("address", Value.newBuilder().setStructValue(address).build())
@@ -229,8 +230,11 @@ class ProtobufParserTest {
     ByteArrayOutputStream payload = new ByteArrayOutputStream();
     payload.writeBytes(new byte[] {0, 0x0a});
     struct.writeDelimitedTo(payload);
-    InputMapping mapping = new InputMapping(
-        PipelineCompiler.apply(Catalog.EMPTY, """
+    InputMapping mapping =
+        new InputMapping(
+            PipelineCompiler.apply(
+                    Catalog.EMPTY,
+                    """
             streams:
               s:
                 retention: 1d
@@ -240,10 +244,14 @@ class ProtobufParserTest {
                   shop.fields.city.string_value: string
                   shop.fields.city.bool_value: boolean
                   shop.fields.address.struct_value.fields.zip.number_value: double
-            """, 0).catalog().findStream("s"));
+            """,
+                    0)
+                .catalog()
+                .findStream("s"));
 
     Map<String, Object> properties =
-        createParser("import \"google/protobuf/struct.proto\"; message M { optional google.protobuf.Struct shop = 1; }")
+        createParser(
+                "import \"google/protobuf/struct.proto\"; message M { optional google.protobuf.Struct shop = 1; }")
             .withValuePaths(mapping.getProperties())
             .parsePayload(ByteBuffer.wrap(payload.toByteArray()), _ -> {});
 

@@ -1,6 +1,5 @@
 package io.freshpipe.server.kafka;
 
-import io.freshpipe.core.topic.TopicKey;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshpipe.client.EncodedEvent;
@@ -14,6 +13,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.node.SequenceTable;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;

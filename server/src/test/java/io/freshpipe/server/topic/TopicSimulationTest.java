@@ -182,7 +182,8 @@ class TopicSimulationTest {
         .isEqualTo(SimulatedHost.MISSING_SCHEMA_ID);
 
     host.store.applyCommand(
-        new TopicCommand.AcceptLoss(SimulatedHost.KEY, "", List.of(SimulatedHost.MISSING_SCHEMA_ID)));
+        new TopicCommand.AcceptLoss(
+            SimulatedHost.KEY, "", List.of(SimulatedHost.MISSING_SCHEMA_ID)));
     isProducing = false;
     time.runFor(4000);
     assertThat(computeAgeMillis(0)).isLessThan(250);
