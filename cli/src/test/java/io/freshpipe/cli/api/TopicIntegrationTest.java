@@ -229,7 +229,7 @@ class TopicIntegrationTest {
     try (var direct =
         createProducer(
             Map.of("bootstrap.servers", fixture.getCluster().getNode(2).kafkaAddress()))) {
-      direct.send(new ProducerRecord<>("port", 0, null, createAvro(schemaId + 200, 100)));
+      var invalidResult = direct.send(new ProducerRecord<>("port", 0, null, createAvro(schemaId + 200, 100)));
       var result = direct.send(new ProducerRecord<>("port", 0, null, createAvro(schemaId, 1)));
       await()
           .atMost(TIMEOUT)
@@ -246,6 +246,7 @@ class TopicIntegrationTest {
                   assertThat(fixture.runSuccessfully("accept-loss", "port").output())
                       .contains("[" + (schemaId + 200) + "]"));
 
+      invalidResult.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       result.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
     waitForTotal("port", 1);
