@@ -229,7 +229,8 @@ class TopicIntegrationTest {
     try (var direct =
         createProducer(
             Map.of("bootstrap.servers", fixture.getCluster().getNode(2).kafkaAddress()))) {
-      var invalidResult = direct.send(new ProducerRecord<>("port", 0, null, createAvro(schemaId + 200, 100)));
+      var invalidResult =
+          direct.send(new ProducerRecord<>("port", 0, null, createAvro(schemaId + 200, 100)));
       var result = direct.send(new ProducerRecord<>("port", 0, null, createAvro(schemaId, 1)));
       await()
           .atMost(TIMEOUT)
