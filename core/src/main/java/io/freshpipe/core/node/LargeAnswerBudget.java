@@ -4,14 +4,17 @@ import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.runtime.NodeClock;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the share of the event loop that large answers and costly rows take, since an evaluation
  * cannot be interrupted. A row is costly if its evaluation takes much CPU time, as a {@code top_k}
- * of many values does.
+ * of many values does. Beyond their share, costly rows get the time in which the loop has no other
+ * work due, in slices.
  */
 final class LargeAnswerBudget {
   /** An answer up to this size never waits for the budget. */
@@ -29,7 +32,11 @@ final class LargeAnswerBudget {
 
   private static final int MAX_SLOW_ROW_COUNT = 4096;
 
+  private static final long IDLE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private final NodeClock clock;
+  private final SequencedSet<Runnable> idleListeners = new LinkedHashSet<>();
+  private long remainingIdleNanos;
 
   // The rows whose evaluations are measured in CPU time, and the instant until which each is
   // costly.
@@ -68,7 +75,11 @@ final class LargeAnswerBudget {
       if (largeAnswerBytes > 0) {
         bucket.charge((double) (nowNanos - startNanos + SEND_NANOS_PER_BYTE * largeAnswerBytes));
       } else if (cpuNanos > COSTLY_EVALUATION_NANOS) {
-        bucket.charge((double) cpuNanos);
+        if (remainingIdleNanos > 0) {
+          remainingIdleNanos -= Math.max(cpuNanos, nowNanos - startNanos);
+        } else {
+          bucket.charge((double) cpuNanos);
+        }
         slowRows.putLast(row, nowNanos + COSTLY_PERIOD_NANOS);
       } else if (costlyEndNanos == null && nowNanos - startNanos > COSTLY_EVALUATION_NANOS) {
         // The thread may only have been descheduled, so the row is not yet costly.
@@ -90,6 +101,25 @@ final class LargeAnswerBudget {
 
   boolean hasPermit(long nowNanos) {
     return bucket.computeWaitNanos(nowNanos) == 0;
+  }
+
+  boolean hasIdleTime() {
+    return remainingIdleNanos > 0;
+  }
+
+  /** Runs {@code listener} once, in a later idle slice. */
+  void addIdleListener(Runnable listener) {
+    idleListeners.add(listener);
+  }
+
+  /** Call it when the loop has no other work due. Returns whether a listener ran. */
+  boolean runIdleSlice() {
+    remainingIdleNanos = IDLE_SLICE_NANOS;
+    int listenerCount = idleListeners.size();
+    for (int i = 0; i < listenerCount && hasIdleTime(); i++) {
+      idleListeners.removeFirst().run();
+    }
+    return listenerCount > 0;
   }
 
   Evaluation createEvaluation(int viewId, byte[] rowKey) {

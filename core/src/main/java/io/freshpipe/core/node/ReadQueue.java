@@ -55,12 +55,13 @@ final class ReadQueue implements ReadHandler {
   private final IdentityHashMap<PendingRead, ErasedKeyRows> erasedRows = new IdentityHashMap<>(0);
   private final Set<PendingRead> waitingReads = new LinkedHashSet<>();
 
-  // The unanswered reads that wait for the LargeAnswerBudget.
+  // The unanswered reads that have exceeded the size of a small answer.
   private final Set<PendingRead> largeReads = new HashSet<>();
 
   // In the order of their offsets, since a cached row only moves forward.
   private final List<PendingRead> positionReads = new ArrayList<>();
   private final Runnable positionListener = this::answerPositionReads;
+  private final Runnable idleListener;
 
   /**
    * A read whose answer needs a proof instant after {@code minProofNanos}.
@@ -99,6 +100,12 @@ final class ReadQueue implements ReadHandler {
     this.erasedRowSource = erasedRowSource;
     this.context = context;
     this.stages = stages;
+    idleListener =
+        () -> {
+          if (hasWaitingReads()) {
+            answerWaitingReads(context.getNowNanos());
+          }
+        };
   }
 
   @Override
@@ -529,8 +536,14 @@ final class ReadQueue implements ReadHandler {
     boolean hasPermit = context.getLargeAnswerBudget().hasPermit(nowNanos);
     LargeAnswerBudget.Evaluation evaluation =
         context.getLargeAnswerBudget().createEvaluation(view.id(), key);
-    if (!hasPermit && (largeReads.contains(read) || evaluation.isRowCostly(nowNanos))) {
+    if (!hasPermit && largeReads.contains(read)) {
       return deferLargeRead(read, nowNanos);
+    }
+    if (!hasPermit
+        && evaluation.isRowCostly(nowNanos)
+        && !context.getLargeAnswerBudget().hasIdleTime()) {
+      context.getLargeAnswerBudget().addIdleListener(idleListener);
+      return failIfBudgetTimedOut(read, nowNanos);
     }
     int maxBytes = hasPermit ? WireCodec.MAX_FEATURE_BYTES : LargeAnswerBudget.SMALL_ANSWER_BYTES;
     evaluation.startTimer();
@@ -591,8 +604,12 @@ final class ReadQueue implements ReadHandler {
 
   /** Lets a read wait for the {@link LargeAnswerBudget}, and returns whether it has timed out. */
   private boolean deferLargeRead(PendingRead read, long nowNanos) {
+    largeReads.add(read);
+    return failIfBudgetTimedOut(read, nowNanos);
+  }
+
+  private boolean failIfBudgetTimedOut(PendingRead read, long nowNanos) {
     if (nowNanos < read.deadlineNanos()) {
-      largeReads.add(read);
       return false;
     }
     fail(

@@ -247,6 +247,9 @@ public final class Shard {
     if (sliceDeadlineNanos < Long.MAX_VALUE || hasBackfill) {
       return Math.min(nowNanos, sliceDeadlineNanos);
     }
+    if (context.getLargeAnswerBudget().runIdleSlice()) {
+      return nowNanos;
+    }
     return Math.min(
         commitPoller.getDeadlineNanos(),
         Math.min(pacer.getTickDeadlineNanos(), context.getReplication().getFlushDeadlineNanos()));

@@ -124,6 +124,29 @@ class LargeAnswerTest {
     assertThat(responses).hasOnlyElementsOfType(Response.Context.class);
   }
 
+  @Test
+  void costlyReadsUseTheIdleTimeOfTheEventLoop() {
+    applyVersion(1, "features: {total: {stream: payments, function: count, window: 1h}}");
+    assertThat(readVersion(1).features().getValue("total")).isEqualTo(1L);
+    SimulatedProcess process = fixture.cluster.findProcess(1);
+    List<Response> responses = new ArrayList<>();
+    process.getClock().setReadingNanos(300_000);
+    process.getClock().setSliceCpuNanos(20_000_000);
+
+    // They need 800 ms of CPU time, and a quarter of their timeout is 250 ms.
+    for (int id = 0; id < 40; id++) {
+      process
+          .getNode()
+          .onClientRequest(
+              new Request.Read(id, 0, "notes", 1, new byte[] {'c'}, 0, false, 1000), responses::add);
+    }
+
+    fixture.waitUntil(() -> responses.size() >= 3);
+    process.getClock().setReadingNanos(0);
+    fixture.waitUntil(() -> responses.size() == 40);
+    assertThat(responses).hasOnlyElementsOfType(Response.Context.class);
+  }
+
   private void assertRefusedBeforeItIsBuilt() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     // It measures the first read, since later ones reuse its buffer.
