@@ -561,7 +561,7 @@ final class PendingRead {
         boolean isOutdated =
             failure.code() == ErrorCode.UNKNOWN_VIEW
                 && failure.metadataVersion() < context.routing().getTable().metadataVersion();
-        if (failure.code() == ErrorCode.NULL_GROUP && !failure.message().isEmpty()) {
+        if (hasGroupError(failure)) {
           groupError = failure.message();
         }
         onFailure(nodeId, isOutdated ? ErrorCode.UNAVAILABLE : failure.code(), now);
@@ -649,6 +649,13 @@ final class PendingRead {
         || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
       bestAnswer = hasEnded ? answer.withoutFeatures() : answer;
     }
+  }
+
+  /** A node of release 0.3.0 sends one message for both a null part and a failed one. */
+  static boolean hasGroupError(Response.Failure failure) {
+    return failure.code() == ErrorCode.NULL_GROUP
+        && !failure.message().isEmpty()
+        && !failure.message().startsWith("the event has no group in view ");
   }
 
   /** Prepares the next attempts for a version that was promoted with other request fields. */

@@ -138,7 +138,8 @@ class LargeAnswerTest {
       process
           .getNode()
           .onClientRequest(
-              new Request.Read(id, 0, "notes", 1, new byte[] {'c'}, 0, false, 1000), responses::add);
+              new Request.Read(id, 0, "notes", 1, new byte[] {'c'}, 0, false, 1000),
+              responses::add);
     }
 
     fixture.waitUntil(() -> responses.size() >= 3);
