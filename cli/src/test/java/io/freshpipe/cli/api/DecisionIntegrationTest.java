@@ -182,7 +182,8 @@ final class DecisionIntegrationTest extends SharedClusterTest {
             entity: card
             request: {total: %s, code: %s}
             features: {bill_count: {stream: bills, function: count, window: 1h}}
-            derived: {is_large: request.total > 100, is_seven: CAST(request.code AS BIGINT) = 7}
+            derived: {is_large: request.total > 100, is_seven: CAST(request.code AS BIGINT) = 7,
+              code_length: length(CAST(request.code AS VARCHAR))}
         """;
     applyPipeline(pipeline.formatted(1, "long", "string"));
     applyPipeline(pipeline.formatted(2, "double", "long"));
@@ -196,7 +197,7 @@ final class DecisionIntegrationTest extends SharedClusterTest {
 
     assertThat(result.path("keys").asInt()).isEqualTo(1);
     assertThat(result.path("features").findValuesAsString("different_keys"))
-        .containsExactly("0", "0", "0");
+        .containsExactly("0", "0", "0", "1");
   }
 
   @Test
