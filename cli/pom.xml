@@ -8,6 +8,10 @@
   </parent>
   <artifactId>freshpipe-cli</artifactId>
 
+  <properties>
+    <brotli4j.version>1.23.0</brotli4j.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.freshpipe</groupId>
@@ -33,6 +37,25 @@
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
       <version>1.0.1.Final</version>
+    </dependency>
+    <!-- The Brotli codec of Parquet files. A package runs on either architecture. -->
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>brotli4j</artifactId>
+      <version>${brotli4j.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-x86_64</artifactId>
+      <version>${brotli4j.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-aarch64</artifactId>
+      <version>${brotli4j.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.arrow</groupId>

@@ -7,7 +7,8 @@
 **Cause.** `EventTable` took a field with the column's name for the id. DuckDB renames columns that differ only in case.
 
 **Fix.** Only the declared id and time fields merge with their columns, and another gets the prefix `field_`. `OutputFile` writes the names of CSV and JSON itself.
+For Parquet, the first fix refused the export, which 0.3.0 had written. Now `ParquetColumnNames` has DuckDB write an alias, and replaces it in the footer.
 
-**Cost.** DuckDB cannot write such names to Parquet, so that export is refused, and the error names the other formats.
+**Cost.** Such a file's footer is written twice.
 
-**Test.** `FileCommandsIntegrationTest.fieldNamedLikeTheIdColumnGetsAPrefix` and `exportKeepsNamesThatDifferInCase`. `parquetExportKeepsNamesThatDifferInCase` is expected to fail.
+**Test.** `FileCommandsIntegrationTest.fieldNamedLikeTheIdColumnGetsAPrefix`, `exportKeepsNamesThatDifferInCase` and `parquetExportKeepsNamesThatDifferInCase`.

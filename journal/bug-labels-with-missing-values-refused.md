@@ -6,9 +6,16 @@
 
 **Fix.** An invalid key is ignored if the row has a valid one. Labels may have `NaN` and `Infinity`, and `NaN` as an id or key is a missing value. `-0` is an integer.
 
-**Still open.** These are refused with an error, although 0.3.0 read them: Brotli Parquet, a JSON array, JSON objects of several lines, a CSV heading with a line break, rows with a trailing comma, a repeated key column, and columns that differ only in case.
-No fix was attempted. The earlier reader was not restored, since it changed values silently.
+Seven layouts were refused as well. The earlier reader was not restored, since it changed values silently.
 
-**Cost.** None in speed or format.
+| layout | fix |
+| --- | --- |
+| A JSON array, or objects of several lines | `JsonDocumentSource` splits them with the JSON parser. Only labels use it: an import must find the next row after a syntax error. |
+| A quoted heading with a line break | The header is a CSV record instead of a line, unless the quotes would enclose a row. |
+| Rows with a trailing comma | Accepted if every row has it. In one row, an unquoted comma before an empty last cell looks the same. |
+| A repeated key column, or names that differ only in case | The later one passes through with the suffix `_1`. |
+| Brotli Parquet | The codec is a dependency now. |
 
-**Tests.** `IrregularLabelsIntegrationTest`, which has an expected failure for each open case.
+**Cost.** Three more jars in the package.
+
+**Tests.** `IrregularLabelsIntegrationTest`.

@@ -46,7 +46,7 @@ final class CsvColumns {
     this.namedCellCount = countCells(headings);
     this.rowMapper = new RowMapper(file, true);
     this.timeParser = new TimeParser(options);
-    this.cellIndexes = rowMapper.bindColumns(indexHeadings(this.headings, mapping));
+    this.cellIndexes = rowMapper.bindColumns(indexHeadings(this.headings, mapping, options));
     this.knownHeadings = this.headings.stream().filter(mapping::isKnownName).toList();
   }
 
@@ -187,7 +187,7 @@ final class CsvColumns {
         continue;
       }
       name = name.isEmpty() ? "column" + index : name;
-      while (cellsByName.containsKey(name)) {
+      while (cellsByName.containsKey(name) || headings.subList(0, index).contains(name)) {
         name += "_1";
       }
       RowSources.checkDecoded(name, options);
@@ -267,12 +267,13 @@ final class CsvColumns {
     return digitCount == MIN_TIME_DIGITS;
   }
 
-  private static Map<String, Object> indexHeadings(List<String> headings, InputMapping mapping)
-      throws IOException {
+  private static Map<String, Object> indexHeadings(
+      List<String> headings, InputMapping mapping, InputOptions options) throws IOException {
     Map<String, Object> indexesByName = new LinkedHashMap<>();
     for (int index = 0; index < headings.size(); index++) {
       String name = headings.get(index);
-      if (!name.isEmpty() && indexesByName.put(name, index) != null) {
+      // A join repeats the labels' key column. A wrong key finds no event, and is reported.
+      if (!name.isEmpty() && indexesByName.putIfAbsent(name, index) != null && !options.isLookup) {
         RowMapper.checkRepeatedColumn(name, mapping);
       }
     }

@@ -5,13 +5,16 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
  * A file's first header: the first line that names two or more of the stream's properties.
  *
- * @param endIndex the number of characters up to the end of its line
+ * @param line its last line, since a quoted heading may have line breaks
+ * @param endIndex the number of characters up to the end of that line
  */
 record CsvHeader(
     int line,
@@ -27,24 +30,18 @@ record CsvHeader(
   static CsvHeader findHeader(String prefix, SourceFile file) throws IOException {
     int skippedCount = Math.max(0, file.options().skippedLineCount);
     List<String> lines = prefix.lines().limit((long) skippedCount + MAX_SEARCHED_LINES).toList();
-    int endIndex = 0;
-    for (int index = 0; index < lines.size(); index++) {
-      String line = lines.get(index);
-      endIndex += line.length();
-      endIndex =
-          Math.min(prefix.length(), endIndex + (prefix.startsWith("\r\n", endIndex) ? 2 : 1));
-      if (index < skippedCount) {
-        continue;
-      }
-      line = ByteOrderMarkFilter.removeMarks(line);
+    for (int index = skippedCount; index < lines.size(); index++) {
       for (char delimiter : DELIMITERS) {
+        int lineCount = index + countRecordLines(lines.subList(index, lines.size()), delimiter);
+        String line =
+            ByteOrderMarkFilter.removeMarks(String.join("\n", lines.subList(index, lineCount)));
         List<String> headings = splitLine(line, delimiter);
         if (CsvColumns.isHeader(headings, file.mapping())) {
           checkTitles(
               lines.subList(0, index), skippedCount, delimiter, countCells(line, delimiter));
           return new CsvHeader(
-              index + 1,
-              endIndex,
+              lineCount,
+              findEndIndex(prefix, lines.subList(0, lineCount)),
               delimiter,
               line.contains("\""),
               hasExportMarker(line, headings, file.mapping().getSchema()),
@@ -58,6 +55,32 @@ record CsvHeader(
                 skippedCount + 1L,
                 (long) skippedCount + MAX_SEARCHED_LINES,
                 file.mapping().getProperties().stream().map(InputProperty::name).toList()));
+  }
+
+  private static int findEndIndex(String prefix, List<String> lines) {
+    int endIndex = 0;
+    for (String line : lines) {
+      endIndex += line.length();
+      endIndex += prefix.startsWith("\r\n", endIndex) ? 2 : 1;
+    }
+    return Math.min(prefix.length(), endIndex);
+  }
+
+  /** Returns how many lines the first record has. A stray quote must not join rows to it. */
+  private static int countRecordLines(List<String> lines, char delimiter) {
+    String text = "";
+    for (int index = 0; index < lines.size(); index++) {
+      text += (index == 0 ? "" : "\n") + ByteOrderMarkFilter.removeMarks(lines.get(index));
+      String[] cells = parseRecord(text, delimiter);
+      if (cells != null) {
+        boolean hasRow =
+            Arrays.stream(cells)
+                .flatMap(String::lines)
+                .anyMatch(line -> splitUnquoted(line, delimiter).length >= cells.length);
+        return hasRow ? 1 : index + 1;
+      }
+    }
+    return 1;
   }
 
   /** Returns whether the file pads its cells, so that the spaces are not data. */
@@ -99,15 +122,28 @@ record CsvHeader(
 
   /** Returns the cells of {@code line}. Quotes that are not valid CSV count as text. */
   private static List<String> splitLine(String line, char delimiter) {
-    String[] cells;
-    try {
-      cells = CsvSource.createReader(delimiter).forType(String[].class).readValue(line);
-    } catch (JacksonException e) {
-      cells = line.split(Pattern.quote(String.valueOf(delimiter)), -1);
-    }
+    String[] cells =
+        Objects.requireNonNullElseGet(
+            parseRecord(line, delimiter), () -> splitUnquoted(line, delimiter));
     // A quoted heading after a space keeps its quotes.
     return Arrays.stream(cells)
         .map(cell -> cell.replaceFirst("(?s)^(\\s*)\"(.*)\"(\\s*)$", "$1$2$3"))
         .toList();
+  }
+
+  /** Returns null unless {@code text} starts with a valid CSV record. */
+  private static String @Nullable [] parseRecord(String text, char delimiter) {
+    if (text.isEmpty()) {
+      return new String[] {""};
+    }
+    try {
+      return CsvSource.createReader(delimiter).forType(String[].class).readValue(text);
+    } catch (JacksonException e) {
+      return null;
+    }
+  }
+
+  private static String[] splitUnquoted(String line, char delimiter) {
+    return line.split(Pattern.quote(String.valueOf(delimiter)), -1);
   }
 }

@@ -43,6 +43,9 @@ final class CsvSource implements RowSource {
   private CsvColumns columns;
   private long rowLine;
 
+  /** Whether the first row below the current header ends in a delimiter that the header lacks. */
+  private @Nullable Boolean hasTrailingDelimiter;
+
   /** Creates a source. {@code prefix} is a copy of the first characters of {@code reader}. */
   CsvSource(Reader reader, String prefix, DoubleSupplier progress, SourceFile file)
       throws IOException {
@@ -78,7 +81,10 @@ final class CsvSource implements RowSource {
   @Override
   public @Nullable Row readRow() throws IOException {
     List<@Nullable String> cells = readDataCells();
-    return cells == null ? null : createRow(cells);
+    if (cells == null) {
+      return null;
+    }
+    return file.options().isLookup ? createLabelRow(cells) : createRow(cells);
   }
 
   /** Returns the cells of the next row that is neither blank nor a header, or null at the end. */
@@ -98,6 +104,7 @@ final class CsvSource implements RowSource {
           return cells;
         }
         columns = nextColumns;
+        hasTrailingDelimiter = null;
       }
       return null;
     } catch (JacksonIOException e) {
@@ -121,6 +128,26 @@ final class CsvSource implements RowSource {
   @Override
   public void close() {
     parser.close();
+  }
+
+  /**
+   * An empty extra cell is harmless only if every row has it: in one row, it may come from an
+   * unquoted delimiter. An import stores each row before it has read the next, so it rejects both.
+   */
+  private Row createLabelRow(List<@Nullable String> cells) {
+    int headingCount = columns.getHeadings().size();
+    boolean hasExtraCell =
+        cells.size() == headingCount + 1 && CsvColumns.countCells(cells) <= headingCount;
+    hasTrailingDelimiter = Objects.requireNonNullElse(hasTrailingDelimiter, hasExtraCell);
+    if (!hasTrailingDelimiter) {
+      return createRow(cells);
+    }
+    return hasExtraCell
+        ? createRow(cells.subList(0, headingCount))
+        : createRejectedRow(
+            rowLine,
+            "the row has %d cells, but the rows above it have %d, the last of them empty; quote a value that contains the delimiter"
+                .formatted(cells.size(), headingCount + 1));
   }
 
   private Row createRow(List<@Nullable String> cells) {

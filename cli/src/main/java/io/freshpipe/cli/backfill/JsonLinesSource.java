@@ -1,38 +1,15 @@
 package io.freshpipe.cli.backfill;
 
-import io.freshpipe.client.InputMapping;
-import io.freshpipe.client.InvalidInputException;
-import io.freshpipe.server.http.EventParser;
-import io.freshpipe.server.http.ParsedEvent;
 import java.io.IOException;
 import java.io.Reader;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.json.JsonReadFeature;
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.json.JsonMapper;
 
-/** Reads one JSON event a line. Values have the same types as in the HTTP API. */
+/** Reads one JSON event a line. */
 final class JsonLinesSource implements RowSource {
-  private static final int MAX_WARNING_COUNT = 20;
-  private static final ObjectReader LABEL_READER =
-      JsonMapper.shared().reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
-
   private final Reader reader;
   private final DoubleSupplier progress;
-  private final InputOptions options;
-  private final Consumer<String> warningSink;
-  private final InputMapping mapping;
-  private final RowMapper rowMapper;
-  private final RowMapper exportMapper;
-  private final Set<String> ignoredNames = ConcurrentHashMap.newKeySet();
+  private final JsonRows rows;
   private final char[] buffer = new char[1 << 16];
   private final StringBuilder line = new StringBuilder();
   private int position;
@@ -43,11 +20,7 @@ final class JsonLinesSource implements RowSource {
   JsonLinesSource(Reader reader, DoubleSupplier progress, SourceFile file) {
     this.reader = reader;
     this.progress = progress;
-    this.options = file.options();
-    this.warningSink = file.warningSink();
-    this.mapping = file.mapping();
-    this.rowMapper = new RowMapper(file, true);
-    this.exportMapper = new RowMapper(file.copyForExport(), true);
+    this.rows = new JsonRows(file);
   }
 
   @Override
@@ -56,8 +29,7 @@ final class JsonLinesSource implements RowSource {
       lineNumber++;
       String text = line.toString();
       if (!text.isBlank()) {
-        return new Row(
-            lineNumber, text.length(), () -> convertLine(text), () -> listOtherCells(text));
+        return rows.createRow(lineNumber, text);
       }
     }
     return null;
@@ -103,55 +75,5 @@ final class JsonLinesSource implements RowSource {
         return true;
       }
     }
-  }
-
-  private @Nullable Object[] convertLine(String text) {
-    if (text.length() > RowSources.MAX_ROW_LENGTH) {
-      throw new InvalidInputException(
-          "the line is longer than " + RowSources.MAX_ROW_LENGTH + " characters");
-    }
-    RowSources.checkDecoded(text, options);
-    Map<String, @Nullable Object> properties =
-        switch (options.isLookup
-            ? EventParser.parseEventWithNonFiniteNumbers(text)
-            : EventParser.parseEvent(text)) {
-          case ParsedEvent.Valid valid -> valid.properties();
-          case ParsedEvent.Invalid invalid -> throw new InvalidInputException(invalid.error());
-        };
-    InputMapping.Match match = mapping.matchNames(properties);
-    for (String name : match.unknownNames()) {
-      if (ignoredNames.size() < MAX_WARNING_COUNT && ignoredNames.add(name)) {
-        warningSink.accept("property '" + name + "' is not a field of the stream, and is ignored");
-      }
-    }
-    return (text.endsWith("}" + ExportMarkers.JSON_LINE_SUFFIX) ? exportMapper : rowMapper)
-        .completeTypedRow(match.values());
-  }
-
-  /** Returns the properties of a valid line that fill no property of the stream. */
-  private Map<String, @Nullable LabelCell> listOtherCells(String text) {
-    Map<String, @Nullable LabelCell> cells = new LinkedHashMap<>();
-    try (JsonParser parser = LABEL_READER.createParser(text)) {
-      parser.nextToken();
-      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-        JsonToken token = parser.nextToken();
-        int start = (int) parser.currentTokenLocation().getCharOffset();
-        parser.skipChildren();
-        cells.put(
-            name,
-            switch (token) {
-              case VALUE_NULL -> null;
-              case VALUE_STRING -> new LabelCell(LabelCell.Form.STRING, parser.getString());
-              case START_OBJECT, START_ARRAY ->
-                  new LabelCell(
-                      LabelCell.Form.JSON,
-                      text.substring(
-                          start, (int) parser.currentTokenLocation().getCharOffset() + 1));
-              default -> new LabelCell(LabelCell.Form.JSON, parser.getString());
-            });
-      }
-    }
-    cells.keySet().retainAll(Set.copyOf(mapping.matchNames(cells).unknownNames()));
-    return cells;
   }
 }

@@ -152,11 +152,9 @@ final class ParquetSource implements RowSource {
   private static void checkCompression(ParquetFileReader file) throws IOException {
     for (RowGroup group : file.getFileMetaData().rowGroups()) {
       for (ColumnChunk chunk : group.columns()) {
-        CompressionCodec codec = chunk.metaData().codec();
-        if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
+        if (chunk.metaData().codec() == CompressionCodec.LZO) {
           throw new IOException(
-              (codec == CompressionCodec.BROTLI ? "Brotli" : "LZO")
-                  + " compression is not supported; write the file with Snappy, zstd or gzip");
+              "LZO compression is not supported; write the file with Snappy, zstd or gzip");
         }
       }
     }

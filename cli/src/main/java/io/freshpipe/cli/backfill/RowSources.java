@@ -14,6 +14,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
 
@@ -127,7 +128,11 @@ final class RowSources {
           "the file is not " + options.encoding + " text; pass its --encoding, such as UTF-16");
     }
     String content = prefix.replaceFirst("^[\\p{javaWhitespace}\\uFEFF]+", "");
-    if (content.matches("(?s)\\[\\s*[{\\]].*")) {
+    boolean isArray = content.matches("(?s)\\[\\s*[{\\]].*");
+    if (options.isLookup && (isArray || (content.startsWith("{") && !hasObjectLines(content)))) {
+      return new JsonDocumentSource(new ByteOrderMarkFilter(reader, null), progress, file);
+    }
+    if (isArray) {
       throw new IOException("this is a JSON array; convert it to JSON Lines with: jq -c '.[]'");
     }
     if (content.isEmpty()) {
@@ -139,6 +144,18 @@ final class RowSources {
       return new JsonLinesSource(new ByteOrderMarkFilter(reader, null), progress, file);
     }
     return new CsvSource(reader, prefix, progress, file);
+  }
+
+  /** Returns whether the lines of {@code prefix} are in braces. Its last line may be cut off. */
+  private static boolean hasObjectLines(String prefix) {
+    List<String> lines =
+        prefix
+            .lines()
+            .map(line -> ByteOrderMarkFilter.removeMarks(line).strip())
+            .filter(line -> !line.isEmpty())
+            .toList();
+    return lines.subList(0, lines.size() - 1).stream()
+        .allMatch(line -> line.startsWith("{") && line.endsWith("}"));
   }
 
   private static boolean startsWith(InputStream input, String magic) throws IOException {

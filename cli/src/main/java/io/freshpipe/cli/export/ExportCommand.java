@@ -53,7 +53,6 @@ public final class ExportCommand implements Callable<Integer> {
       try (ScanJob job = new ScanJob(client, output, description, List.of(stream), progress)) {
         EventTable events = new EventTable(job, stream);
         List<OutputFile.Column> columns = events.listExportColumns();
-        output.checkExactNames(columns);
         EventSelection selection = exportOptions.createSelection(job, stream, 1);
         String source = EventTable.NAME;
         if (entityKey == null) {

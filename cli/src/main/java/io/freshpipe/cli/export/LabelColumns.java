@@ -13,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBAppender;
@@ -114,6 +116,8 @@ final class LabelColumns {
   List<OutputFile.Column> listColumns(OutputFile.Format format, Consumer<String> warningSink)
       throws SQLException {
     List<OutputFile.Column> columns = new ArrayList<>(parquetColumnsByName.values());
+    Set<String> outputNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    columns.forEach(column -> outputNames.add(column.name()));
     boolean isPointDecimal =
         reader.isPointDecimal()
             || typesByName.values().stream().anyMatch(LabelType::showsDecimalPoint);
@@ -131,7 +135,11 @@ final class LabelColumns {
             "column '%s' stays text, since the point in its numbers may group thousands; pass --decimal-mark point if it does not"
                 .formatted(name));
       }
-      columns.add(createColumn(renameColumn(name), cell, type, sqlType, format));
+      String outputName = renameColumn(name);
+      while (!outputNames.add(outputName)) {
+        outputName += "_1";
+      }
+      columns.add(createColumn(outputName, cell, type, sqlType, format));
     }
     return columns;
   }

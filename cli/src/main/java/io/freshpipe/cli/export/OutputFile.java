@@ -81,18 +81,6 @@ final class OutputFile {
     }
   }
 
-  /** Throws if the format cannot keep the names: the Parquet writer ignores their case. */
-  void checkExactNames(List<Column> columns) {
-    if (format == Format.PARQUET) {
-      try {
-        checkNames(columns);
-      } catch (CommandException e) {
-        throw new CommandException(
-            e.getMessage() + ", apart from their case; write .jsonl or .csv instead", e);
-      }
-    }
-  }
-
   Format getFormat() {
     return format;
   }
@@ -115,13 +103,14 @@ final class OutputFile {
     if (format == Format.CSV) {
       checkFormulas(database, columns, source);
     }
+    ParquetColumnNames parquetNames = new ParquetColumnNames();
     StringJoiner expressions = new StringJoiner(", ");
     StringJoiner conversions = new StringJoiner(", ");
     for (int index = 0; index < columns.size(); index++) {
       Column column = columns.get(index);
       expressions.add(column.expression() + " AS column_" + index);
       String value = column.conversion().formatted("sorted.column_" + index);
-      conversions.add(selectColumn(column, convertColumn(column, value)));
+      conversions.add(selectColumn(column, convertColumn(column, value), parquetNames));
     }
     String header =
         ExportMarkers.formatCsvHeader(columns.stream().map(Column::name).toList()) + "\n";
@@ -140,14 +129,16 @@ final class OutputFile {
       // The suffix would be a blank row.
       Files.writeString(partialFile, header);
     }
+    parquetNames.restoreNames(partialFile);
     Files.move(partialFile, path, StandardCopyOption.ATOMIC_MOVE);
     return rowCount;
   }
 
   /** DuckDB would rename a column whose name differs from another's only in case. */
-  private String selectColumn(Column column, String expression) {
+  private String selectColumn(Column column, String expression, ParquetColumnNames parquetNames) {
     return switch (format) {
-      case PARQUET -> expression + " AS " + WorkDatabase.quoteName(column.name());
+      case PARQUET ->
+          expression + " AS " + WorkDatabase.quoteName(parquetNames.assignAlias(column.name()));
       case JSON -> WorkDatabase.quoteText(column.name()) + ", " + expression;
       case CSV -> expression;
     };

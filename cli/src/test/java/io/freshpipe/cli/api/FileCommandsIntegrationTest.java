@@ -21,8 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -159,14 +157,9 @@ class FileCommandsIntegrationTest {
 
     assertThat(formatColumns(exportRows("cases"), "id", "ID")).isEqualTo("['p-1'] ['b']");
     assertThat(Files.readString(csv)).endsWith(",card,ID\n" + CSV_ROW + ",b\n");
-    assertThat(fixture.runCommand("export", "cases", "--output", csv + ".parquet").errors())
-        .contains("'ID'", "write .jsonl or .csv");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "DuckDB renames Parquet columns that differ only in case, so the export is refused",
-      withExceptions = AssertionFailedError.class)
   void parquetExportKeepsNamesThatDifferInCase() throws Exception {
     writeEvent("cases", JSON_ROW.replace("event_id", "id") + ", 'ID': 'b'}");
     Path output = directory.resolve("cases.parquet");
@@ -176,6 +169,8 @@ class FileCommandsIntegrationTest {
     assertThat(Files.exists(output)).as("%s", errors).isTrue();
     assertThat(executeSql("SELECT name FROM parquet_schema('%s')".formatted(output)))
         .contains("id", "ID");
+    assertThat(fixture.runSuccessfully("backfill", "cases", output.toString()).errors())
+        .doesNotContain("ignored", "CONFLICT");
   }
 
   @Test

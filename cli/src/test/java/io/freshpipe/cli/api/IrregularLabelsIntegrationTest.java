@@ -9,11 +9,12 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -94,55 +95,80 @@ class IrregularLabelsIntegrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A JSON file must have one object a line",
-      withExceptions = AssertionError.class)
   void jsonArrayIsRead() throws Exception {
-    assertThat(buildRows(writeLabels("[" + JSON_ROW + "}]"))).hasSize(1);
+    String elements =
+        IntStream.range(0, 30_000)
+            .mapToObj(index -> JSON_ROW + ", 'note': '} é [', 'index': " + index + "}")
+            .collect(Collectors.joining(",", "\uFEFF[", "]"));
+    List<JsonNode> rows = buildRows(writeLabels(elements));
+    assertThat(rows.stream().map(row -> row.path("note").asString() + row.path("index")))
+        .isEqualTo(IntStream.range(0, 30_000).mapToObj(index -> "} é [" + index).toList());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A JSON file must have one object a line",
-      withExceptions = AssertionError.class)
+  void damagedJsonArrayIsRefusedWithItsLine() throws Exception {
+    String start = "[" + JSON_ROW + "},\n";
+    for (String end :
+        List.of(JSON_ROW + "}", "5]", "[]]", "{'note': '" + "x".repeat(2 << 20) + "'}]")) {
+      assertThat(fixture.runCommand(createCommand(writeLabels(start + end))).errors())
+          .contains("cannot read", "line 2");
+    }
+  }
+
+  @Test
   void jsonObjectOfSeveralLinesIsRead() throws Exception {
-    assertThat(buildRows(writeLabels(JSON_ROW + ",\n'weight': 1}\n"))).hasSize(1);
+    List<JsonNode> rows =
+        buildRows(writeLabels(JSON_ROW + "}\n" + JSON_ROW + ",\r\n'tags': [1,\r\n  'a b']\n}\n"));
+    assertThat(rows.stream().map(row -> row.path("tags").toString()))
+        .containsExactly("null", "[1,\"a b\"]");
   }
 
   @Test
-  @ExpectedToFail(value = "A CSV header must be one line", withExceptions = AssertionError.class)
   void headingWithALineBreakIsRead() throws Exception {
-    assertThat(buildRows(writeLabels(CSV_HEADER + ",'is\nfraud'\n" + CSV_ROW + ",1\n"))).hasSize(1);
+    for (String text :
+        List.of(
+            CSV_HEADER + ",'is\nfraud'\n" + CSV_ROW + ",1\n",
+            "'is\r\nfraud'," + CSV_HEADER + "\r\n1," + CSV_ROW + "\r\n")) {
+      assertThat(buildRows(writeLabels(text)).stream().map(row -> row.path("is\nfraud").toString()))
+          .containsExactly("1");
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A row may not have more cells than its header",
-      withExceptions = AssertionError.class)
+  void strayQuoteInAHeadingHidesNoRow() throws Exception {
+    String text = CSV_HEADER + ",'size\n" + CSV_ROW + ",5'\n" + CSV_ROW + ",6\n";
+    assertThat(buildRows(writeLabels(text))).hasSize(2);
+  }
+
+  @Test
   void rowWithATrailingCommaIsRead() throws Exception {
     assertThat(buildRows(writeLabels(CSV_HEADER + "\n" + CSV_ROW + ",\n"))).hasSize(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A key column may appear only once",
-      withExceptions = AssertionError.class)
+  void extraCellInOnlySomeRowsIsRefused() throws Exception {
+    String shiftedRow = CSV_ROW + ",Smith, J,\n";
+    String regularRow = CSV_ROW + ",Jones,1\n";
+    for (String rows : List.of(shiftedRow + regularRow, regularRow + shiftedRow)) {
+      String labels = writeLabels(CSV_HEADER + ",name,fraud\n" + rows);
+      assertThat(fixture.runCommand(createCommand(labels)).errors()).contains("row 2", "cells");
+    }
+  }
+
+  @Test
   void repeatedKeyColumnIsRead() throws Exception {
-    assertThat(buildRows(writeLabels(CSV_HEADER + ",card\n" + CSV_ROW + ",NA\n"))).hasSize(1);
+    List<JsonNode> rows = buildRows(writeLabels(CSV_HEADER + ",card\n" + CSV_ROW + ",other\n"));
+    assertThat(rows.stream().map(row -> row.path("card_1").asString())).containsExactly("other");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The names of output columns are compared without case",
-      withExceptions = AssertionError.class)
   void columnsThatDifferInCaseAreRead() throws Exception {
-    assertThat(buildRows(writeLabels(CSV_HEADER + ",F,f\n" + CSV_ROW + ",1,2\n"))).hasSize(1);
+    List<JsonNode> rows = buildRows(writeLabels(CSV_HEADER + ",F,f\n" + CSV_ROW + ",1,2\n"));
+    assertThat(rows.stream().map(row -> row.path("F") + " " + row.path("f_1")))
+        .containsExactly("1 2");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The Parquet reader has no Brotli codec",
-      withExceptions = AssertionError.class)
   void brotliParquetIsRead() throws Exception {
     Path labels = directory.resolve("brotli.parquet");
     executeSql("COPY (%s) TO '%s' (COMPRESSION brotli)".formatted(SQL_ROW, labels));

@@ -343,14 +343,15 @@ final class RowSourcesTest {
   }
 
   @Test
-  void parquetErrorsNameInexactDecimalAndCodec() throws Exception {
+  void parquetErrorNamesInexactDecimalUnderEachCodec() throws Exception {
     String query =
         "SELECT 'p' AS event_id, 5 AS event_time, 9007199254740993::DECIMAL(20,2) AS rate";
     assertThat(readFile(writeParquet(query, "zstd")).get(1L))
         .asString()
         .contains("cannot hold exactly");
-    assertThatThrownBy(() -> readFile(writeParquet(query, "brotli")))
-        .hasMessageContaining("Brotli");
+    assertThat(readFile(writeParquet(query, "brotli")).get(1L))
+        .asString()
+        .contains("cannot hold exactly");
   }
 
   @Test
