@@ -10,6 +10,6 @@
 
 Adding the later fields to the restored catalog would need no step, but a field cannot be removed, and a wrong one may be the reason for the restore.
 
-**Cost.** Such a stream's views are stale until then, also in a rehearsal. A later change of `format` has no hold, but a record waits while its schema has another type. The exception is under `json`: an Avro payload whose first byte is `{` is stored as invalid. Without the source's `latest-...`, the later fields are unknown.
+**Cost.** Such a stream's views are stale until then, also in a rehearsal. A later change of `format` has no hold, but a record waits while its schema has another type. Without the source's `latest-...`, the later fields are unknown.
 
-**Tests.** `OnlineBackupTest#restoreHoldsATopicWhoseStreamGotAFieldAfterTheBackup`, `TopicSimulationTest#restoredTopicIsNotReadUntilItsStreamHasTheAddedField`. `ValueDecoderTest#waitsWithAWrongFormatIfTheAvroPayloadStartsWithABrace` is expected to fail.
+**Tests.** `OnlineBackupTest#restoreHoldsATopicWhoseStreamGotAFieldAfterTheBackup`, `TopicSimulationTest#restoredTopicIsNotReadUntilItsStreamHasTheAddedField`.

@@ -380,6 +380,26 @@ class OnlineBackupTest {
   }
 
   @Test
+  void restoreHoldsATopicWhoseStreamGotAKeyAfterTheBackup() throws IOException {
+    addTopic();
+    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
+    original.test.applyPipeline(
+        1,
+        "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card, holder: card},"
+            + " topic: {cluster: main, name: p, start: latest}}}");
+    original.runSeconds(3);
+
+    RestorePoint point = repository.readRestorePoint(id);
+    TopicState held = point.topics().getFirst();
+    assertThat(AddedFieldHold.findWaitReason(held, point.metadata().catalog().findStream(1)))
+        .contains("[card as the key holder]");
+    assertThat(
+            AddedFieldHold.findWaitReason(
+                held, original.test.cluster.getNewestMetadata().catalog().findStream(1)))
+        .isNull();
+  }
+
+  @Test
   void restoreAdoptsARetentionThatWasExtendedAfterTheBackup() throws IOException {
     String id = store.tryBackup(original.test.cluster, List.of(), 8);
     original.test.applyPipeline(

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class SchemaCache<T> {
   private static final int MAX_ENTRY_COUNT = 1024;
   private static final long RETRY_DELAY_MILLIS = 200;
-  private static final long INVALID_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long FAILURE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final Failure UNANSWERED =
+      new Failure(Cause.NO_ANSWER, "the schema registry has not yet answered");
 
   private final RegistryClient registry;
   private final StreamTopic.Format format;
@@ -44,8 +46,7 @@ final class SchemaCache<T> {
   private static final class Entry<T> {
     CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
     volatile @Nullable T schema;
-    volatile Failure failure =
-        new Failure(Cause.NO_ANSWER, "the schema registry has not yet answered");
+    volatile Failure failure = UNANSWERED;
   }
 
   SchemaCache(
@@ -76,8 +77,12 @@ final class SchemaCache<T> {
       return schema;
     }
     Failure failure = entry.failure;
-    if (failure.cause() == Cause.INVALID_ID
-        && System.nanoTime() - failure.timeNanos() < INVALID_LIFETIME_NANOS) {
+    // The registry may have assigned the id since, and an accepted id makes its records invalid.
+    if (failure.cause() != Cause.NO_ANSWER
+        && System.nanoTime() - failure.timeNanos() >= FAILURE_LIFETIME_NANOS) {
+      failure = UNANSWERED;
+    }
+    if (failure.cause() == Cause.INVALID_ID) {
       throw new InvalidInputException(failure.message());
     }
     if (entry.fetch.isDone()) {

@@ -101,7 +101,10 @@ public final class ValueDecoder {
   public void prefetchSchema(StreamSchema stream, ByteBuffer value) {
     try {
       if (hasPrefix(value) && stream.getTopic().format() == Format.JSON) {
-        checkJsonFormat(stream, value);
+        // Valid JSON needs no schema.
+        if (value.remaining() > PREFIX_BYTES && value.get(value.position() + PREFIX_BYTES) != '{') {
+          checkJsonFormat(stream, value);
+        }
       } else if (hasPrefix(value)) {
         getParser(stream, value.getInt(value.position() + 1));
       }
@@ -133,9 +136,7 @@ public final class ValueDecoder {
   /** A binary value with a schema of another type waits until the stream's format is corrected. */
   private void checkJsonFormat(StreamSchema stream, ByteBuffer value) {
     Registry registry = registriesByCluster.get(stream.getTopic().cluster());
-    if (registry != null
-        && value.remaining() > PREFIX_BYTES
-        && value.get(value.position() + PREFIX_BYTES) != '{') {
+    if (registry != null && value.remaining() > PREFIX_BYTES) {
       registry.json().getSchema(value.getInt(value.position() + 1));
     }
   }

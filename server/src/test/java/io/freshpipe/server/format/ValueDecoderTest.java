@@ -2,6 +2,7 @@ package io.freshpipe.server.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -17,6 +18,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Each outcome is the text {@code value N}, {@code invalid: REASON} or {@code waits: REASON}. */
@@ -62,6 +63,26 @@ class ValueDecoderTest {
     assertThat(decodeRecord("avro", 2)).isEqualTo(VALID);
   }
 
+  @Test
+  void earlierFailureDoesNotMakeAnAssignedIdUnusable() throws InterruptedException {
+    assertThat(decodeRecord("avro", 2)).startsWith("waits: the schema registry has no");
+    registerSchema(2, SCHEMA);
+    Thread.sleep(Duration.ofNanos(SchemaCache.FAILURE_LIFETIME_NANOS));
+
+    SchemaPendingException pending =
+        catchThrowableOfType(
+            SchemaPendingException.class,
+            () ->
+                decoder.decodeValue(
+                    createStream("avro"),
+                    ByteBuffer.allocate(6).putInt(1, 2),
+                    _ -> {},
+                    _ -> EncodedEvent.createInvalid(VALID)));
+
+    assertThat(pending.getUnusableSchemaId()).isNull();
+    assertThat(decodeRecord("avro", 2)).isEqualTo(VALID);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 9999, 0x20616263})
   void rejectsAnIdThatIsFarFromTheSequence(int id) {
@@ -92,9 +113,6 @@ class ValueDecoderTest {
    * A restored topic has its backup's format, so only this wait protects a later format's records.
    */
   @Test
-  @ExpectedToFail(
-      value = "Under the format json, a payload that starts with '{' skips the schema's type check",
-      withExceptions = AssertionError.class)
   void waitsWithAWrongFormatIfTheAvroPayloadStartsWithABrace() {
     registerSchema(1, SCHEMA);
 
