@@ -15,6 +15,6 @@ bytes in ascending order. After any page of either, the WAL is whole fragments a
 
 **Cost.** One more `pwrite` for a sync that spans pages. It copies the bytes before the last fragment again. Those runs synced 11,638 and 10,466 batches, on a shared machine.
 
-**Limit.** A fragment's first 8 bytes cross a page boundary in 7 cases of 4,096, and the second step can end there. Recovery then compares only the terminator's bytes after the boundary, which damage to the last fragment matches about once in a million. A write that a power loss tears counts as damage.
+**Limit.** A write that a power loss tears counts as damage.
 
-**Test.** `InterruptedWalWriteTest` ends the writes after each page in turn. One case has a header that crosses a page.
+**Test.** `InterruptedWalWriteTest` ends the writes after each page in turn. It also covers [headers that cross a page](bug-wal-header-passes-for-terminator.md).

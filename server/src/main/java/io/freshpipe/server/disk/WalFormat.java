@@ -139,14 +139,23 @@ record WalFormat(int fileBytes) {
   /**
    * Returns whether no fragment was written at {@code offset}. The previous release wrote zeros
    * there. Within a sector they are no damage, which would have reached the preceding fragment.
-   * SIGKILL can end a write at a page boundary within the terminator, so only its bytes after one
-   * count.
    */
   static boolean hasTerminator(ByteBuffer contents, int offset, long salt) {
     long value = contents.getLong(offset);
-    int lastPageByteCount = Math.min(Long.BYTES, (offset + Long.BYTES - 1) % PAGE_BYTES + 1);
-    return Long.numberOfTrailingZeros(value ^ ~salt) >= lastPageByteCount * Byte.SIZE
+    return value == insertTerminator(value, offset, salt)
         || (value == 0 && offset % SECTOR_BYTES != 0);
+  }
+
+  /**
+   * Returns the first 8 bytes of the fragment at {@code offset}, marked as not yet written. SIGKILL
+   * can end a write at a page boundary within them, so only their longer part in one page is the
+   * terminator's. That part has at least as many bits as a checksum.
+   */
+  static long insertTerminator(long header, int offset, long salt) {
+    int firstPageBitCount = Math.min(Long.BYTES, PAGE_BYTES - offset % PAGE_BYTES) * Byte.SIZE;
+    long firstPageMask = -1L << (Long.SIZE - firstPageBitCount);
+    long mask = firstPageBitCount > Integer.SIZE ? firstPageMask : ~firstPageMask;
+    return (~salt & mask) | (header & ~mask);
   }
 
   static int computeChecksum(ByteBuffer buffer, int offset, int length) {

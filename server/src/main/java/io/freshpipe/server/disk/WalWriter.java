@@ -110,9 +110,12 @@ final class WalWriter implements Closeable {
    * write, the next one completes the fragments in order, and a terminator follows each prefix.
    */
   private void writePayloads(OpenFile file) throws IOException {
-    long terminator = WalFormat.encodeTerminator(file.salt()).getLong();
     long[] headers = fragmentIndexes.stream().mapToLong(buffer::getLong).toArray();
-    fragmentIndexes.forEach(index -> buffer.putLong(index, terminator));
+    for (int index : fragmentIndexes) {
+      buffer.putLong(
+          index,
+          WalFormat.insertTerminator(buffer.getLong(index), bufferOffset + index, file.salt()));
+    }
     channelWriter.writeFully(file.channel(), buffer.duplicate(), bufferOffset);
     for (int i = 0; i < headers.length; i++) {
       buffer.putLong(fragmentIndexes.get(i), headers[i]);

@@ -1,5 +1,7 @@
 package io.freshpipe.server.disk;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.freshpipe.server.disk.WalFormat.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,16 +36,34 @@ class InterruptedWalWriteTest {
     checkKillAtEachPage();
   }
 
-  @Test
-  void killWithinAHeaderThatCrossesAPageLeavesAnUndamagedPrefix() throws Exception {
-    // The third fragment starts 4 bytes before the end of the second page.
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+  void killWithinAHeaderThatCrossesAPageLeavesAnUndamagedPrefix(int firstPageByteCount)
+      throws Exception {
+    // The third fragment starts firstPageByteCount bytes before the end of the second page.
     int headerBytes = WalFormat.FILE_HEADER_BYTES + 2 * WalFormat.FRAGMENT_HEADER_BYTES;
     batches =
-        IntStream.of(100, 2 * PAGE_BYTES - 4 - headerBytes - 100, 10, 20)
+        IntStream.of(100, 2 * PAGE_BYTES - firstPageByteCount - headerBytes - 100, 10, 20)
             .mapToObj(this::createBatch)
             .toList();
 
     checkKillAtEachPage();
+  }
+
+  /** Recovery looks for a terminator wherever a fragment fails its checksum. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void damagedFragmentDoesNotPassForATerminator(int firstPageByteCount) {
+    int offset = PAGE_BYTES - firstPageByteCount;
+    ByteBuffer contents = ByteBuffer.allocate(2 * PAGE_BYTES);
+    byte[] batch = createBatch(10);
+
+    assertThat(random.longs(200_000))
+        .noneMatch(
+            salt -> {
+              WalFormat.encodeFragment(contents.position(offset), salt, batch, 0, batch.length);
+              return WalFormat.hasTerminator(contents, offset, salt);
+            });
   }
 
   private void checkKillAtEachPage() throws Exception {
