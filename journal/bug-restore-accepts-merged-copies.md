@@ -11,7 +11,6 @@ That [refused valid backups too](bug-repeated-backup-is-refused.md), so it now a
 
 **Cost.** Two directory syncs at each start. A backup from the previous release has no such file, so only its metadata version is compared.
 
-**Limit.** `cp -u` keeps every later file, so it restores nothing. The directory then equals a later backup that was written over an earlier
-one, which `restore` must accept.
+A copy with `cp -u` needs [another check](bug-restore-accepts-skipped-copy.md).
 
 **Test.** `MergedBackupTest`; `scripts/mutate merged-backup`.

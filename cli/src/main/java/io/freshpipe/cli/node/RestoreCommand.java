@@ -114,6 +114,11 @@ public final class RestoreCommand implements Callable<Integer> {
           "data_dir %s has files of two copies: %s is not in the history of the one that was copied last. If the backup lacks that file, empty data_dir, and copy the backup into it again. Otherwise the backup was written over one from before a restore or a disk replacement. If only this node is affected, start it with an empty data_dir; if not, use another backup, or delete that file from data_dir to accept that answers may mix the events of both"
               .formatted(config.dataDirectory(), String.join(", ", foreignMarkers)));
     }
+    if (OpenMarker.hasSkippedFiles(config.dataDirectory())) {
+      throw new CommandException(
+          "data_dir %s still has its files from after the backup, which a copy such as 'cp -u' does not replace; empty data_dir, and copy the backup into it again"
+              .formatted(config.dataDirectory()));
+    }
     try (DataDirectory directory =
         DataDirectory.openDirectory(
             config.dataDirectory(), config.clusterId(), config.getNodeId())) {

@@ -1,5 +1,8 @@
 package io.freshpipe.cli.node;
 
+import java.nio.file.attribute.FileTime;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.cli.Main;
@@ -35,6 +38,36 @@ class MergedBackupTest {
     Files.move(data, root.resolve("discarded"));
     copyFiles(backup, data);
     assertThat(runCommand(restore)).isZero();
+  }
+
+  /** With {@code deletesLaterMarker}, the copy is like that of {@code rsync -u --delete}. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreRefusesACopyThatSkippedNewerFiles(boolean deletesLaterMarker, @TempDir Path root)
+      throws Exception {
+    String[] restore = formatNode(root);
+    Path data = root.resolve("node-1/data");
+    Path backup = root.resolve("backup");
+    runCopy("-a", data, backup);
+    Files.setLastModifiedTime(backup.resolve("open-history"), FileTime.fromMillis(0));
+    DataDirectory.openDirectory(data, "test", 1).close();
+
+    runCopy("-au", backup, data);
+    if (deletesLaterMarker) {
+      Files.delete(data.resolve(Files.readAllLines(data.resolve("open-history")).getLast()));
+    }
+    assertThat(runCommand(restore)).isNotZero();
+    assertThat(runCommand(restore)).as("a second attempt").isNotZero();
+    assertThat(output.toString()).contains("still has its files from after the backup");
+
+    Files.move(data, root.resolve("discarded"));
+    runCopy("-au", backup, data);
+    assertThat(runCommand(restore)).isZero();
+  }
+
+  @Test
+  void restoreAcceptsADiskSnapshotWithTheOriginalInodes(@TempDir Path root) {
+    assertThat(runCommand(formatNode(root))).isZero();
   }
 
   @Test
@@ -91,6 +124,12 @@ class MergedBackupTest {
   private int runCommand(String... arguments) {
     PrintWriter writer = new PrintWriter(output, true);
     return Main.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
+  }
+
+  private static void runCopy(String options, Path source, Path target) throws Exception {
+    Process process =
+        new ProcessBuilder("cp", options, source + "/.", target.toString()).start();
+    assertThat(process.waitFor()).isZero();
   }
 
   private static void copyFiles(Path source, Path target) throws IOException {
