@@ -11,7 +11,7 @@ Until the loss was recorded, that manifest also had a valid history id, so a col
 
 | step | rule |
 | --- | --- |
-| `ManifestFence` | Before its first write of a term, a leader lists the manifests. One with this term, or an index from this term's first entry on, shows that the log is old. After a later proof of its leadership, it reports a loss, and waits until the manifest's id is invalid. |
+| `ManifestFence` | Before its first write of a term, a leader lists the manifests. One with this term, or an index from this term's first entry on, shows that the log is old. So does [a later upload](bug-old-log-passes-manifest-fence.md). After a later proof of its leadership, it reports a loss, and waits until the manifest's id is invalid. |
 | `RelatedManifests` | Another history shares the log up to the last own object whose id is valid in it. It has lost nothing since that object was committed. |
 | `ImportTask` | The leader cuts the missing offsets out of that history's objects, joins the partitions of a later split, and uploads the result as usual. |
 | `ImportPlanner` | If that history has dropped a stream or shortened its retention, nothing is imported until the operator does the same. A replay that needs such an object, or one with no successor, fails and names it. |
@@ -30,6 +30,6 @@ After `recover` on two copies, that card had no events, and a replay folded the 
 
 **Costs.** One listing for each partition and term. A recovery needs the store before it serves again, and applies the erasures of a rehearsal in the same store.
 
-**Limits.** Erased keys are served until a metadata leader has recorded the loss. The fence misses an old log that grows past the manifest's index, and has another election, before its first listing.
+**Limits.** Erased keys are served until a metadata leader has recorded the loss.
 
 **Tests.** `RecoveredHistoryTest`, `RelatedHistoryTest`, `ImportTaskTest`; `scripts/mutate related-histories`.

@@ -1,9 +1,14 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.objects.StoredObject;
+import io.freshpipe.core.objects.ObjectManifest;
+import java.util.Comparator;
+import java.io.IOException;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.protocol.message.ClusterHistory;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ManifestFence {
   private static final Logger LOGGER = LoggerFactory.getLogger(ManifestFence.class);
+  private static final Comparator<StoredObject> UPLOAD_ORDER =
+      Comparator.comparingLong(StoredObject::term).thenComparingLong(StoredObject::sequence);
 
   private final RaftGroup group;
   private final PartitionHost host;
@@ -28,25 +35,60 @@ final class ManifestFence {
     this.host = host;
   }
 
+  /** The newest manifest of the history in the store, if any, and its objects. */
+  record Listing(@Nullable ObjectKey newest, ObjectManifest manifest) {}
+
+  /** Blocks on the store. */
+  static Listing readListing(ObjectStore store, int partition, ClusterHistory history)
+      throws IOException {
+    ObjectKey newest =
+        ObjectKey.findNewest(
+            ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS, partition), history);
+    try {
+      return new Listing(
+          newest, newest == null ? ObjectManifest.EMPTY : ObjectManifest.readObject(store, newest));
+    } catch (MalformedDataException _) {
+      // Only a leader that passes the fence replaces a corrupt manifest.
+      return new Listing(newest, ObjectManifest.EMPTY);
+    }
+  }
+
   boolean needsListing() {
     return listedTerm != group.getTerm();
   }
 
-  /** Takes the manifests that were listed before the leader of {@code term} stored one. */
-  void recordListing(long term, Set<ObjectKey> manifests, ClusterHistory history) {
+  /** Takes a listing from before the leader of {@code term} stored a manifest. */
+  void recordListing(long term, Listing listing, ObjectManifest committed, ClusterHistory history) {
     if (term != group.getTerm() || !group.isLeader()) {
       return;
     }
     listedTerm = term;
     listedNanos = host.getNowNanos();
     isLossReported = false;
-    ObjectKey newest = ObjectKey.findNewest(manifests, history);
+    ObjectKey newest = listing.newest();
     // An unlisted child has only copies, and may replace a discarded one.
     boolean isContinued =
         newest == null
             || group.getGroupId() >= host.getSplit().getPartitionCount()
-            || (newest.term() < term && newest.sequence() < group.getTermStartIndex());
+            || (newest.term() < term && newest.sequence() < group.getTermStartIndex()
+                && !hasLaterUpload(listing.manifest(), committed, history));
     conflict = isContinued ? null : newest;
+  }
+
+  /**
+   * An old log can reach any term and index while the store is absent, but commits no object before
+   * it has passed this fence. Objects from before a restore have the terms of another log.
+   */
+  private static boolean hasLaterUpload(
+      ObjectManifest stored, ObjectManifest committed, ClusterHistory history) {
+    StoredObject lastUpload =
+        committed.objects().stream()
+            .filter(object -> object.historyId().metadataVersion() >= history.firstValidVersion())
+            .max(UPLOAD_ORDER)
+            .orElse(null);
+    return stored.objects().stream()
+        .filter(object -> history.isValid(object.historyId()))
+        .anyMatch(object -> lastUpload == null || UPLOAD_ORDER.compare(object, lastUpload) > 0);
   }
 
   /** Returns whether the leader may change the store. Otherwise, it reports the loss. */

@@ -134,7 +134,7 @@ final class StoreMaintenance {
       StoredMetadata metadata = tails.findCurrentMetadata();
       if (committed != null && metadata != null) {
         if (fence.needsListing()) {
-          listManifests(metadata.history());
+          listManifests(committed, metadata.history());
         } else if (fence.tryPass(metadata.history())) {
           startLeaderStep(committed, metadata, nowNanos);
         }
@@ -223,12 +223,12 @@ final class StoreMaintenance {
     }
   }
 
-  private void listManifests(ClusterHistory history) {
+  private void listManifests(ObjectManifest committed, ClusterHistory history) {
     long term = group.getTerm();
     forgetRelatedManifests();
     submitTask(
-        () -> ObjectKey.listKeys(storage.store(), ObjectKey.Kind.MANIFESTS, group.getGroupId()),
-        manifests -> fence.recordListing(term, manifests, history));
+        () -> ManifestFence.readListing(storage.store(), group.getGroupId(), history),
+        listing -> fence.recordListing(term, listing, committed, history));
   }
 
   private void readRelatedManifests(ObjectManifest manifest, StoredMetadata metadata) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.protocol.message.HistoryId;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -54,6 +55,39 @@ class RelatedHistoryTest {
     try (StoreFixture copy = new StoreFixture(2, 3, storage, point)) {
       copy.assertTotals(1, EVENT_COUNT + 30);
     }
+  }
+
+  @Test
+  void oldLogThatOutgrowsTheManifestWhileTheStoreIsAbsentRecordsTheLoss() throws IOException {
+    String earlierId;
+    try (StoreFixture fixture = new StoreFixture(1, 3, storage, null)) {
+      OldDisks disks = writeEventsAndCopyDisks(fixture);
+      mergeObjects(fixture);
+      earlierId = formatLatestId(fixture);
+      HistoryId historyId = getHistory(fixture).getCurrentId();
+      fixture.store.setErrorProbability(1);
+      disks.restartNodes(3);
+      fixture.runSeconds(10);
+      SimulatedClient client = fixture.test.connectClient();
+      for (int i = 0; i < EVENT_COUNT; i++) {
+        fixture.test.writeEvents(
+            client, "payments", StoreFixture.CARDS.stream().map(fixture::createEvent).toList());
+      }
+      for (int i = 0; i < 3; i++) {
+        fixture.test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+        fixture.test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+        fixture.runSeconds(5);
+      }
+
+      fixture.store.setErrorProbability(0);
+      fixture.runSeconds(40);
+
+      assertThat(getHistory(fixture).isValid(historyId)).isFalse();
+      assertReplayedTotals(fixture, 2, 2 * EVENT_COUNT);
+    }
+    assertThat(repository.readRestorePoint(earlierId).logs())
+        .extracting(StoredLog::getLastOffset)
+        .containsOnly(EVENT_COUNT + 30L);
   }
 
   @Test
