@@ -15,8 +15,8 @@ had each added a formula by which some limits yield to others, but none had made
 by ids first, then by the indexes of chains and the two caches, and then by work. The sum now includes chain indexes, unsent responses and
 features that await encoding, which the earlier test left out.
 
-The loans of work are not recalled. While ids grow, which takes 2 minutes, work can hold bytes that they take too. Only replays hold theirs for long, and
-`HeapShareSumTest` shows that such a loan fits in the last 10%. So do folds of maximal rows. Both together, with every other share full, do not.
+While ids grow, which takes 2 minutes, work can hold bytes that they take too. Only replays hold theirs for long, and
+`HeapShareSumTest` shows that such a loan fits in the last 10%. So do folds of maximal rows. Both together, with every other share full, do not, so the loan is then [recalled](bug-loans-exceed-full-heap.md).
 
 Each follower may store one resend beyond its memory limit, if a quorum needs it. All of a node's followers now share 1% for that. The one that
 fills it may finish, since incomplete resends of many partitions would commit nothing and free nothing.
@@ -39,4 +39,4 @@ The ids of the last 2 minutes of live events cannot be released. Slowing all wri
 | One decoded request | 133 | 91 | 819 | 819 |
 | One fold | 25 | 20 | 154 | 123 |
 
-The size limit of a row is unchanged. A node still starts with a heap under 270 MiB, where the shares exceed 90%, since tests and small trials use those.
+The size limit of a row is unchanged. A node still starts with a heap of 192 to 270 MiB, where the shares exceed 90%, since tests and small trials use those.

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.node;
 
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.server.NodeServer;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.process.FatalErrors;
@@ -21,6 +22,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
+    HeapBudget.checkNodeHeapSize(Runtime.getRuntime().maxMemory());
     NodeServer server = new NodeServer(NodeConfigFile.readConfig(configOption.path));
     Runtime.getRuntime()
         .addShutdownHook(

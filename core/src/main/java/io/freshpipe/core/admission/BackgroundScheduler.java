@@ -80,7 +80,7 @@ public final class BackgroundScheduler implements TaskExecutor {
       queues.put(
           workClass,
           new WorkQueue(
-              clock, minimum, heapBudget.getAccount(HeapShare.selectForTasks(workClass))));
+              clock, minimum, heapBudget.getAccount(HeapShare.selectForTasks(workClass)), /* recallsLoans= */ workClass == WorkClass.REPLAY));
     }
     setAllowance(Allowance.NONE);
   }

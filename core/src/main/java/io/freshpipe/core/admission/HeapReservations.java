@@ -1,9 +1,10 @@
 package io.freshpipe.core.admission;
 
+import java.util.List;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.TaskExecutor;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -22,7 +23,7 @@ final class HeapReservations {
   private final Share mainShare;
   private final Share smallStepShare;
   private final long maxSmallStepBytes;
-  private final Map<ScheduledTask<?>, Reservation> reservations = new HashMap<>();
+  private final Map<ScheduledTask<?>, Reservation> reservations = new LinkedHashMap<>();
   // Tasks that hold memory and need more.
   private final SequencedSet<Reservation> growing = new LinkedHashSet<>();
   // Tasks that hold nothing.
@@ -109,6 +110,20 @@ final class HeapReservations {
     growing.removeIf(this::tryGrantGrowth);
     grantStarts();
     hasWaitingTasks = !growing.isEmpty() || !starting.isEmpty();
+  }
+
+  /**
+   * Returns the newest task that holds heap, if the node is overcommitted and the share's limit has
+   * fallen below its usage. The oldest one is never returned, so the work still ends.
+   */
+  @Nullable ScheduledTask<?> findRecalledTask() {
+    HeapBudget.Account account = mainShare.account;
+    if (!account.isOvercommitted() || account.getUsedBytes() <= account.computeLimitBytes()) {
+      return null;
+    }
+    List<Reservation> holders =
+        reservations.values().stream().filter(held -> held.grantedBytes > 0).toList();
+    return holders.size() > 1 ? holders.getLast().task : null;
   }
 
   @SuppressWarnings("ReferenceEquality")

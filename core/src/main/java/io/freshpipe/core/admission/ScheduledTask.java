@@ -18,6 +18,8 @@ final class ScheduledTask<T> {
   // Guarded by the lock of the task's WorkQueue.
   boolean isRunning;
   boolean isWaitingForHeap;
+  // The next slice fails the task, to free its heap.
+  volatile boolean isRecalled;
   volatile boolean isCancelled;
   volatile boolean hasEnded;
 
@@ -59,6 +61,9 @@ final class ScheduledTask<T> {
     T result = null;
     Exception failure = null;
     try {
+      if (isRecalled) {
+        throw new IOException("live work needs the heap that the task had borrowed");
+      }
       result = isCancelled ? null : work.runSlice();
     } catch (IOException | MalformedDataException e) {
       failure = e;

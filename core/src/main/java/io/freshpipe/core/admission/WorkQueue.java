@@ -43,6 +43,7 @@ final class WorkQueue {
   private final NodeClock clock;
 
   private final Allowance minimum;
+  private final boolean recallsLoans;
   private final Queue<Runnable> pendingChanges = new ConcurrentLinkedQueue<>();
   private final AtomicLong usedNanos = new AtomicLong();
   private final AtomicLong sliceCount = new AtomicLong();
@@ -66,7 +67,10 @@ final class WorkQueue {
     long virtualNanos;
   }
 
-  WorkQueue(NodeClock clock, Allowance minimum, HeapBudget.Account heapAccount) {
+  /** With {@code recallsLoans}, a task can fail to free its heap, and its owner must retry it. */
+  WorkQueue(
+      NodeClock clock, Allowance minimum, HeapBudget.Account heapAccount, boolean recallsLoans) {
+    this.recallsLoans = recallsLoans;
     heap = new HeapReservations(heapAccount);
     this.clock = clock;
 
@@ -136,7 +140,7 @@ final class WorkQueue {
     long startCpuNanos = clock.getThreadCpuNanos();
     long startBytes = IoMeter.getByteCount();
     // Closing a cancelled task needs no permit, so it is not charged to the remaining jobs either.
-    boolean isMetered = !task.isCancelled;
+    boolean isMetered = !task.isCancelled && !task.isRecalled;
     Runnable callback = task.runSlice();
     if (isMetered) {
       // Time in the run queue is not charged, or busy CPUs would cut the allowance twice.
@@ -171,6 +175,11 @@ final class WorkQueue {
     if (!cancelledTasks.isEmpty()) {
       // Closing a task frees memory, so it needs no permit.
       return cancelledTasks.removeFirst();
+    }
+    ScheduledTask<?> recalled = recallsLoans ? heap.findRecalledTask() : null;
+    if (recalled != null && !recalled.isRunning) {
+      recalled.isRecalled = true;
+      return recalled;
     }
     ScheduledTask<?> selected = null;
     long selectedVirtualNanos = Long.MAX_VALUE;

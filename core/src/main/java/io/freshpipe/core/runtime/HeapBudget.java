@@ -10,9 +10,13 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Divides a node's Java heap among the {@link HeapShare}s. Above its minimum, a share borrows only
  * bytes that are in no share's minimum, so no kind of work waits for another. A large request can
- * recall what resident data has borrowed. It takes no lock.
+ * recall what resident data has borrowed. Resident data ignores the loans of work, so replays and
+ * scans, which keep theirs for long, give them up once the heap is overcommitted. It takes no lock.
  */
 public final class HeapBudget {
+  /** The minimums of the shares take 92% of this. */
+  private static final long MIN_NODE_HEAP_BYTES = 192 << 20;
+
   /** The rest is for the collector, and for single tasks that exceed their share. */
   private static final double SHARED_FRACTION = 0.9;
 
@@ -53,9 +57,19 @@ public final class HeapBudget {
       return usedBytes.addAndGet(byteCount);
     }
 
-    /** Reserves the share's maximum, if nothing is reserved. */
+    /** Returns whether nothing is reserved, and the heap has the share's maximum unused. */
+    public boolean canReserveAll() {
+      return getUsedBytes() == 0 && maxBytes <= computeUnusedBytes();
+    }
+
+    /** Reserves the share's maximum, if {@link #canReserveAll}. */
     public boolean tryReserveAll() {
-      return usedBytes.compareAndSet(0, maxBytes);
+      return canReserveAll() && usedBytes.compareAndSet(0, maxBytes);
+    }
+
+    /** Returns whether the share has a loan while the usage of all shares exceeds their budget. */
+    public boolean isOvercommitted() {
+      return getUsedBytes() > minBytes && computeUnusedBytes() < 0;
     }
 
     /** Sets the part of the usage that its owner frees on a recall. Only ids need to state it. */
@@ -148,6 +162,23 @@ public final class HeapBudget {
     Account ids = getAccount(HeapShare.RECENT_IDS);
     return requests.limitLoan(
         unassignedBytes - ids.computeLoan(ids.getUsedBytes() - ids.releasableBytes));
+  }
+
+  /** Throws {@link IllegalArgumentException} if the shares do not fit in {@code heapBytes}. */
+  public static void checkNodeHeapSize(long heapBytes) {
+    if (heapBytes < MIN_NODE_HEAP_BYTES) {
+      throw new IllegalArgumentException(
+          "the Java heap has %d MiB, but a node needs at least %d MiB; give it more memory, or put -Xmx in FRESHPIPE_NODE_JAVA_OPTIONS"
+              .formatted(heapBytes >> 20, MIN_NODE_HEAP_BYTES >> 20));
+    }
+  }
+
+  private long computeUnusedBytes() {
+    long unusedBytes = (long) (heapBytes * SHARED_FRACTION);
+    for (Account account : accounts) {
+      unusedBytes -= account.share.isMetered() ? account.getUsedBytes() : account.minBytes;
+    }
+    return unusedBytes;
   }
 
   public long getHeapBytes() {

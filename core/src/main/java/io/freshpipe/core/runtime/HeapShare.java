@@ -75,6 +75,14 @@ public enum HeapShare {
     return compareTo(LOOKUP_CACHE) <= 0;
   }
 
+  /** Returns false if the owner limits itself to the minimum, and reports no usage. */
+  boolean isMetered() {
+    return switch (this) {
+      case FOLLOWER_OVERFLOW, WAL_BACKLOG, TOPIC_READERS, KAFKA_REQUESTS, PENDING_ANSWERS -> false;
+      default -> true;
+    };
+  }
+
   long computeMinBytes(long heapBytes) {
     return computeBytes(minPercent, heapBytes);
   }

@@ -8,7 +8,7 @@ import io.freshpipe.core.runtime.HeapBudget;
  */
 final class LargeKeyReservation {
   private final HeapBudget.Account share;
-  private boolean isHeld;
+  private volatile boolean isHeld;
   private boolean isClosed;
   private volatile boolean isRequested;
 
@@ -16,7 +16,7 @@ final class LargeKeyReservation {
     this.share = share;
   }
 
-  /** Takes or releases the share. Returns false if another scan has it, or this one is closed. */
+  /** Takes or releases the share. Returns false if it is not free, or this scan is closed. */
   synchronized boolean trySetHeld(boolean isNeeded) {
     if (isNeeded && !isHeld && !isClosed) {
       isHeld = share.tryReserveAll();
@@ -29,7 +29,12 @@ final class LargeKeyReservation {
   }
 
   boolean isWaiting() {
-    return isRequested && share.getUsedBytes() > 0;
+    return isRequested && !share.canReserveAll();
+  }
+
+  /** Returns whether the scan must end, since live work needs the heap that it holds. */
+  boolean isRecalled() {
+    return isHeld && share.isOvercommitted();
   }
 
   synchronized void close() {

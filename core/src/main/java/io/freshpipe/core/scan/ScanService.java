@@ -103,7 +103,7 @@ public final class ScanService {
       if (scan.task != null) {
         counts.merge(
             scan.task.description
-                + (scan.task.reservation.isWaiting() ? ", waiting for another scan's heap" : ""),
+                + (scan.task.reservation.isWaiting() ? ", waiting for heap" : ""),
             1,
             Integer::sum);
       }
@@ -111,17 +111,19 @@ public final class ScanService {
     return counts;
   }
 
-  /** Closes the scans whose clients have stopped polling. */
+  /** Closes the scans whose clients have stopped polling, or whose heap is recalled. */
   public void closeIdleScans(long nowNanos) {
     scansById
         .values()
         .removeIf(
             scan -> {
-              boolean isIdle = nowNanos - scan.pollNanos > IDLE_TIMEOUT_NANOS;
-              if (isIdle) {
+              boolean mustClose =
+                  nowNanos - scan.pollNanos > IDLE_TIMEOUT_NANOS
+                      || (scan.task != null && scan.task.reservation.isRecalled());
+              if (mustClose) {
                 scan.close();
               }
-              return isIdle;
+              return mustClose;
             });
   }
 

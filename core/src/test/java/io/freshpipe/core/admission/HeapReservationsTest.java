@@ -1,5 +1,6 @@
 package io.freshpipe.core.admission;
 
+import java.util.EnumSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.HeapBudget;
@@ -44,6 +45,36 @@ class HeapReservationsTest {
     public long estimateHeapBytes() {
       return heapBytes;
     }
+  }
+
+  @Test
+  void throttledReplayLosesItsNewestTaskOnlyOnAnOvercommittedHeap() {
+    HeapBudget budget = workers.heapBudget;
+    List<VirtualWorkers.EndlessTask> failedTasks = new ArrayList<>();
+    List<VirtualWorkers.EndlessTask> replays =
+        List.of(workers.new EndlessTask(1, 0), workers.new EndlessTask(1, 0));
+    for (VirtualWorkers.EndlessTask replay : replays) {
+      replay.heapBytes = budget.getAccount(HeapShare.REPLAY_FOLDS).computeTaskBytes();
+      replay.isPaused = true;
+      var _ =
+          workers.scheduler.submitTask(
+              WorkClass.REPLAY, 1, replay, _ -> {}, _ -> failedTasks.add(replay));
+    }
+    workers.runForMillis(200);
+    HeapBudget.Account ids = budget.getAccount(HeapShare.RECENT_IDS);
+    ids.setUsedBytes(ids.getMaxBytes());
+    workers.runForMillis(200);
+    assertThat(failedTasks).isEmpty();
+
+    for (HeapShare share : EnumSet.complementOf(EnumSet.of(HeapShare.REPLAY_FOLDS))) {
+      budget.getAccount(share).addBytes(budget.getBytes(share));
+    }
+    workers.runForMillis(200);
+
+    assertThat(failedTasks).containsExactly(replays.getLast());
+    assertThat(replays).extracting(replay -> replay.closeCount).containsExactly(0, 1);
+    assertThat(budget.getAccount(HeapShare.REPLAY_FOLDS).getUsedBytes())
+        .isEqualTo(replays.getFirst().heapBytes);
   }
 
   @Test

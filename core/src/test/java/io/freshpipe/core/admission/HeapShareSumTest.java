@@ -1,5 +1,8 @@
 package io.freshpipe.core.admission;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.Stream;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -20,6 +23,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class HeapShareSumTest {
   private static final List<HeapShare> TASK_SHARES =
       Arrays.stream(WorkClass.values()).map(HeapShare::selectForTasks).distinct().toList();
+
+  private static final long SMALLEST_HEAP_BYTES = 192 << 20;
 
   private final long heapBytes;
   private final HeapBudget budget;
@@ -62,24 +67,20 @@ class HeapShareSumTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "ids take the heap that a throttled replay has borrowed, and nothing recalls its loan",
-      withExceptions = AssertionError.class)
   void foldsOfMaximalRowsFitBesideTheLoanOfAThrottledReplay() {
     assumeRowLimitFollowsHeap();
-    startTasks(HeapShare.REPLAY_FOLDS, heapBytes / 1024);
+    HeapReservations replays = startTasks(HeapShare.REPLAY_FOLDS, heapBytes / 1024);
     fillOtherShares();
     startMaximalTasks(
         TASK_SHARES.stream().filter(share -> share != HeapShare.REPLAY_FOLDS).toList());
+    Stream.generate(replays::findRecalledTask)
+        .takeWhile(Objects::nonNull)
+        .forEach(task -> replays.requestBytes(task, 0));
 
     assertThat(sumUsedBytes()).isLessThan(heapBytes);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a scan takes the share for a large key even if other shares have borrowed the heap",
-      withExceptions = AssertionError.class)
   void largeKeyOfAScanFitsBesideFullSharesAndMaximalRows() {
     assumeRowLimitFollowsHeap();
     fillOtherShares();
@@ -90,14 +91,38 @@ class HeapShareSumTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node starts with a heap that the minimums of the shares exceed",
-      withExceptions = AssertionError.class)
-  void minimumsFitInASmallHeap() {
-    HeapBudget small = new HeapBudget(128 << 20);
+  void largeKeyOfAScanFitsBesideFullCachesAndIds() {
+    Stream.of(HeapShare.RECENT_IDS, HeapShare.CACHED_ROWS, HeapShare.LOOKUP_CACHE)
+        .forEach(this::fillShare);
+    HeapBudget.Account largeKey = budget.getAccount(HeapShare.LARGE_SCAN_KEY);
 
-    assertThat(Arrays.stream(HeapShare.values()).mapToLong(small::getBytes).sum())
-        .isLessThan(small.getHeapBytes());
+    assertThat(largeKey.tryReserveAll()).isTrue();
+    assertThat(largeKey.isOvercommitted()).isFalse();
+  }
+
+  @Test
+  void minimumsFitInTheSmallestAcceptedHeap() {
+    HeapBudget small = new HeapBudget(SMALLEST_HEAP_BYTES);
+
+    assertThatThrownBy(() -> HeapBudget.checkNodeHeapSize(SMALLEST_HEAP_BYTES - 1))
+        .hasMessageContaining("at least 192 MiB");
+    assertThat(sumMinimums(small)).isLessThan(small.getHeapBytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under 270 MiB, the minimums and the ids leave the collector less than 10%",
+      withExceptions = AssertionError.class)
+  void allSharesFitInTheSmallestAcceptedHeap() {
+    HeapBudget small = new HeapBudget(SMALLEST_HEAP_BYTES);
+    HeapBudget.checkNodeHeapSize(SMALLEST_HEAP_BYTES);
+
+    assertThat(sumMinimums(small) + small.getAccount(HeapShare.RECENT_IDS).getMaxBytes())
+        .isLessThanOrEqualTo(SMALLEST_HEAP_BYTES * 9 / 10);
+  }
+
+  private static long sumMinimums(HeapBudget heapBudget) {
+    return Arrays.stream(HeapShare.values()).mapToLong(heapBudget::getBytes).sum();
   }
 
   /** In a larger heap, a maximal row is a smaller fraction. */
@@ -137,12 +162,13 @@ class HeapShareSumTest {
     account.setUsedBytes(account.computeLimitBytes());
   }
 
-  private void startTasks(HeapShare share, long taskBytes) {
+  private HeapReservations startTasks(HeapShare share, long taskBytes) {
     HeapReservations reservations = new HeapReservations(budget.getAccount(share));
     for (int index = 0; index < heapBytes / taskBytes; index++) {
       reservations.requestBytes(
           new ScheduledTask<>(Runnable::run, 1, index, 0, () -> true, _ -> {}, _ -> {}), taskBytes);
     }
+    return reservations;
   }
 
   private long sumUsedBytes() {

@@ -25,6 +25,7 @@ final class VirtualWorkers {
 
   double cpuLoad;
   boolean isGuaranteeOnly;
+  final HeapBudget heapBudget = new HeapBudget(HEAP_BYTES);
   final BackgroundScheduler scheduler =
       new BackgroundScheduler(
           new NodeClock() {
@@ -50,7 +51,7 @@ final class VirtualWorkers {
           },
           Runnable::run,
           dueNanos::remove,
-          new HeapBudget(HEAP_BYTES));
+          heapBudget);
 
   /** A task that never ends, and counts what it uses. */
   final class EndlessTask implements SlicedTask<Boolean> {
@@ -60,6 +61,7 @@ final class VirtualWorkers {
     long usedBytes;
     int closeCount;
     boolean isPaused;
+    long heapBytes;
 
     EndlessTask(long costNanos, long costBytes) {
       this.costNanos = costNanos;
@@ -79,6 +81,11 @@ final class VirtualWorkers {
     @Override
     public boolean isThrottled(long nowNanos) {
       return isPaused;
+    }
+
+    @Override
+    public long estimateHeapBytes() {
+      return heapBytes;
     }
 
     @Override

@@ -273,6 +273,25 @@ class PartitionScanTest {
   }
 
   @Test
+  void largeKeyIsRecalledFromAFullHeapAndWaitsUntilItFits() {
+    HeapBudget budget = new HeapBudget(1 << 30);
+    LargeKeyReservation reservation =
+        new LargeKeyReservation(budget.getAccount(HeapShare.LARGE_SCAN_KEY));
+    assertThat(reservation.trySetHeld(true)).isTrue();
+    assertThat(reservation.isRecalled()).isFalse();
+
+    budget.getAccount(HeapShare.RECENT_IDS).setUsedBytes(budget.getHeapBytes() * 3 / 4);
+    assertThat(reservation.isRecalled()).isTrue();
+    reservation.trySetHeld(false);
+    assertThat(reservation.trySetHeld(true)).isFalse();
+    assertThat(reservation.isWaiting()).isTrue();
+
+    budget.getAccount(HeapShare.RECENT_IDS).setUsedBytes(0);
+    assertThat(reservation.isWaiting()).isFalse();
+    assertThat(reservation.trySetHeld(true)).isTrue();
+  }
+
+  @Test
   void uncheckedExceptionFailsOnlyTheScan() throws IOException {
     createEvents(1);
     ReplicaSnapshot replica = createReplica();
