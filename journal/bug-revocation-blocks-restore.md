@@ -1,14 +1,29 @@
-# A backup from before a node's revocation restores into a waiting cluster
+# A backup from before a node's revocation restored into a waiting cluster
 
 **Found by** an independent tester (a model), on c74e9a4 too.
 
 **Symptom.** Node 3 is drained and revoked after the backup. After the restore, nodes 1 and 2 wait for its reports, and refuse its connections.
 
-**Cause.** A restarted replica needs every voter's report, as [beside any failed peer](restart-beside-dead-node.md). The runbook forbade `recover` on a restored disk.
+**Cause.** A restarted replica needs every voter's report, as [beside any failed peer](restart-beside-dead-node.md).
 
-**Open.** The manual now has the step, `recover blocked --trust-disk`, but the cluster does not start without it. Neither automatic rule is safe:
+**Fix.** `restore` stores the revocations of the tokens file in the copy, which makes them permanent, and records them under `revoked-at-restore`.
+A voter does not wait for one such peer, if the other voters are a quorum with it.
 
-- Admitting the revoked node would let a leaked key back in.
-- Trusting a marked disk would also trust a copy of it that returns after the restored cluster has acknowledged writes.
+**Safety.** A replica needs a peer's report for what the two may have committed alone, and its own disk may have lost.
 
-**Test.** The expected failures of `UnresponsiveVoterTest` show the same wait.
+1. Before the backup: the cold copy has all of that. A node whose WAL is damaged waits, and so does one whose start ids show that it is older than its peer's copy.
+2. Since the restore: every later state of that disk refuses the peer, so the two have formed no quorum.
+3. The disk may be restored again with the same time and a newer tokens file, after it has run with the peer. A running third voter has its start id, so it waits.
+   A third voter that has restarted needs its own record, which says that the peer never got its report, and so never took part.
+
+| option | why not |
+| --- | --- |
+| Admit the revoked node | A leaked key would be let back in. |
+| Trust any marked disk | That trusts a copy of it that returns after the restored cluster has acknowledged writes. |
+| Use the tokens file at each start | The node may have been revoked after such writes. |
+
+**Cost.** `restore` reads the tokens file. No message changes.
+
+**Limit.** A node that is revoked only after `restore`, or two revoked voters of one group, still need `recover`.
+
+**Tests.** `RevokedNodeRestoreTest`; `scripts/mutate revoked-restore`.

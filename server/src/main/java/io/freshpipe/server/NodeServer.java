@@ -1,5 +1,6 @@
 package io.freshpipe.server;
 
+import io.freshpipe.server.security.RevokedNodes;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -171,6 +172,11 @@ public final class NodeServer {
                     workers::wakeWorkers,
                     objectStorage));
     faults.set(node.getFaults()::isPeerBlocked);
+    WalDamageMarker damageMarker = new WalDamageMarker(directory.getWalDirectory());
+    // A damaged WAL may have lost entries that only the revoked node shared.
+    if (tokens != null && damageMarker.describeDamage().isEmpty()) {
+      node.setRevokedSinceRestore(RevokedNodes.readRevokedAtRestore(files)::contains);
+    }
     peers.setAdmission(node.getPeerAdmission(), FatalErrors::haltRetiredProcess);
 
     shutdown = new GracefulShutdown(node, loop, fileLoops);
@@ -206,7 +212,6 @@ public final class NodeServer {
                 configureClient(loops, Sockets.createEventLoops("rekey", 1).next(), isPeerBlocked)
                     .build());
     loop.execute(() -> node.startRekeyWorker(copier, RekeyWorker.DEFAULT_RANGE_OFFSETS));
-    WalDamageMarker damageMarker = new WalDamageMarker(directory.getWalDirectory());
     new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
     NodeGateway gateway = new EventLoopGateway(config, node, loop, damageMarker::describeDamage);
     BackupService backups = null;

@@ -1,5 +1,8 @@
 package io.freshpipe.cli.node;
 
+import io.freshpipe.server.security.RevokedNodes;
+import io.freshpipe.server.security.TokenFile;
+import io.freshpipe.server.config.SecurityFiles;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.ControlPlane;
@@ -119,10 +122,16 @@ public final class RestoreCommand implements Callable<Integer> {
           "data_dir %s still has its files from after the backup, which a copy such as 'cp -u' does not replace; empty data_dir, and copy the backup into it again"
               .formatted(config.dataDirectory()));
     }
+    SecurityFiles security = config.security();
+    TokenFile tokens = security == null ? null : TokenFile.readFile(security.tokensFile());
     try (DataDirectory directory =
         DataDirectory.openDirectory(
             config.dataDirectory(), config.clusterId(), config.getNodeId())) {
-      ControlPlane.markRestored(new DiskFileStore(directory, config.diskReserveBytes()), time);
+      DiskFileStore files = new DiskFileStore(directory, config.diskReserveBytes());
+      ControlPlane.markRestored(files, time);
+      if (tokens != null) {
+        RevokedNodes.storeAtRestore(files, tokens);
+      }
     }
     spec.commandLine()
         .getOut()

@@ -119,6 +119,11 @@ public class Node {
         control.getPeerGate());
   }
 
+  /** Supplies {@code RaftHost.isRevokedSinceRestore}. Every event loop calls {@code isRevoked}. */
+  public void setRevokedSinceRestore(IntPredicate isRevoked) {
+    services.setRevokedSinceRestore(isRevoked);
+  }
+
   /** Any thread may call this. */
   public NetworkFaults getFaults() {
     return services.getFaults();

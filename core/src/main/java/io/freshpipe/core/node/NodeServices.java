@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import java.util.function.IntPredicate;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.partition.NodeLimits;
@@ -32,6 +33,7 @@ final class NodeServices {
   private final AtomicInteger partitionCount = new AtomicInteger();
   private final SplitLinks splitLinks = new SplitLinks();
   private volatile boolean isShuttingDown;
+  private volatile IntPredicate isRevokedSinceRestore = _ -> false;
 
   /** {@code runtime} is that of the control plane's shard. */
   NodeServices(NodeSettings settings, NodeRuntime runtime) {
@@ -105,6 +107,14 @@ final class NodeServices {
   /** Returns the scheduler of the control plane's shard. */
   BackgroundScheduler getScheduler() {
     return scheduler;
+  }
+
+  boolean isRevokedSinceRestore(int peerId) {
+    return isRevokedSinceRestore.test(peerId);
+  }
+
+  void setRevokedSinceRestore(IntPredicate isRevoked) {
+    isRevokedSinceRestore = isRevoked;
   }
 
   boolean isShuttingDown() {

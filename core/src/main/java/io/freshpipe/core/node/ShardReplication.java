@@ -97,6 +97,11 @@ final class ShardReplication implements RaftHost {
   }
 
   @Override
+  public boolean isRevokedSinceRestore(int peerId) {
+    return services.isRevokedSinceRestore(peerId);
+  }
+
+  @Override
   public Map<Integer, Long> getIncarnations(List<Integer> nodeIds) {
     return network.getIncarnations(nodeIds);
   }

@@ -26,6 +26,12 @@ public interface RaftHost {
 
   boolean isRefusingConnections(int peerId);
 
+  /**
+   * Returns whether this node's disk is an undamaged cold copy that has refused {@code peerId} ever
+   * since its restore.
+   */
+  boolean isRevokedSinceRestore(int peerId);
+
   /** Returns the incarnation of each of {@code nodeIds} that is this node or an adopted peer. */
   Map<Integer, Long> getIncarnations(List<Integer> nodeIds);
 

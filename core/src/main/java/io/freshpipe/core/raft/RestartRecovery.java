@@ -34,7 +34,7 @@ final class RestartRecovery {
 
   /** Blocks the replica until it has new reports. */
   void startRule() {
-    rule = new RestartRule(host.getNodeId(), host.getRandom().nextLong(), rollbackCheck);
+    rule = new RestartRule(host.getNodeId(), host.getRandom().nextLong(), rollbackCheck, host::isRevokedSinceRestore);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.freshpipe.core.raft;
 
+import java.util.function.IntPredicate;
 import io.freshpipe.core.raft.RaftMessage.Report;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A voter of a pair also waits for the pair's learner: it may have promoted that learner, and
  * formed a quorum with it, without the other voter's knowledge.
  *
+ * <p>A restored replica does not wait for one voter that it has refused ever since the restore,
+ * since the two have formed no quorum. See journal/bug-revocation-blocks-restore.md.
+ *
  * <p>A node can have two live processes, which must never both have a quorum. So the reports must
  * agree on each voter's incarnation, and a second set is requested once the first is complete. A
  * peer never returns to a replaced incarnation, so all had adopted this one between the two sets.
@@ -36,6 +40,7 @@ final class RestartRule {
 
   private final int nodeId;
   private final RollbackCheck rollbackCheck;
+  private final IntPredicate isRevokedSinceRestore;
 
   private final Map<Integer, Report> reports = new TreeMap<>();
   private final Map<Integer, Integer> unansweredRoundCounts = new TreeMap<>();
@@ -47,7 +52,8 @@ final class RestartRule {
   private long roundDeadlineNanos;
   private boolean isDiskTrusted;
 
-  RestartRule(int nodeId, long requestId, RollbackCheck rollbackCheck) {
+  RestartRule(int nodeId, long requestId, RollbackCheck rollbackCheck, IntPredicate isRevokedSinceRestore) {
+    this.isRevokedSinceRestore = isRevokedSinceRestore;
     this.rollbackCheck = rollbackCheck;
     this.nodeId = nodeId;
     this.requestId = requestId;
@@ -258,7 +264,16 @@ final class RestartRule {
   }
 
   private Stream<Integer> streamRequiredPeers(Membership membership) {
-    return membership.listRestartReporters(nodeId).stream();
+    List<Integer> peerIds = membership.listRestartReporters(nodeId);
+    List<Integer> admittedIds = peerIds.stream().filter(id -> !isRevokedSinceRestore.test(id)).toList();
+    // A disk that its peer shows to be old may be from another backup, or restored a second time.
+    boolean omitsRevokedPeer =
+        admittedIds.size() == peerIds.size() - 1
+            && membership.isVoter(nodeId)
+            && admittedIds.stream().filter(membership::isVoter).count() + 1
+                >= membership.getQuorumSize()
+            && !rollbackCheck.isRolledBack(getReports());
+    return (omitsRevokedPeer ? admittedIds : peerIds).stream();
   }
 
   private boolean hasEnoughReports(Membership membership, Set<Integer> reporterIds) {

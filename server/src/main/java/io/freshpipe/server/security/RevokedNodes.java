@@ -1,5 +1,6 @@
 package io.freshpipe.server.security;
 
+import java.util.stream.Collectors;
 import io.freshpipe.core.runtime.FileStore;
 import java.io.IOException;
 import java.util.Collection;
@@ -8,8 +9,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Every node that a tokens file has ever revoked. Each is stored as the name of an empty file. */
-final class RevokedNodes {
+public final class RevokedNodes {
   private static final String DIRECTORY = "revoked-nodes";
+  private static final String RESTORE_DIRECTORY = "revoked-at-restore";
 
   private final FileStore files;
   private final Set<Integer> nodeIds = ConcurrentHashMap.newKeySet();
@@ -17,12 +19,23 @@ final class RevokedNodes {
 
   RevokedNodes(FileStore files) throws IOException {
     this.files = files;
-    files.listFiles(DIRECTORY).stream()
-        .map(file -> file.name().substring(DIRECTORY.length() + 1))
-        .filter(name -> name.matches("\\d{1,10}"))
-        .map(Integer::parseInt)
-        .forEach(storedNodeIds::add);
+    storedNodeIds.addAll(readNodeIds(files, DIRECTORY));
     nodeIds.addAll(storedNodeIds);
+  }
+
+  /** Revokes the nodes of {@code tokens} in a restored cold copy, before the node's first start. */
+  public static void storeAtRestore(FileStore files, TokenFile tokens) throws IOException {
+    RevokedNodes revoked = new RevokedNodes(files);
+    revoked.addNodes(tokens.revokedNodeIds());
+    revoked.storeNodes();
+    for (int nodeId : revoked.nodeIds) {
+      createMarker(files, RESTORE_DIRECTORY, nodeId);
+    }
+  }
+
+  /** Returns the nodes that {@link #storeAtRestore} has revoked. */
+  public static Set<Integer> readRevokedAtRestore(FileStore files) throws IOException {
+    return readNodeIds(files, RESTORE_DIRECTORY);
   }
 
   boolean containsNode(int nodeId) {
@@ -37,11 +50,24 @@ final class RevokedNodes {
   void storeNodes() throws IOException {
     for (int nodeId : nodeIds) {
       if (!storedNodeIds.contains(nodeId)) {
-        try (FileStore.Writer marker = files.createFile(DIRECTORY + "/" + nodeId)) {
-          marker.publish();
-        }
+        createMarker(files, DIRECTORY, nodeId);
         storedNodeIds.add(nodeId);
       }
+    }
+  }
+
+  private static Set<Integer> readNodeIds(FileStore files, String directory) throws IOException {
+    return files.listFiles(directory).stream()
+        .map(file -> file.name().substring(directory.length() + 1))
+        .filter(name -> name.matches("\\d{1,10}"))
+        .map(Integer::parseInt)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static void createMarker(FileStore files, String directory, int nodeId)
+      throws IOException {
+    try (FileStore.Writer marker = files.createFile(directory + "/" + nodeId)) {
+      marker.publish();
     }
   }
 }
