@@ -12,6 +12,11 @@ Only `ELOOP` was run. If the file system refuses the rename too, the node fails 
 A second tester corrupted `history` in a running node, which lists it only at its start, so seals failed for good. Publishing a file now renames it too.
 As with any damage, the replica counts its segments as present until a read or the scrubber reaches them.
 
+A review found the same for a partition's own directory and for `partitions`, which are now renamed too. An erasure looks for renamed directories in every ancestor.
+A deletion used to stop at a directory that it could not list, and so kept the intact files of a moved replica. It now deletes those first.
+
+**Open.** With a damaged `wal` or `tmp`, the node exits until its `data_dir` is emptied. An erasure would not find those after a rename, and a move to another parent needs to read the damaged directory.
+
 **Rejected.** Listing it as empty without the rename could let outdated files return. `EIO` can be transient on all replicas at once, so it renames nothing.
 Other directories hold the restore mark and the revoked nodes, which must not be dropped without an operator.
 

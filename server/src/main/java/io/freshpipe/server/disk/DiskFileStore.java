@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,8 +45,8 @@ public final class DiskFileStore implements FileStore {
   private static final Pattern DAMAGED_INODE_REASON =
       Pattern.compile("Input/output error|" + CORRUPTION_REASON.pattern());
 
-  private static final Set<String> REPLICATED_DIRECTORY_NAMES =
-      Set.of("history", "bases", "checkpoints");
+  private static final Pattern REPLICATED_DIRECTORY =
+      Pattern.compile("partitions(/\\d+)?|(.*/)?(history|bases|checkpoints)");
 
   private static final String DAMAGED_INFIX = ".damaged-";
 
@@ -131,14 +130,19 @@ public final class DiskFileStore implements FileStore {
 
   @Override
   public List<String> listDamagedDirectories(String directory) throws IOException {
-    try {
-      return FileOperations.listDirectory(resolveName(directory)).stream()
-          .filter(entry -> String.valueOf(entry.getFileName()).contains(DAMAGED_INFIX))
-          .map(entry -> root.relativize(entry).toString())
-          .toList();
-    } catch (NoSuchFileException absent) {
-      return List.of();
+    List<String> names = new ArrayList<>();
+    for (Path path = resolveName(directory);
+        path.startsWith(root);
+        path = Objects.requireNonNull(path.getParent())) {
+      try {
+        listEntries(path).stream()
+            .filter(entry -> String.valueOf(entry.getFileName()).contains(DAMAGED_INFIX))
+            .forEach(entry -> names.add(root.relativize(entry).toString()));
+      } catch (NoSuchFileException _) {
+        // The directory itself may have been renamed.
+      }
     }
+    return names;
   }
 
   private List<Path> listEntries(Path directory) throws IOException {
@@ -155,6 +159,11 @@ public final class DiskFileStore implements FileStore {
   /** Lists the directory again, since another thread may have replaced it by now. */
   private synchronized List<Path> listOrQuarantine(Path directory) throws IOException {
     try {
+      Path parent = Objects.requireNonNull(directory.getParent());
+      if (parent.startsWith(root)) {
+        // The failure may be that of an ancestor.
+        var _ = listEntries(parent);
+      }
       return FileOperations.listDirectory(directory);
     } catch (FileSystemException failure) {
       if (!isReplaceable(directory, failure)) {
@@ -172,8 +181,8 @@ public final class DiskFileStore implements FileStore {
     }
   }
 
-  private static boolean isReplaceable(Path directory, FileSystemException failure) {
-    return REPLICATED_DIRECTORY_NAMES.contains(String.valueOf(directory.getFileName()))
+  private boolean isReplaceable(Path directory, FileSystemException failure) {
+    return REPLICATED_DIRECTORY.matcher(root.relativize(directory).toString()).matches()
         && CORRUPTION_REASON.matcher(String.valueOf(failure.getReason())).lookingAt();
   }
 
@@ -233,7 +242,11 @@ public final class DiskFileStore implements FileStore {
       try {
         if (!Files.notExists(
             directory, LinkOption.NOFOLLOW_LINKS)) { // This renames it if it is corrupt.
-          var _ = listEntries(directory);
+          try {
+            var _ = listEntries(directory);
+          } catch (NoSuchFileException _) {
+            // An ancestor was renamed.
+          }
         }
         FileOperations.createDirectoriesDurably(directory);
       } finally {

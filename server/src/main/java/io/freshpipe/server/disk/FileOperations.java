@@ -1,12 +1,12 @@
 package io.freshpipe.server.disk;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
@@ -62,33 +62,37 @@ final class FileOperations {
     }
   }
 
-  /** Deletes a file or a directory tree. Entries that vanish meanwhile are skipped. */
+  /**
+   * Deletes a file or a directory tree. Entries that vanish meanwhile are skipped. It throws the
+   * first failure only after it has deleted all else.
+   */
   static void deleteRecursively(Path path) throws IOException {
+    List<IOException> failures = new ArrayList<>();
     Files.walkFileTree(
         path,
         new SimpleFileVisitor<>() {
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
-              throws IOException {
-            Files.deleteIfExists(file);
-            return FileVisitResult.CONTINUE;
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            return postVisitDirectory(file, null);
           }
 
           @Override
-          public FileVisitResult visitFileFailed(Path file, IOException failure)
-              throws IOException {
+          public FileVisitResult visitFileFailed(Path file, IOException failure) {
             return postVisitDirectory(file, failure);
           }
 
           @Override
-          public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure)
-              throws IOException {
-            if (failure != null && !(failure instanceof NoSuchFileException)) {
-              throw failure;
+          public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure) {
+            try {
+              Files.deleteIfExists(directory);
+            } catch (IOException e) {
+              failures.add(Objects.requireNonNullElse(failure, e));
             }
-            Files.deleteIfExists(directory);
             return FileVisitResult.CONTINUE;
           }
         });
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
   }
 }

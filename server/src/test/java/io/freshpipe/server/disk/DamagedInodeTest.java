@@ -1,5 +1,10 @@
 package io.freshpipe.server.disk;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.nio.file.FileAlreadyExistsException;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -71,6 +76,71 @@ class DamagedInodeTest {
       }
 
       assertThat(files.listFiles("history")).containsExactly(new FileInfo("history/new", 0));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"partitions, true", "partitions, false", "partitions/3, true", "partitions/3, false"})
+  void damagedAncestorOfAReplicaIsReplaced(String name, boolean isListed, @TempDir Path root)
+      throws IOException {
+    try (DataDirectory directory = DataDirectory.openDirectory(root, "test", 1)) {
+      DiskFileStore files = new DiskFileStore(directory, 0);
+      Path damaged = directory.getFilesDirectory().resolve(name);
+      Files.createDirectories(damaged.getParent());
+      Files.createSymbolicLink(damaged, damaged.getFileName());
+
+      if (isListed) {
+        assertThat(files.listFiles("partitions/3/history")).isEmpty();
+      }
+      try (var writer = files.createFile("partitions/3/history/new")) {
+        writer.publish();
+      }
+
+      assertThat(files.listFiles("partitions/3/history")).hasSize(1);
+      assertThat(files.listDamagedDirectories("partitions/3"))
+          .singleElement()
+          .asString()
+          .startsWith(name + ".damaged-");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tmp", "wal"})
+  @ExpectedToFail(
+      value = "an erasure would not find a renamed directory outside the file store",
+      withExceptions = FileAlreadyExistsException.class)
+  void nodeStartsWithADamagedDirectoryOutsideTheFileStore(String name, @TempDir Path root)
+      throws IOException {
+    DataDirectory.openDirectory(root, "test", 1).close();
+    Files.createSymbolicLink(root.resolve(name), Path.of(name));
+
+    try (DataDirectory directory = DataDirectory.openDirectory(root, "test", 1)) {
+      assertThat(new DiskFileStore(directory, 0).listFiles("")).isEmpty();
+      WalFormat format = new WalFormat(WalFormat.PAGE_BYTES);
+      assertThat(new WalDirectory(directory.getWalDirectory(), format).readFirstFileNumber())
+          .isOne();
+    }
+  }
+
+  @Test
+  void deletionContinuesPastDirectoriesThatCannotBeListed(@TempDir Path root) throws IOException {
+    // No call accepts the paths at the bottom of two joined chains, which exceed PATH_MAX.
+    String chain = ("d".repeat(200) + "/").repeat(12);
+    Path partition = root.resolve("partition");
+    Path lower = root.resolve("lower");
+    Files.createDirectories(lower.resolve(chain));
+    Path joint = Files.createDirectories(partition.resolve("m/" + chain)).resolve("lower");
+    Files.move(lower, joint);
+    for (int index = 0; index < 100; index++) {
+      Files.createFile(partition.resolve((index % 2 == 0 ? "a" : "z") + index));
+    }
+
+    try {
+      assertThatThrownBy(() -> FileOperations.deleteRecursively(partition))
+          .hasMessageContaining("File name too long");
+      assertThat(FileOperations.listDirectory(partition)).containsExactly(partition.resolve("m"));
+    } finally {
+      Files.move(joint, lower);
     }
   }
 
