@@ -1,5 +1,7 @@
 package io.freshpipe.core.node;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.runtime.NodeClock;
 import java.nio.ByteBuffer;
@@ -34,6 +36,9 @@ final class LargeAnswerBudget {
 
   private static final long IDLE_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** How many evaluations after a slow one are measured in CPU time, whatever their rows. */
+  private static final int MEASURED_EVALUATION_COUNT = 16;
+
   private final NodeClock clock;
   private final SequencedSet<Runnable> idleListeners = new LinkedHashSet<>();
   private long remainingIdleNanos;
@@ -41,6 +46,10 @@ final class LargeAnswerBudget {
   // The rows whose evaluations are measured in CPU time, and the instant until which each is
   // costly.
   private final SequencedMap<RowId, Long> slowRows = new LinkedHashMap<>();
+
+  // By view id, the instant until which all rows count as costly, since new ones used up the budget.
+  private final Map<Integer, Long> costlyViews = new HashMap<>();
+  private int remainingMeasuredCount;
 
   private final PermitBucket bucket = new PermitBucket(TimeUnit.MILLISECONDS.toNanos(250));
 
@@ -50,28 +59,37 @@ final class LargeAnswerBudget {
   final class Evaluation {
     private final RowId row;
     private final @Nullable Long costlyEndNanos;
+    private final boolean isMeasured;
     private long startNanos;
     private long startCpuNanos;
 
     private Evaluation(RowId row) {
       this.row = row;
       costlyEndNanos = slowRows.isEmpty() ? null : slowRows.get(row);
+      isMeasured = costlyEndNanos != null || remainingMeasuredCount > 0;
     }
 
     boolean isRowCostly(long nowNanos) {
+      return isKnownCostly(nowNanos)
+          || (!costlyViews.isEmpty()
+              && nowNanos < costlyViews.getOrDefault(row.viewId(), Long.MIN_VALUE));
+    }
+
+    private boolean isKnownCostly(long nowNanos) {
       return costlyEndNanos != null && nowNanos < costlyEndNanos;
     }
 
     void startTimer() {
       startNanos = clock.getMonotonicNanos();
       // This clock is too slow for every read.
-      startCpuNanos = costlyEndNanos == null ? 0 : clock.getThreadCpuNanos();
+      startCpuNanos = isMeasured ? clock.getThreadCpuNanos() : 0;
     }
 
     /** {@code largeAnswerBytes} is 0 unless a large answer was written. */
     void chargeCost(int largeAnswerBytes) {
       long nowNanos = clock.getMonotonicNanos();
-      long cpuNanos = costlyEndNanos == null ? 0 : clock.getThreadCpuNanos() - startCpuNanos;
+      long cpuNanos = isMeasured ? clock.getThreadCpuNanos() - startCpuNanos : 0;
+      remainingMeasuredCount = Math.max(0, remainingMeasuredCount - 1);
       if (largeAnswerBytes > 0) {
         bucket.charge((double) (nowNanos - startNanos + SEND_NANOS_PER_BYTE * largeAnswerBytes));
       } else if (cpuNanos > COSTLY_EVALUATION_NANOS) {
@@ -80,15 +98,28 @@ final class LargeAnswerBudget {
         } else {
           bucket.charge((double) cpuNanos);
         }
-        slowRows.putLast(row, nowNanos + COSTLY_PERIOD_NANOS);
-      } else if (costlyEndNanos == null && nowNanos - startNanos > COSTLY_EVALUATION_NANOS) {
-        // The thread may only have been descheduled, so the row is not yet costly.
-        slowRows.putLast(row, Long.MIN_VALUE);
-        if (slowRows.size() > MAX_SLOW_ROW_COUNT) {
-          slowRows.pollFirstEntry();
+        if (!isKnownCostly(nowNanos) && !hasPermit(nowNanos)) {
+          costlyViews.values().removeIf(endNanos -> endNanos <= nowNanos);
+          costlyViews.put(row.viewId(), nowNanos + bucket.computeWaitNanos(nowNanos));
         }
-      } else if (costlyEndNanos != null && !isRowCostly(nowNanos)) {
+        recordSlowRow(nowNanos + COSTLY_PERIOD_NANOS);
+      } else if (!isMeasured && nowNanos - startNanos > COSTLY_EVALUATION_NANOS) {
+        recordSlowRow(Long.MIN_VALUE);
+      } else if (costlyEndNanos != null && !isKnownCostly(nowNanos)) {
         slowRows.remove(row);
+      }
+    }
+
+    /** One slow evaluation makes no row costly, since the thread may have been descheduled. */
+    private void recordSlowRow(long endNanos) {
+      if (costlyEndNanos != null) {
+        slowRows.putLast(row, endNanos);
+        return;
+      }
+      remainingMeasuredCount = MEASURED_EVALUATION_COUNT;
+      slowRows.putLast(row, Long.MIN_VALUE);
+      if (slowRows.size() > MAX_SLOW_ROW_COUNT) {
+        slowRows.pollFirstEntry();
       }
     }
   }

@@ -1,0 +1,82 @@
+package io.freshpipe.core.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.runtime.NodeClock;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+
+class LargeAnswerBudgetTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long CHEAP_NANOS = 1000;
+
+  private long nowNanos = 1000 * MILLISECOND;
+  private long cpuNanos;
+  private final LargeAnswerBudget budget =
+      new LargeAnswerBudget(
+          new NodeClock() {
+            @Override
+            public long getMonotonicNanos() {
+              return nowNanos;
+            }
+
+            @Override
+            public long getThreadCpuNanos() {
+              return cpuNanos;
+            }
+
+            @Override
+            public long getWallMillis() {
+              return 0;
+            }
+          });
+
+  @Test
+  void manyDifferentCostlyRowsDoNotHoldTheEventLoop() {
+    nowNanos += 1000 * MILLISECOND;
+
+    for (int index = 0; index < 1000; index++) {
+      tryEvaluateRow(1, "busy-" + index, 5 * MILLISECOND, 0);
+      tryEvaluateRow(1, "cheap-" + index, CHEAP_NANOS, 0);
+    }
+
+    assertThat(cpuNanos).isLessThan(150 * MILLISECOND);
+    assertThat(tryEvaluateRow(2, "cheap", CHEAP_NANOS, 0)).as("another view").isTrue();
+    nowNanos += 100 * MILLISECOND;
+    assertThat(tryEvaluateRow(1, "cheap", CHEAP_NANOS, 0)).as("after a refill").isTrue();
+  }
+
+  @Test
+  void descheduledThreadDefersNoRow() {
+    for (int index = 0; index < 1000; index++) {
+      assertThat(tryEvaluateRow(1, "cheap-" + index, CHEAP_NANOS, 5 * MILLISECOND)).isTrue();
+    }
+  }
+
+  @Test
+  void knownCostlyRowDefersNoOtherRowOfItsView() {
+    while (tryEvaluateRow(1, "busy", MILLISECOND, 0)) {
+      assertThat(cpuNanos).isLessThan(1000 * MILLISECOND);
+    }
+    nowNanos += 100 * MILLISECOND;
+
+    for (int index = 0; index < 1000; index++) {
+      tryEvaluateRow(1, "busy", MILLISECOND, 0);
+      assertThat(tryEvaluateRow(1, "cheap-" + index, CHEAP_NANOS, 0)).isTrue();
+    }
+  }
+
+  /** Returns false if a read of the row must wait. */
+  private boolean tryEvaluateRow(int viewId, String key, long costNanos, long descheduledNanos) {
+    LargeAnswerBudget.Evaluation evaluation =
+        budget.createEvaluation(viewId, key.getBytes(StandardCharsets.UTF_8));
+    if (!budget.hasPermit(nowNanos) && evaluation.isRowCostly(nowNanos)) {
+      return false;
+    }
+    evaluation.startTimer();
+    cpuNanos += costNanos;
+    nowNanos += costNanos + descheduledNanos;
+    evaluation.chargeCost(0);
+    return true;
+  }
+}
