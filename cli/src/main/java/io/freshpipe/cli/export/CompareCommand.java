@@ -111,8 +111,8 @@ public final class CompareCommand implements Callable<Integer> {
   }
 
   private static String formatExample(JsonNode example) {
-    return example.isMissingNode()
-        ? ""
+    return !example.has("values")
+        ? TextFormats.escapeControlCharacters(example.path("key").toString())
         : TextFormats.escapeControlCharacters(
             "%s: %s, then %s"
                 .formatted(example.path("key"), example.at("/values/0"), example.at("/values/1")));

@@ -49,6 +49,9 @@ public final class ScanService {
   /** A chunk, the rows of its keys, and the query, the open segment and the pages. */
   private static final int BUFFERS_PER_SCAN = 3;
 
+  /** A short key takes 8 bytes in a query, and about 250 once it is decoded and indexed. */
+  private static final long HEAP_BYTES_PER_QUERY_BYTE = 32;
+
   private static final int MIN_SCAN_COUNT = 4;
 
   private final PartitionHost host;
@@ -75,12 +78,12 @@ public final class ScanService {
    */
   public Response pollScan(Request.Scan request, PartitionLog log) {
     if (request.query().length > 0 && !scansById.containsKey(request.scanId())) {
-      if (heap.getUsedBytes() > 0
-          && heap.getUsedBytes() + computeScanBytes() > heap.computeLimitBytes()) {
+      long scanBytes = computeScanBytes(request);
+      if (heap.getUsedBytes() > 0 && heap.getUsedBytes() + scanBytes > heap.computeLimitBytes()) {
         return createFailure(
             request, ErrorCode.OVERLOADED, "other scans use its share of the heap");
       }
-      heap.addBytes(computeScanBytes());
+      heap.addBytes(scanBytes);
       scansById.put(request.scanId(), new OpenScan(request));
       log.getGroup().requestProof();
     }
@@ -127,8 +130,8 @@ public final class ScanService {
             });
   }
 
-  private long computeScanBytes() {
-    return BUFFERS_PER_SCAN * limits.bufferBytes();
+  private long computeScanBytes(Request.Scan request) {
+    return BUFFERS_PER_SCAN * limits.bufferBytes() + HEAP_BYTES_PER_QUERY_BYTE * request.query().length;
   }
 
   private Response createFailure(Request.Scan request, ErrorCode code, String reason) {
@@ -237,7 +240,7 @@ public final class ScanService {
 
     void close() {
       handle.cancel();
-      heap.addBytes(-computeScanBytes());
+      heap.addBytes(-computeScanBytes(request));
       if (task != null) {
         task.reservation.close();
         task.snapshot.release().run();

@@ -1,5 +1,6 @@
 package io.freshpipe.server.scan;
 
+import java.util.Arrays;
 import io.freshpipe.protocol.scan.ScanQuery;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,11 +11,20 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** How often and how far one feature differs between two versions. Thread-safe. */
 final class FeatureDifference {
+  /** The limit on the JSON of the examples' values in one comparison. */
+  private static final int MAX_TOTAL_EXAMPLE_BYTES = 1 << 20;
+
+  private final int maxExampleBytes;
   private long differentCount;
   private long numericCount;
   private double differenceSum;
   private double maxDifference;
   private @Nullable ObjectNode example;
+
+  /** {@code featureCount} is the number of features in the comparison. */
+  FeatureDifference(int featureCount) {
+    maxExampleBytes = MAX_TOTAL_EXAMPLE_BYTES / featureCount;
+  }
 
   synchronized void addValues(ScanQuery.Key key, @Nullable Object first, @Nullable Object second) {
     double difference =
@@ -33,7 +43,9 @@ final class FeatureDifference {
           JsonMapper.shared()
               .createObjectNode()
               .putPOJO("key", parts.size() == 1 ? key.value() : parts);
-      example.putArray("values").addPOJO(first).addPOJO(second);
+      if (JsonMapper.shared().writeValueAsBytes(Arrays.asList(first, second)).length <= maxExampleBytes) {
+        example.putArray("values").addPOJO(first).addPOJO(second);
+      }
     }
     if (Double.isFinite(difference)) {
       numericCount++;
