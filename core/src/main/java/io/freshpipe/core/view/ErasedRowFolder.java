@@ -1,5 +1,9 @@
 package io.freshpipe.core.view;
 
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.PartitionHistory;
@@ -18,19 +22,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link ErasedRowSource} of a shard's replicas. It keeps the last few rows, so a busy key's
- * fold reads only new records.
+ * fold reads only new records. A row has one fold at a time, whose result the next one continues.
  */
 public final class ErasedRowFolder {
   private static final Logger LOGGER = LoggerFactory.getLogger(ErasedRowFolder.class);
   private static final int MAX_TASK_COUNT = 1024;
+  private static final int MAX_WAITING_COUNT = 1024;
   private static final long MAX_CACHED_BYTES = 8 << 20;
   private static final int MAX_CACHED_ROW_COUNT = 256;
 
   private final ViewHost host;
   private final ViewPrograms programs;
   private final SequencedMap<RowId, Row> cachedRows = new LinkedHashMap<>();
+  // For each row that is being folded, the requests that have arrived since.
+  private final Map<RowId, List<Runnable>> waitingRequests = new HashMap<>();
   private long cachedBytes;
-  private int taskCount;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   record Row(long offset, byte[] state) {}
@@ -48,7 +54,7 @@ public final class ErasedRowFolder {
     ViewProgram program = programs.findProgram(query.groupId());
     PartitionHistory history = log.getHistory();
     if (program == null
-        || taskCount >= MAX_TASK_COUNT
+        || waitingRequests.size() >= MAX_TASK_COUNT
         || !history.isLoaded()
         || log.getMark().getOffset() < query.offset()) {
       return;
@@ -60,6 +66,15 @@ public final class ErasedRowFolder {
             query.erasureTime(),
             log.getGroup().getGroupId(),
             log.getGroup().getTerm());
+    List<Runnable> waiting = waitingRequests.get(id);
+    if (waiting != null) {
+      if (waiting.size() == MAX_WAITING_COUNT) {
+        // The oldest read is the likeliest to have timed out.
+        waiting.removeFirst();
+      }
+      waiting.add(() -> foldRow(log, query, onFolded));
+      return;
+    }
     Row start = cachedRows.get(id);
     if (start == null || start.offset() > query.offset()) {
       start = new Row(history.getRecentAfterOffset(query.erasureTime()), new byte[0]);
@@ -70,7 +85,7 @@ public final class ErasedRowFolder {
     }
     HistorySnapshot snapshot = history.pinSnapshot();
     List<SegmentRange> ranges = snapshot.getRanges(start.offset(), historyEndOffset);
-    taskCount++;
+    waitingRequests.put(id, new ArrayList<>());
     host.getScheduler()
         .submitTask(
             ranges.stream().anyMatch(SegmentRange::needsObjectStore)
@@ -87,12 +102,13 @@ public final class ErasedRowFolder {
                     log.collectBatches(historyEndOffset, log.getMark().index())),
                 host.getRowStores().getMemory().getMaxRowBytes()),
             state -> {
-              taskCount--;
               cacheRow(id, new Row(query.offset(), state));
+              List<Runnable> requests = Objects.requireNonNull(waitingRequests.remove(id));
               onFolded.accept(state);
+              requests.forEach(Runnable::run);
             },
             cause -> {
-              taskCount--;
+              waitingRequests.remove(id);
               LOGGER.debug(
                   "partition {}: cannot fold the row of an erased key: {}",
                   id.partition(),
