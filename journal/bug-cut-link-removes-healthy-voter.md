@@ -14,8 +14,7 @@ follows. The new leader reaches both peers, so it removes neither. No message ch
 Another tester (a model) found that in an idle group, a cut voter with the lower id refused that pre-vote, since it was pre-voting itself. That
 tie-break now applies only to pre-votes that crossed.
 
-**Cost.** The new leader cannot see when the link heals, so it returns the role to the preferred leader after 10 s. While the link is cut, the group
-therefore has two elections about every 12 s, and one replica lags for about 1.5 s between them.
+**Cost.** The role returns to the preferred leader after 10 s at the earliest, and [only once the link has healed](bug-cut-link-repeats-elections.md).
 
 **A link that refuses connections.** The removal after 1 s came before that election, and an earlier election would follow every short stall. A follower's reply now says, in an
 optional field, that it is getting pre-votes. The leader then applies the 10 s timeout. A pair forms only after the remaining follower has acknowledged a new entry, so that

@@ -112,6 +112,11 @@ final class ShardReplication implements RaftHost {
   }
 
   @Override
+  public boolean hasAnsweredSince(int peerId, long sinceNanos) {
+    return network.getReceivedEchoNanos(peerId) > sinceNanos;
+  }
+
+  @Override
   public long getMaxAppendBytes() {
     return services.getSettings().tuning().maxAppendBytes();
   }

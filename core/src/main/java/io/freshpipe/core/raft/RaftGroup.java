@@ -56,6 +56,7 @@ public final class RaftGroup {
   private final PairOverride pairOverride;
   private final IncarnationCheck incarnationCheck;
   private final LeaderPlanner planner;
+  private final CutLinkCheck cutLinks;
   private List<Integer> hostPeerIds = List.of();
   private @Nullable FollowerState followership;
   private @Nullable Leadership leadership;
@@ -74,6 +75,7 @@ public final class RaftGroup {
     this.log = storage.getLog();
     this.listener = listener;
     nodeId = host.getNodeId();
+    cutLinks = new CutLinkCheck(host);
     recovery = new RestartRecovery(host, storage);
     election = new Election(host, storage, recovery, new ElectionRoles());
     transfer = new LeadershipTransfer(host, storage);
@@ -486,6 +488,7 @@ public final class RaftGroup {
     applyHeartbeats(nowNanos);
     needsNextTick = readableIndex < previousTickIndex;
     previousTickIndex = log.getLastIndex();
+    cutLinks.onTick(log.getMembership(), nowNanos);
     if (followership != null && followership.checkStatus(this::getEligibility)) {
       scheduleFlush();
     }
@@ -605,6 +608,7 @@ public final class RaftGroup {
     boolean wasLeader = leadership != null;
     if (leadership != null) {
       leadership.withdrawClaims();
+      cutLinks.recordResignation(leadership);
     } else if (followership != null) {
       sendMessage(followership.getLeaderId(), new RaftMessage.Detach());
     }
@@ -781,7 +785,12 @@ public final class RaftGroup {
   }
 
   private LeaderEligibility getEligibility() {
-    return recovery.isComplete() ? listener.getEligibility() : LeaderEligibility.STALLED;
+    LeaderEligibility eligibility =
+        recovery.isComplete() ? listener.getEligibility() : LeaderEligibility.STALLED;
+    // A move cannot end while the leaving voter leads.
+    return eligibility == LeaderEligibility.SERVING && cutLinks.hasCutLink() && !isMoving()
+        ? LeaderEligibility.COMPLETE
+        : eligibility;
   }
 
   private void advanceReadableIndex(long index) {

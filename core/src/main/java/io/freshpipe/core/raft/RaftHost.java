@@ -38,6 +38,9 @@ public interface RaftHost {
   /** Makes a peer send a frame, which reveals a new incarnation. */
   void requestFrame(int peerId);
 
+  /** Returns whether a peer has answered a frame that was sent after {@code sinceNanos}. */
+  boolean hasAnsweredSince(int peerId, long sinceNanos);
+
   default void countTransfer(TransferReason reason) {}
 
   /** Asks for one call of {@link RaftGroup#flush} before the next frames are sent. */

@@ -54,6 +54,22 @@ class CutLeaderLinkTest {
     killNodeAndWaitForProof();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 3, true", "1, 3, false", "3, 1, false"})
+  void leadershipReturnsOnlyOnceTheLinkIsRestored(int fromId, int toId, boolean isBothWays) {
+    List<Link> links = List.of(new Link(fromId, toId), new Link(toId, fromId));
+    links.subList(0, isBothWays ? 2 : 1).forEach(test.cluster.getNetwork()::cutLink);
+    test.timeline.runFor(5 * SECOND);
+    long takeoverTerm = group.getTerm();
+
+    test.timeline.runFor(60 * SECOND);
+    assertThat(group.getLeaderId()).isEqualTo(2);
+    assertThat(group.getTerm()).isEqualTo(takeoverTerm);
+
+    links.subList(0, isBothWays ? 2 : 1).forEach(test.cluster.getNetwork()::restoreLink);
+    assertThat(test.timeline.runUntil(() -> group.getLeaderId() == 1, 5 * SECOND)).isTrue();
+  }
+
   @Test
   void voterThatHearsNoNodeCausesNoElection() {
     test.cluster.getNetwork().cutLink(new Link(1, 3));
