@@ -81,6 +81,10 @@ final class FollowerState {
                 || reply.acceptsBackfill() != listener.acceptsBackfill()
                 || reply.hasRecentPreVote() != hasRecentPreVote.getAsBoolean());
     hasRepliedSinceTick = false;
+    if (overflowThroughIndex != 0 && listener.hasMemoryForEntries()) {
+      // An idle partition gets no entry while the memory is free.
+      overflowThroughIndex = 0;
+    }
     return isReplyDue;
   }
 

@@ -1,5 +1,6 @@
 package io.freshpipe.core.raft;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.raft.RaftMessage.Append;
@@ -70,6 +71,36 @@ class FollowerStateTest {
                 });
 
     assertThat(lastIndexes).containsExactly(1L, 2L, 2L, 2L);
+  }
+
+  @Test
+  void idleFollowerMayExceedTheMemoryLimitAgainAfterMemoryWasFree() {
+    GroupStorage storage =
+        new SharedWal(null, new ManualClock())
+            .createGroup(0, LogSnapshot.createFounding(List.of(1, 2, 3), 1, new byte[0]));
+    AtomicBoolean hasMemory = new AtomicBoolean();
+    RaftListener listener =
+        new RaftListener() {
+          @Override
+          public boolean hasMemoryForEntries() {
+            return hasMemory.get();
+          }
+        };
+    FollowerState follower =
+        new FollowerState(new Heartbeats(_ -> false).getLink(2), storage, listener, () -> false);
+
+    for (long index = 2; index <= 3; index++) {
+      List<LogEntry> entries = List.of(new LogEntry(index, 3, LogEntry.Kind.DATA, new byte[1]));
+      long previousTerm = storage.getLog().getTerm(index - 1);
+      Append append =
+          new Append(3, index - 1, previousTerm, entries, COMMIT_INDEX, 0, index, 0, 1, true, false);
+      hasMemory.set(false);
+      follower.storeEntries(append, COMMIT_INDEX);
+      follower.storeEntries(append, COMMIT_INDEX);
+      assertThat(storage.getLog().getLastIndex()).isEqualTo(index);
+      hasMemory.set(true);
+      follower.checkStatus(() -> LeaderEligibility.SERVING);
+    }
   }
 
   private static Append createAppend(long previousIndex) {
