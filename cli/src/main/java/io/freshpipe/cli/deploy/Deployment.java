@@ -68,6 +68,14 @@ final class Deployment {
    */
   NodeConfig writeNode(NodeEndpoint node, Map<String, Object> settings, @Nullable Path dataParent)
       throws IOException {
+    return writeNodeFiles(
+        node,
+        settings,
+        dataParent == null ? "data" : dataParent.resolve("node-" + node.id()).toString());
+  }
+
+  private NodeConfig writeNodeFiles(
+      NodeEndpoint node, Map<String, Object> settings, String dataDirectory) throws IOException {
     Map<String, Object> config = new LinkedHashMap<>();
     config.put("node_id", node.id());
     config.put("advertised_host", node.host());
@@ -75,9 +83,7 @@ final class Deployment {
     config.put("machine", node.machine());
     config.put("zone", node.zone());
     config.put("role", node.role());
-    config.put(
-        "data_dir",
-        dataParent == null ? "data" : dataParent.resolve("node-" + node.id()).toString());
+    config.put("data_dir", dataDirectory);
     settings.forEach(config::putIfAbsent);
     secrets.issueNodeFiles(String.valueOf(settings.get("cluster_id")), node.id(), node.host());
     Files.writeString(getConfigFile(node.id()), YAML.writeValueAsString(config));
@@ -125,8 +131,15 @@ final class Deployment {
     settings.remove("founding_nodes");
     settings.remove("partitions");
     settings.put("seeds", endpoints);
+    Path firstDirectory = Path.of(String.valueOf(settings.get("data_dir")));
+    // A path that names no node may be a mount point, whose parent is on another disk.
+    boolean needsOwnName =
+        firstDirectory.endsWith("node-" + first.getNodeId())
+            || (firstDirectory.isAbsolute() && !neighbors.isEmpty());
     NodeConfig config =
-        writeNode(node, settings, Path.of(String.valueOf(settings.get("data_dir"))).getParent());
+        needsOwnName
+            ? writeNode(node, settings, firstDirectory.getParent())
+            : writeNodeFiles(node, settings, firstDirectory.toString());
     copyCredentials(first, config);
     knownEndpoints.put(node.id(), node);
     secrets.writeEndpoints(YAML.writeValueAsString(knownEndpoints.values()));

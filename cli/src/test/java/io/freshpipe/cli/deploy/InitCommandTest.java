@@ -128,6 +128,19 @@ class InitCommandTest {
         .isEqualTo("rw-------");
   }
 
+  @ParameterizedTest
+  @CsvSource({"d, /mnt/ssd", "a, /mnt/node-4"})
+  void addedNodeKeepsAnEditedDataDirectoryUnlessItSharesAHost(String host, Path expectedDirectory)
+      throws IOException {
+    assertThat(runInit("--hosts a,b,c --data-dir /data")).isZero();
+    Path configFile = root.resolve("node-1/node.yaml");
+    Files.writeString(configFile, Files.readString(configFile).replace("/data/node-1", "/mnt/ssd"));
+
+    assertThat(runInit("add-node " + host)).isZero();
+
+    assertThat(readConfigs().getLast().dataDirectory()).isEqualTo(expectedDirectory);
+  }
+
   @Test
   void neverReusesThePortsOfMovedDirectories(@TempDir Path host) throws IOException {
     assertThat(runInit("--hosts a,b,c")).isZero();
