@@ -5,8 +5,7 @@
 **Cause.** A scan reserved a fixed amount, although a query of `training-set` can have 40,000 keys, which it decodes and indexes.
 A comparison kept two whole values for each feature. Each can come from another key, so the limit on one answer did not bound their sum.
 
-**Fix.** A scan also reserves 32 bytes for each byte of its query. A comparison keeps at most 1 MiB of example values, in equal shares.
-An example beyond its share has only its key.
+**Fix.** A scan also reserves 32 bytes for each byte of its query. An example whose values exceed 8 KiB has only its key.
 
 **Cost.** On a small heap, fewer scans with many keys run at once.
 

@@ -11,20 +11,14 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** How often and how far one feature differs between two versions. Thread-safe. */
 final class FeatureDifference {
-  /** The limit on the JSON of the examples' values in one comparison. */
-  private static final int MAX_TOTAL_EXAMPLE_BYTES = 1 << 20;
+  /** Each feature keeps an example from another answer, so no answer's limit bounds their sum. */
+  private static final int MAX_EXAMPLE_BYTES = 8 << 10;
 
-  private final int maxExampleBytes;
   private long differentCount;
   private long numericCount;
   private double differenceSum;
   private double maxDifference;
   private @Nullable ObjectNode example;
-
-  /** {@code featureCount} is the number of features in the comparison. */
-  FeatureDifference(int featureCount) {
-    maxExampleBytes = MAX_TOTAL_EXAMPLE_BYTES / featureCount;
-  }
 
   synchronized void addValues(ScanQuery.Key key, @Nullable Object first, @Nullable Object second) {
     double difference =
@@ -43,7 +37,7 @@ final class FeatureDifference {
           JsonMapper.shared()
               .createObjectNode()
               .putPOJO("key", parts.size() == 1 ? key.value() : parts);
-      if (JsonMapper.shared().writeValueAsBytes(Arrays.asList(first, second)).length <= maxExampleBytes) {
+      if (JsonMapper.shared().writeValueAsBytes(Arrays.asList(first, second)).length <= MAX_EXAMPLE_BYTES) {
         example.putArray("values").addPOJO(first).addPOJO(second);
       }
     }

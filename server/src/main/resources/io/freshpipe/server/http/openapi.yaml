@@ -440,7 +440,7 @@ paths:
                         different_share: {type: number}
                         mean_difference: {type: number, description: Over the keys whose numbers differ.}
                         max_difference: {type: number}
-                        example: {type: object, additionalProperties: true, description: "A key, and its two values unless they exceed an equal share of 1 MiB for all features."}
+                        example: {type: object, additionalProperties: true, description: "A key, and its two values unless they exceed 8 KiB."}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/explain:

@@ -10,12 +10,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 class FeatureDifferenceTest {
   @ParameterizedTest
-  @CsvSource({"10, true", "1000, false"})
-  void exampleKeepsItsValuesOnlyWithinItsShare(int featureCount, boolean hasValues) {
-    FeatureDifference difference = new FeatureDifference(featureCount);
+  @CsvSource({"8000, true", "9000, false"})
+  void exampleKeepsItsValuesOnlyUpToALimit(int valueLength, boolean hasValues) {
+    FeatureDifference difference = new FeatureDifference();
     ObjectNode json = JsonMapper.shared().createObjectNode();
 
-    difference.addValues(new ScanQuery.Key("c-1"), "a".repeat(10_000), null);
+    difference.addValues(new ScanQuery.Key("c-1"), "a".repeat(valueLength), null);
     difference.writeTo(json, 1);
 
     assertThat(json.path("different_keys").asInt()).isOne();
