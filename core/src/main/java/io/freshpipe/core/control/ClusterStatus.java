@@ -64,12 +64,14 @@ public record ClusterStatus(
    *
    * @param partitionCount the count that it leads to
    * @param finishedCount the new partitions that have finished {@code phase}
+   * @param problem why a new partition cannot start, or null
    */
   public record Split(
       PartitionSplit.Phase phase,
       int partitionCount,
       int finishedCount,
-      @Nullable String waitReason) {}
+      @Nullable String waitReason,
+      @Nullable String problem) {}
 
   /** How much of the cluster a status lists. */
   public enum Detail {

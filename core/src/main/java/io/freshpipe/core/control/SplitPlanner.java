@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.split.PartitionSplit;
@@ -96,14 +97,29 @@ final class SplitPlanner {
       return null;
     }
     if (split.phase() == Phase.PENDING) {
-      return new ClusterStatus.Split(split.phase(), split.getTargetCount(), 0, findStartObstacle());
+      return new ClusterStatus.Split(split.phase(), split.getTargetCount(), 0, findStartObstacle(), null);
     }
     List<String> obstacles = streamChildObstacles().toList();
     return new ClusterStatus.Split(
         split.phase(),
         split.getTargetCount(),
         split.parentCount() - obstacles.size(),
-        obstacles.isEmpty() ? null : obstacles.getFirst());
+        obstacles.isEmpty() ? null : obstacles.getFirst(),
+        findBlockedChild());
+  }
+
+  /** A new partition elects no leader until all of its replicas have reached each other. */
+  private @Nullable String findBlockedChild() {
+    for (int child = split.parentCount(); child < split.getTargetCount(); child++) {
+      for (int nodeId : metadata.getPlacement(child).hosts()) {
+        IndexedReport report = reports.get(nodeId);
+        NodeReport.Replica replica = report == null ? null : report.findReplica(child);
+        if (split.phase() == Phase.COPYING && replica != null && replica.leaderId() == NodeAddress.NO_NODE && replica.blockedReason() != null) {
+          return "partition %d on node %d: %s".formatted(child, nodeId, replica.blockedReason());
+        }
+      }
+    }
+    return null;
   }
 
   private static CommandEffect changeSplit(String message, PartitionSplit split) {

@@ -52,6 +52,10 @@ final class StatusProblems {
     if (status.erasureWaitReason() != null) {
       collector.addProblem(Severity.WARNING, "Erasures are waiting: " + status.erasureWaitReason());
     }
+    ClusterStatus.Split split = status.split();
+    if (split != null && split.problem() != null) {
+      collector.addProblem(Severity.WARNING, "The split is waiting for " + split.problem());
+    }
     collector.addNodes(status.nodes());
     collector.addPartitions(status.partitions());
     status.views().forEach(collector::addView);

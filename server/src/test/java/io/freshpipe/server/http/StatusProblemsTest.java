@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.split.PartitionSplit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.ClusterStatus;
@@ -52,6 +53,22 @@ class StatusProblemsTest {
             new StatusProblems.Problem(
                 StatusProblems.Severity.CRITICAL,
                 "Partition 0: over budget in the index of node 2"));
+  }
+
+  @Test
+  void onlyABlockedSplitIsAProblem() {
+    assertThat(listSplitProblems(null)).isEmpty();
+    assertThat(listSplitProblems("partition 1"))
+        .extracting(StatusProblems.Problem::message)
+        .containsExactly("The split is waiting for partition 1");
+  }
+
+  private static List<StatusProblems.Problem> listSplitProblems(String problem) {
+    ClusterStatus.Split split =
+        new ClusterStatus.Split(PartitionSplit.Phase.COPYING, 2, 0, "copying", problem);
+    return StatusProblems.listProblems(
+        new ClusterStatus("test", 1, 1, 1, null, List.of(), List.of(), List.of(), split, null, null),
+        List.of());
   }
 
   @Test
