@@ -1,5 +1,9 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.raft.RaftGroup;
+import java.util.concurrent.TimeoutException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,6 +48,63 @@ class EmptiedNodeTest {
     machine.setFileTransferBlocked(false);
 
     assertServesBeforeOldHistoryArrives();
+  }
+
+  @Test
+  void nodeWithoutDiskSpaceSaysSo() {
+    writeOldHistory("payments");
+    restartEmptyWithoutRepair();
+    machine.getDisk().getFiles().setCapacityBytes(0);
+
+    directed.timeline.runFor(10 * SECOND);
+
+    assertThat(machine.getProcess().getNode().findUnreadyReason()).contains("disk space");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The emptied voter of a pair stores no entry until it has the leader's history",
+      withExceptions = TimeoutException.class)
+  void pairTakesWritesWhileItsEmptiedVoterCopiesOldHistory() throws TimeoutException {
+    writeOldHistory("payments");
+    directed.cluster.getMachines().getFirst().killProcess();
+    directed.timeline.runFor(20 * SECOND);
+    machine.setFileTransferBlocked(true);
+    restartEmptyWithoutRepair();
+    List<WriteResult> results =
+        directed.startWrite(
+            directed.connectClient(),
+            "payments",
+            List.of(
+                Map.of("event_id", "new", "event_time", directed.timeline.getWallMillis(), "card", "c")));
+
+    if (!directed.timeline.runUntil(
+        () -> !results.isEmpty() && results.getFirst().isAcknowledged(), 30 * SECOND)) {
+      throw new TimeoutException(results.toString());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No disk shows that the third log is complete, so an operator must decide",
+      withExceptions = TimeoutException.class)
+  void twoEmptiedReplicasResumeFromTheThirdLog() throws TimeoutException {
+    writeOldHistory("payments");
+    List<SimulatedMachine> emptied = directed.cluster.getMachines().subList(1, 3);
+    emptied.forEach(SimulatedMachine::killProcess);
+    emptied.forEach(each -> each.replaceDisk(new SimulatedDisk()));
+    emptied.forEach(SimulatedMachine::startProcess);
+
+    waitForProof(1);
+  }
+
+  private void waitForProof(int nodeId) throws TimeoutException {
+    directed.timeline.runFor(SECOND);
+    RaftGroup group = NodeInspector.findGroup(directed.cluster.findProcess(nodeId).getNode(), 0);
+    long proofNanos = group.getProofNanos();
+    if (!directed.timeline.runUntil(() -> group.getProofNanos() > proofNanos, 30 * SECOND)) {
+      throw new TimeoutException(group.getBlockedReason());
+    }
   }
 
   @Test
