@@ -366,6 +366,16 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   }
 
   @Override
+  public boolean isRevokedSinceRestore(int peerId) {
+    return false;
+  }
+
+  @Override
+  public boolean hasAnsweredSince(int peerId, long sinceNanos) {
+    return true;
+  }
+
+  @Override
   public boolean isRefusingConnections(int peerId) {
     return false;
   }
