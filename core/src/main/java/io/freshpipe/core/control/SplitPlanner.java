@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import java.util.ArrayList;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.migration.CatalogMigration;
@@ -111,12 +112,16 @@ final class SplitPlanner {
   /** A new partition elects no leader until all of its replicas have reached each other. */
   private @Nullable String findBlockedChild() {
     for (int child = split.parentCount(); child < split.getTargetCount(); child++) {
+      List<String> reasons = new ArrayList<>();
       for (int nodeId : metadata.getPlacement(child).hosts()) {
         IndexedReport report = reports.get(nodeId);
         NodeReport.Replica replica = report == null ? null : report.findReplica(child);
         if (split.phase() == Phase.COPYING && replica != null && replica.leaderId() == NodeAddress.NO_NODE && replica.blockedReason() != null) {
-          return "partition %d on node %d: %s".formatted(child, nodeId, replica.blockedReason());
+          reasons.add("on node %d, %s".formatted(nodeId, replica.blockedReason()));
         }
+      }
+      if (!reasons.isEmpty()) {
+        return "partition %d: %s".formatted(child, String.join("; ", reasons));
       }
     }
     return null;

@@ -62,26 +62,22 @@ class EmptiedNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The emptied voter of a pair stores no entry until it has the leader's history",
-      withExceptions = TimeoutException.class)
-  void pairTakesWritesWhileItsEmptiedVoterCopiesOldHistory() throws TimeoutException {
+  void pairTakesWritesBeforeItsEmptiedVoterHasCopiedHistory() {
     writeOldHistory("payments");
     directed.cluster.getMachines().getFirst().killProcess();
     directed.timeline.runFor(20 * SECOND);
     machine.setFileTransferBlocked(true);
     restartEmptyWithoutRepair();
     List<WriteResult> results =
-        directed.startWrite(
+        directed.writeEvents(
             directed.connectClient(),
             "payments",
             List.of(
                 Map.of("event_id", "new", "event_time", directed.timeline.getWallMillis(), "card", "c")));
 
-    if (!directed.timeline.runUntil(
-        () -> !results.isEmpty() && results.getFirst().isAcknowledged(), 30 * SECOND)) {
-      throw new TimeoutException(results.toString());
-    }
+    assertThat(results).singleElement().matches(WriteResult::isAcknowledged);
+    assertThat(machine.getDisk().listHistoryFiles())
+        .noneMatch(name -> name.contains("/000000000000000001-"));
   }
 
   @Test
