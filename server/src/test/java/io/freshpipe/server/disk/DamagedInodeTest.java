@@ -3,7 +3,6 @@ package io.freshpipe.server.disk;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import java.nio.file.FileAlreadyExistsException;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -104,15 +103,15 @@ class DamagedInodeTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"tmp", "wal"})
+  @Test
   @ExpectedToFail(
       value = "an erasure would not find a renamed directory outside the file store",
       withExceptions = FileAlreadyExistsException.class)
-  void nodeStartsWithADamagedDirectoryOutsideTheFileStore(String name, @TempDir Path root)
+  void nodeStartsWithDamagedDirectoriesOutsideTheFileStore(@TempDir Path root)
       throws IOException {
     DataDirectory.openDirectory(root, "test", 1).close();
-    Files.createSymbolicLink(root.resolve(name), Path.of(name));
+    Files.createSymbolicLink(root.resolve("tmp"), Path.of("tmp"));
+    Files.createSymbolicLink(root.resolve("wal"), Path.of("wal"));
 
     try (DataDirectory directory = DataDirectory.openDirectory(root, "test", 1)) {
       assertThat(new DiskFileStore(directory, 0).listFiles("")).isEmpty();
