@@ -1,6 +1,5 @@
 package io.freshpipe.server;
 
-import io.freshpipe.server.security.RevokedNodes;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -52,6 +51,7 @@ import io.freshpipe.server.process.ThreadPriority;
 import io.freshpipe.server.process.WorkerPool;
 import io.freshpipe.server.security.NodeSecurity;
 import io.freshpipe.server.security.NodeTls;
+import io.freshpipe.server.security.RevokedNodes;
 import io.freshpipe.server.security.Role;
 import io.freshpipe.server.security.TokenStore;
 import io.freshpipe.server.topic.TopicReaders;

@@ -1,18 +1,18 @@
 package io.freshpipe.cli.node;
 
-import io.freshpipe.server.security.RevokedNodes;
-import io.freshpipe.server.security.TokenFile;
-import io.freshpipe.server.config.SecurityFiles;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;
+import io.freshpipe.server.config.SecurityFiles;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.disk.OpenMarker;
 import io.freshpipe.server.objects.ObjectStores;
+import io.freshpipe.server.security.RevokedNodes;
+import io.freshpipe.server.security.TokenFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

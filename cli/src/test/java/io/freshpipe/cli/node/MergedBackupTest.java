@@ -1,8 +1,5 @@
 package io.freshpipe.cli.node;
 
-import java.nio.file.attribute.FileTime;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.cli.Main;
@@ -13,10 +10,13 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MergedBackupTest {
   private final StringWriter output = new StringWriter();
@@ -127,8 +127,7 @@ class MergedBackupTest {
   }
 
   private static void runCopy(String options, Path source, Path target) throws Exception {
-    Process process =
-        new ProcessBuilder("cp", options, source + "/.", target.toString()).start();
+    Process process = new ProcessBuilder("cp", options, source + "/.", target.toString()).start();
     assertThat(process.waitFor()).isZero();
   }
 

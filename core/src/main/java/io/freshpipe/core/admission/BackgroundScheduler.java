@@ -80,7 +80,10 @@ public final class BackgroundScheduler implements TaskExecutor {
       queues.put(
           workClass,
           new WorkQueue(
-              clock, minimum, heapBudget.getAccount(HeapShare.selectForTasks(workClass)), /* recallsLoans= */ workClass == WorkClass.REPLAY));
+              clock,
+              minimum,
+              heapBudget.getAccount(HeapShare.selectForTasks(workClass)),
+              /* recallsLoans= */ workClass == WorkClass.REPLAY));
     }
     setAllowance(Allowance.NONE);
   }

@@ -1,11 +1,11 @@
 package io.freshpipe.core.control;
 
-import java.util.ArrayList;
-import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.migration.CatalogMigration;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.PartitionSplit.Phase;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,7 +98,8 @@ final class SplitPlanner {
       return null;
     }
     if (split.phase() == Phase.PENDING) {
-      return new ClusterStatus.Split(split.phase(), split.getTargetCount(), 0, findStartObstacle(), null);
+      return new ClusterStatus.Split(
+          split.phase(), split.getTargetCount(), 0, findStartObstacle(), null);
     }
     List<String> obstacles = streamChildObstacles().toList();
     return new ClusterStatus.Split(
@@ -116,7 +117,10 @@ final class SplitPlanner {
       for (int nodeId : metadata.getPlacement(child).hosts()) {
         IndexedReport report = reports.get(nodeId);
         NodeReport.Replica replica = report == null ? null : report.findReplica(child);
-        if (split.phase() == Phase.COPYING && replica != null && replica.leaderId() == NodeAddress.NO_NODE && replica.blockedReason() != null) {
+        if (split.phase() == Phase.COPYING
+            && replica != null
+            && replica.leaderId() == NodeAddress.NO_NODE
+            && replica.blockedReason() != null) {
           reasons.add("on node %d, %s".formatted(nodeId, replica.blockedReason()));
         }
       }

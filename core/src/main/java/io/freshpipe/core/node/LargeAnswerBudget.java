@@ -1,12 +1,12 @@
 package io.freshpipe.core.node;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.runtime.NodeClock;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
@@ -47,7 +47,8 @@ final class LargeAnswerBudget {
   // costly.
   private final SequencedMap<RowId, Long> slowRows = new LinkedHashMap<>();
 
-  // By view id, the instant until which all rows count as costly, since new ones used up the budget.
+  // By view id, the instant until which all rows count as costly, since new ones used up the
+  // budget.
   private final Map<Integer, Long> costlyViews = new HashMap<>();
   private int remainingMeasuredCount;
 

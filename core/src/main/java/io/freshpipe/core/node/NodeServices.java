@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-import java.util.function.IntPredicate;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.partition.NodeLimits;
@@ -15,6 +14,7 @@ import io.freshpipe.core.split.SplitLinks;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.core.view.RateCaps;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What all shards of a node share. Any thread may use each part. */

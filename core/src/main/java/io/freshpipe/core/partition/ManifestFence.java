@@ -1,14 +1,14 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.protocol.MalformedDataException;
-import io.freshpipe.core.runtime.ObjectStore;
-import io.freshpipe.core.objects.StoredObject;
-import io.freshpipe.core.objects.ObjectManifest;
-import java.util.Comparator;
-import java.io.IOException;
 import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.ObjectManifest;
+import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;
+import java.io.IOException;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +70,8 @@ final class ManifestFence {
     boolean isContinued =
         newest == null
             || group.getGroupId() >= host.getSplit().getPartitionCount()
-            || (newest.term() < term && newest.sequence() < group.getTermStartIndex()
+            || (newest.term() < term
+                && newest.sequence() < group.getTermStartIndex()
                 && !hasLaterUpload(listing.manifest(), committed, history));
     conflict = isContinued ? null : newest;
   }

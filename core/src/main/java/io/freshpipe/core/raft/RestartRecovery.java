@@ -34,7 +34,12 @@ final class RestartRecovery {
 
   /** Blocks the replica until it has new reports. */
   void startRule() {
-    rule = new RestartRule(host.getNodeId(), host.getRandom().nextLong(), rollbackCheck, host::isRevokedSinceRestore);
+    rule =
+        new RestartRule(
+            host.getNodeId(),
+            host.getRandom().nextLong(),
+            rollbackCheck,
+            host::isRevokedSinceRestore);
   }
 
   /**

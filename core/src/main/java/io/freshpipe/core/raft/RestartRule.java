@@ -1,6 +1,5 @@
 package io.freshpipe.core.raft;
 
-import java.util.function.IntPredicate;
 import io.freshpipe.core.raft.RaftMessage.Report;
 import java.util.Collection;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,8 @@ final class RestartRule {
   private long roundDeadlineNanos;
   private boolean isDiskTrusted;
 
-  RestartRule(int nodeId, long requestId, RollbackCheck rollbackCheck, IntPredicate isRevokedSinceRestore) {
+  RestartRule(
+      int nodeId, long requestId, RollbackCheck rollbackCheck, IntPredicate isRevokedSinceRestore) {
     this.isRevokedSinceRestore = isRevokedSinceRestore;
     this.rollbackCheck = rollbackCheck;
     this.nodeId = nodeId;
@@ -265,7 +266,8 @@ final class RestartRule {
 
   private Stream<Integer> streamRequiredPeers(Membership membership) {
     List<Integer> peerIds = membership.listRestartReporters(nodeId);
-    List<Integer> admittedIds = peerIds.stream().filter(id -> !isRevokedSinceRestore.test(id)).toList();
+    List<Integer> admittedIds =
+        peerIds.stream().filter(id -> !isRevokedSinceRestore.test(id)).toList();
     // A disk that its peer shows to be old may be from another backup, or restored a second time.
     boolean omitsRevokedPeer =
         admittedIds.size() == peerIds.size() - 1

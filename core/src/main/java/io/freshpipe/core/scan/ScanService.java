@@ -105,8 +105,7 @@ public final class ScanService {
     for (OpenScan scan : scansById.values()) {
       if (scan.task != null) {
         counts.merge(
-            scan.task.description
-                + (scan.task.reservation.isWaiting() ? ", waiting for heap" : ""),
+            scan.task.description + (scan.task.reservation.isWaiting() ? ", waiting for heap" : ""),
             1,
             Integer::sum);
       }
@@ -131,7 +130,8 @@ public final class ScanService {
   }
 
   private long computeScanBytes(Request.Scan request) {
-    return BUFFERS_PER_SCAN * limits.bufferBytes() + HEAP_BYTES_PER_QUERY_BYTE * request.query().length;
+    return BUFFERS_PER_SCAN * limits.bufferBytes()
+        + HEAP_BYTES_PER_QUERY_BYTE * request.query().length;
   }
 
   private Response createFailure(Request.Scan request, ErrorCode code, String reason) {

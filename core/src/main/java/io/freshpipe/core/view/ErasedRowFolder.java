@@ -1,9 +1,5 @@
 package io.freshpipe.core.view;
 
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.PartitionHistory;
@@ -13,8 +9,12 @@ import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.ErasedRowSource;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;

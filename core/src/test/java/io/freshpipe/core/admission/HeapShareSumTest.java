@@ -1,9 +1,7 @@
 package io.freshpipe.core.admission;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.Stream;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.freshpipe.core.rowstore.RowMemory;
@@ -12,6 +10,8 @@ import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;

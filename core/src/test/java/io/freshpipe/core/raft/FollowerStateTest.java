@@ -1,11 +1,11 @@
 package io.freshpipe.core.raft;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.raft.RaftMessage.Append;
 import io.freshpipe.core.runtime.ManualClock;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -93,7 +93,8 @@ class FollowerStateTest {
       List<LogEntry> entries = List.of(new LogEntry(index, 3, LogEntry.Kind.DATA, new byte[1]));
       long previousTerm = storage.getLog().getTerm(index - 1);
       Append append =
-          new Append(3, index - 1, previousTerm, entries, COMMIT_INDEX, 0, index, 0, 1, true, false);
+          new Append(
+              3, index - 1, previousTerm, entries, COMMIT_INDEX, 0, index, 0, 1, true, false);
       hasMemory.set(false);
       follower.storeEntries(append, COMMIT_INDEX);
       follower.storeEntries(append, COMMIT_INDEX);

@@ -1,20 +1,20 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.raft.RaftGroup;
-import java.util.concurrent.TimeoutException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An emptied node serves from its peers' bases and recent history, before old history arrives. */
 class EmptiedNodeTest {
@@ -73,7 +73,13 @@ class EmptiedNodeTest {
             directed.connectClient(),
             "payments",
             List.of(
-                Map.of("event_id", "new", "event_time", directed.timeline.getWallMillis(), "card", "c")));
+                Map.of(
+                    "event_id",
+                    "new",
+                    "event_time",
+                    directed.timeline.getWallMillis(),
+                    "card",
+                    "c")));
 
     assertThat(results).singleElement().matches(WriteResult::isAcknowledged);
     assertThat(machine.getDisk().listHistoryFiles())

@@ -40,7 +40,9 @@ class ErasedKeyFoldTest {
       }
       fixture.test.waitUntil(() -> results.size() == clientCount);
 
-      assertThat(results).extracting(result -> result.features().getValue("total")).containsOnly(2000L);
+      assertThat(results)
+          .extracting(result -> result.features().getValue("total"))
+          .containsOnly(2000L);
       return sumReadBytes(fixture) - startBytes;
     }
   }

@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.protocol.message.HistoryId;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -22,8 +22,7 @@ class RevokedNodeRestoreTest {
   @Test
   void twoCopiesResumeWithTheEventsThatOnlyOneHas() throws IOException {
     fixture.writeEvents(new Session(), KEY, 5);
-    List<Link> links =
-        List.of(new Link(1, 2), new Link(2, 1), new Link(2, 3), new Link(3, 2));
+    List<Link> links = List.of(new Link(1, 2), new Link(2, 1), new Link(2, 3), new Link(3, 2));
     links.forEach(fixture.test.cluster.getNetwork()::cutLink);
     fixture.writeEvents(new Session(), KEY, 5);
     fixture.stopNodes(fixture.listNodeIds());

@@ -3,9 +3,9 @@ package io.freshpipe.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.HeapShare;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
-import io.freshpipe.protocol.PartitionKeys;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

@@ -52,7 +52,9 @@ class SplitBesideFaultTest {
                 .map(NodeReport::replicas)
                 .allMatch(
                     replicas ->
-                        replicas.stream().filter(r -> r.partition() >= 0 && r.leaderId() > 0).count()
+                        replicas.stream()
+                                .filter(r -> r.partition() >= 0 && r.leaderId() > 0)
+                                .count()
                             == 2 * PARENT_COUNT));
     assertThat(getSplit().phase()).isEqualTo(Phase.COPYING);
 

@@ -31,8 +31,7 @@ public final class OpenMarker {
       return List.of();
     }
     String history = readHistory(dataDirectory);
-    return markerNames.stream().filter(name -> !history.contains(name))
-        .toList();
+    return markerNames.stream().filter(name -> !history.contains(name)).toList();
   }
 
   /** Returns whether an earlier state was copied into the directory without replacing its files. */

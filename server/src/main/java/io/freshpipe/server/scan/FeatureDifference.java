@@ -1,8 +1,8 @@
 package io.freshpipe.server.scan;
 
-import java.util.Arrays;
 import io.freshpipe.protocol.scan.ScanQuery;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,8 @@ final class FeatureDifference {
           JsonMapper.shared()
               .createObjectNode()
               .putPOJO("key", parts.size() == 1 ? key.value() : parts);
-      if (JsonMapper.shared().writeValueAsBytes(Arrays.asList(first, second)).length <= MAX_EXAMPLE_BYTES) {
+      if (JsonMapper.shared().writeValueAsBytes(Arrays.asList(first, second)).length
+          <= MAX_EXAMPLE_BYTES) {
         example.putArray("values").addPOJO(first).addPOJO(second);
       }
     }

@@ -1,12 +1,12 @@
 package io.freshpipe.server.security;
 
-import java.util.stream.Collectors;
 import io.freshpipe.core.runtime.FileStore;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** Every node that a tokens file has ever revoked. Each is stored as the name of an empty file. */
 public final class RevokedNodes {

@@ -1,9 +1,5 @@
 package io.freshpipe.server.disk;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.nio.file.FileAlreadyExistsException;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.core.runtime.FileStore.FileInfo;
 import io.freshpipe.core.runtime.UnreadableFileException;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamagedInodeTest {
   @Test
@@ -107,8 +107,7 @@ class DamagedInodeTest {
   @ExpectedToFail(
       value = "an erasure would not find a renamed directory outside the file store",
       withExceptions = FileAlreadyExistsException.class)
-  void nodeStartsWithDamagedDirectoriesOutsideTheFileStore(@TempDir Path root)
-      throws IOException {
+  void nodeStartsWithDamagedDirectoriesOutsideTheFileStore(@TempDir Path root) throws IOException {
     DataDirectory.openDirectory(root, "test", 1).close();
     Files.createSymbolicLink(root.resolve("tmp"), Path.of("tmp"));
     Files.createSymbolicLink(root.resolve("wal"), Path.of("wal"));

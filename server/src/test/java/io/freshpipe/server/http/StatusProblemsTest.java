@@ -1,6 +1,5 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.core.split.PartitionSplit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.ClusterStatus;
@@ -8,6 +7,7 @@ import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
@@ -67,7 +67,8 @@ class StatusProblemsTest {
     ClusterStatus.Split split =
         new ClusterStatus.Split(PartitionSplit.Phase.COPYING, 2, 0, "copying", problem);
     return StatusProblems.listProblems(
-        new ClusterStatus("test", 1, 1, 1, null, List.of(), List.of(), List.of(), split, null, null),
+        new ClusterStatus(
+            "test", 1, 1, 1, null, List.of(), List.of(), List.of(), split, null, null),
         List.of());
   }
 
