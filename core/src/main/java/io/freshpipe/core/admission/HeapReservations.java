@@ -117,8 +117,8 @@ final class HeapReservations {
    * fallen below its usage. The oldest one is never returned, so the work still ends.
    */
   @Nullable ScheduledTask<?> findRecalledTask() {
-    HeapBudget.Account account = mainShare.account;
-    if (!account.isOvercommitted() || account.getUsedBytes() <= account.computeLimitBytes()) {
+    HeapBudget.Account total = mainShare.account;
+    if (!total.isOvercommitted() || total.getUsedBytes() <= total.computeLimitBytes()) {
       return null;
     }
     List<Reservation> holders =
