@@ -8,6 +8,6 @@ Later events stored null where earlier ones had `""`. An unchanged view of anoth
 
 **Fix.** It does so only for a stream's original keys. An empty added key gets no record, and the field keeps its value.
 
-**Cost.** No format changes. A Java client of release 0.3.0 still stores null, and so does an event with [no earlier key](bug-empty-first-key-omits-events.md).
+**Cost.** No format changes. A Java client of release 0.3.0 still stores null, and before feature level 4 so does an event with [no earlier key](bug-empty-first-key-omits-events.md).
 
 **Test.** `RekeyTest.emptyValueOfAnAddedKeyStaysEmpty`.

@@ -8,6 +8,24 @@ An initial load counted 30 records, a day apart with one id, as 1. Read live, ea
 
 **Fix.** A write carries the Kafka timestamp of each record that is read over 3 s late. The leader keeps it beside the recent id, and a resend with another event time must be within the window by both clocks. Writing the load as backfill rows was rejected: a restamped resend would count twice.
 
-**Cost.** 4 bytes for each recent id of a table with late records, and an optional field of a write, which an earlier leader skips. Only the appending leader has the timestamps. For 2 minutes after an election, a late record is compared by event time instead, and a live one matches by its id alone. Two restamped copies that the log accepts over 2 minutes apart still count twice, as when a restore or a long stall lies between them. That is open: history cannot be searched by id alone, and ids leave memory after 2 minutes. A reader could instead read the previous 2 minutes again, but a duplicate would then have to reopen its window.
+**Cost.** 4 bytes for each recent id of a table with late records, and an optional field of a write, which an earlier leader skips. Only the appending leader has the timestamps. For 2 minutes after an election, a late record is compared by event time instead, and a live one matches by its id alone.
 
-**Test.** `RecentIdsTest.measuresTheResendWindowBetweenSendTimes` and `TopicIntegrationTest.countsAndEvaluatesALoadedRecordAsIfItHadBeenReadLive`.
+## A resend that is read minutes after its first copy
+
+Two restamped copies still counted twice if a restore or a stall lay between their reads. Ids leave memory after 2 minutes, and a segment's filter needs the event's second.
+
+**Fix.** For a record that is read over 5 s late, the leader also searches history by key and id. `IdentityFilter` is built on demand for the segments that were written
+since the record's window began and overlap it in event time. A match must have been appended in or after that window. Its event time stands for its send time, and must be within the window
+of the resend's event time or timestamp.
+
+| option | why not |
+| --- | --- |
+| Probe the stored filter for each second of the window. | 250 probes for each record, and as many times the false positives. |
+| The reader reads the previous 2 minutes again. | It misses a resend in a Kafka partition that lags the first copy's. |
+| Match by the first copy's log append time alone. | An id that a load has stored would then swallow a different event that is sent during the load. |
+
+**Cost.** One scan of each such segment's keys and ids, 2 bytes of cache for each of its records, and a history lookup for each late write. It was not measured. No format changes.
+
+**Open.** A first copy whose event time is far from both of the resend's times is missed. Only a send time in the log and in segments would tell it from a reused id.
+
+**Tests.** `LateTopicResendTest`, whose `resendOfAnEventWithAnOldTimeCountsOnce` is expected to fail; `RecentIdsTest`; and `TopicIntegrationTest.countsAndEvaluatesALoadedRecordAsIfItHadBeenReadLive`.

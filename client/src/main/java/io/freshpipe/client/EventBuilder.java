@@ -262,7 +262,7 @@ public final class EventBuilder {
     boolean hasEarlierKey = false;
     for (StreamSchema.KeyBinding binding : schema.keys()) {
       // Release 0.3.0 scans an event only under its first non-null key, which must have a record.
-      if ((binding.addedTime() == 0 || !hasEarlierKey)
+      if ((binding.addedTime() == 0 || !(hasEarlierKey || binding.keepsEmptyValue()))
           && "".equals(strings[binding.fieldIndex()])) {
         isPresent[binding.fieldIndex()] = false;
       }

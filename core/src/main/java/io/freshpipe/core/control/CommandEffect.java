@@ -161,7 +161,12 @@ record CommandEffect(
               catalog,
               apply.yaml(),
               new ApplyOptions(
-                  apply.maxRate(), apply.rebuild(), timeMillis, oversizedGroupIds, apply.force()));
+                  apply.maxRate(),
+                  apply.rebuild(),
+                  timeMillis,
+                  oversizedGroupIds,
+                  apply.force(),
+                  metadata.featureLevel()));
     } catch (PipelineException e) {
       return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
@@ -170,7 +175,8 @@ record CommandEffect(
             ? applied.catalog()
             : TopicLoads.updateLoads(
                 catalog,
-                RetentionHorizons.recordNewStreams(catalog, applied.catalog(), timeMillis),
+                RetentionHorizons.recordNewStreams(
+                    metadata, RekeyCoordinator.keepEmptyValues(applied.catalog()), timeMillis),
                 timeMillis);
     List<ViewVersion> views = new ArrayList<>();
     for (int viewId : applied.viewIds()) {

@@ -283,9 +283,7 @@ final class Controller {
     if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {
       delta =
           planCatalog(
-              "retention",
-              metadata,
-              () -> horizons.raiseHorizons(metadata.catalog(), timeMillis, nowNanos));
+              "retention", metadata, () -> horizons.raiseHorizons(metadata, timeMillis, nowNanos));
       if (delta == null) {
         delta = createRekeyDelta(metadata, timeMillis, nowNanos);
       }

@@ -105,7 +105,9 @@ public final class MinEventTimeRepair {
   private static boolean isPremature(Feature feature, Catalog catalog, long timeMillis) {
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
     return feature.minEventTime()
-        > Math.max(0, stream.computeExpiryTime(timeMillis))
+        > Math.max(
+                Math.max(0, stream.getExpiredRecords().computeEndTime()),
+                stream.computeExpiryTime(timeMillis))
             + stream.computeHorizonMarginMillis()
             + RetentionHorizons.CLOCK_ERROR_MILLIS;
   }
@@ -119,7 +121,7 @@ public final class MinEventTimeRepair {
     long expiryTime = stream.computeExpiryTime(timeMillis);
     return feature.withMinEventTime(
         Math.max(
-            stream.retentionHorizon(),
+            stream.computeMaxHorizon(),
             feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW ? expiryTime : 0));
   }
 }

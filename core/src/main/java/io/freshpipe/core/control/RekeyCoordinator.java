@@ -117,6 +117,18 @@ public final class RekeyCoordinator {
         .applyTo(metadata);
   }
 
+  /** Returns {@code catalog} with the added keys of feature level 4, which keep empty values. */
+  static Catalog keepEmptyValues(Catalog catalog) {
+    for (StreamSchema stream : catalog.streams()) {
+      for (KeyBinding key : stream.keys()) {
+        if (key.addedTime() != 0 && !key.keepsEmptyValue()) {
+          return mapKeys(catalog, (_, each) -> each.withKeptEmptyValue());
+        }
+      }
+    }
+    return catalog;
+  }
+
   static @Nullable KeyBinding findIncompleteKey(Catalog catalog, ViewEntry view) {
     return catalog.listKeys(view.definition()).stream()
         .filter(KeyBinding::isRekeying)
@@ -128,6 +140,15 @@ public final class RekeyCoordinator {
    * Returns the catalog after the steps that are due, or null if none is. A time of 0 is unknown.
    */
   @Nullable Catalog advanceRekeys(ClusterMetadata metadata, long timeMillis, long nowNanos) {
+    Catalog advanced = advanceKeys(metadata, timeMillis, nowNanos);
+    if (advanced != null || metadata.featureLevel() < FeatureLevels.FOURTH) {
+      return advanced;
+    }
+    Catalog upgraded = keepEmptyValues(metadata.catalog());
+    return upgraded.equals(metadata.catalog()) ? null : upgraded;
+  }
+
+  private @Nullable Catalog advanceKeys(ClusterMetadata metadata, long timeMillis, long nowNanos) {
     Catalog repeated = erasureRepeater.requestBatch(metadata);
     if (repeated != null || !metadata.catalog().isRekeying()) {
       return repeated;

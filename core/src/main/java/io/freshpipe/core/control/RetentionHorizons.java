@@ -1,9 +1,11 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.RetentionSuspension;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +35,10 @@ final class RetentionHorizons {
   /** Relative to the monotonic clock, so that wall clocks that all jump ahead delete slowly. */
   private static final int MAX_SPEED = 10;
 
+  // After the restore of a cold copy, the horizon waits for one retention, within these limits.
+  private static final long MIN_SUSPENSION_MILLIS = TimeUnit.HOURS.toMillis(1);
+  private static final long MAX_SUSPENSION_MILLIS = TimeUnit.DAYS.toMillis(1);
+
   private final Map<Integer, Long> raisedNanosByStreamId = new HashMap<>();
   private final Set<Integer> prematureStreamIds = new HashSet<>();
   private final MinEventTimeRepair minEventTimeRepair = new MinEventTimeRepair();
@@ -40,18 +46,56 @@ final class RetentionHorizons {
 
   /**
    * Returns {@code applied} with the earliest event time of each stream that {@code previous}
-   * lacks.
+   * lacks. No restore has preceded such a stream, so it needs no suspension.
    */
-  static Catalog recordNewStreams(Catalog previous, Catalog applied, long timeMillis) {
+  static Catalog recordNewStreams(ClusterMetadata previous, Catalog applied, long timeMillis) {
+    int epoch = MetadataVersions.getRestoreEpoch(previous.version());
     return applied.withStreams(
         applied.streams().stream()
             .map(
                 stream ->
-                    previous.findStream(stream.id()) == null
-                        ? stream.withMinAcceptedTime(
-                            stream.computeExpiryTime(timeMillis) - CLOCK_ERROR_MILLIS)
+                    previous.catalog().findStream(stream.id()) == null
+                        ? stream
+                            .withMinAcceptedTime(
+                                stream.computeExpiryTime(timeMillis) - CLOCK_ERROR_MILLIS)
+                            .withRetentionSuspension(
+                                epoch == 0 ? null : new RetentionSuspension(epoch, 0))
                         : stream)
             .toList());
+  }
+
+  /** Like the other overload, but first suspends the horizons of a newly restored cold copy. */
+  @Nullable Catalog raiseHorizons(ClusterMetadata metadata, long timeMillis, long nowNanos) {
+    Catalog catalog = metadata.catalog();
+    int epoch = MetadataVersions.getRestoreEpoch(metadata.version());
+    if (epoch == 0
+        || timeMillis == 0
+        || metadata.featureLevel() < FeatureLevels.FOURTH
+        || catalog.streams().stream().allMatch(stream -> hasSuspension(stream, epoch))) {
+      return raiseHorizons(catalog, timeMillis, nowNanos);
+    }
+    // The copy may precede a longer retention, and the operator needs time to apply that again.
+    return catalog.withStreams(
+        catalog.streams().stream()
+            .map(
+                stream ->
+                    hasSuspension(stream, epoch)
+                        ? stream
+                        : stream.withRetentionSuspension(
+                            new RetentionSuspension(epoch, timeMillis)))
+            .toList());
+  }
+
+  private static boolean hasSuspension(StreamSchema stream, int restoreEpoch) {
+    RetentionSuspension suspension = stream.retentionSuspension();
+    return suspension != null && suspension.restoreEpoch() == restoreEpoch;
+  }
+
+  private static boolean isSuspendedByRestore(StreamSchema stream, long timeMillis) {
+    RetentionSuspension suspension = stream.retentionSuspension();
+    return suspension != null
+        && Math.abs(timeMillis - suspension.startTime())
+            < Math.clamp(stream.retentionMillis(), MIN_SUSPENSION_MILLIS, MAX_SUSPENSION_MILLIS);
   }
 
   /**
@@ -82,7 +126,8 @@ final class RetentionHorizons {
       }
       boolean isDue =
           horizon >= stream.retentionHorizon() + stepMillis
-              && !isRetentionSuspended(catalog, stream);
+              && !isRetentionSuspended(catalog, stream)
+              && !isSuspendedByRestore(stream, timeMillis);
       if (isDue || checkPremature(stream, timeMillis)) {
         raisedNanosByStreamId.put(stream.id(), nowNanos);
         // The clocks that set a premature horizon may also have set the earliest accepted time.

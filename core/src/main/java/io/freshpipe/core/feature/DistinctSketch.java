@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,7 @@ final class DistinctSketch implements BucketMap.RaiseListener {
                   0,
                   Long.MIN_VALUE,
                   Long.MIN_VALUE,
+                  ExpiredRecords.NONE,
                   false))
           .countColumn;
 

@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.FieldType;
 
 /**
@@ -12,6 +13,7 @@ import io.freshpipe.protocol.catalog.FieldType;
  * @param maxAge the greatest {@link Window#computeMaxAge} of its features
  * @param minEventTime events with an earlier event time are ignored
  * @param minOrderTime events with an earlier order time are ignored
+ * @param expiredRecords these are ignored
  * @param keepsNulls whether a null value is recorded in {@link UpdateExtension#nullInputs}
  */
 record Input(
@@ -22,6 +24,7 @@ record Input(
     long maxAge,
     long minEventTime,
     long minOrderTime,
+    ExpiredRecords expiredRecords,
     boolean keepsNulls) {
   static final int NONE = -1;
 }

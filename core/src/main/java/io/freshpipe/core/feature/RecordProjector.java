@@ -19,6 +19,7 @@ final class RecordProjector {
   // Up to this age, and from this event time on, an event is in the range of every input.
   private final long minMaxAge;
   private final long maxMinEventTime;
+  private final long expiredEndTime;
   private long rank;
   private long presentInputs;
 
@@ -59,6 +60,7 @@ final class RecordProjector {
       operands[operandIndex].storingInputs = stream.consumerMasks[operandIndex];
     }
     minMaxAge = Arrays.stream(stream.inputs).mapToLong(Input::maxAge).min().orElseThrow();
+    expiredEndTime = stream.computeExpiredEndTime();
     maxMinEventTime =
         Arrays.stream(stream.inputs).mapToLong(Input::minEventTime).max().orElseThrow();
   }
@@ -74,6 +76,7 @@ final class RecordProjector {
   boolean tryProjectRecord(RecordCursor record, boolean backfill, long evictionTime) {
     long eventTime = record.getTimeMillis();
     if (eventTime >= record.getOrderCapMillis()
+        || eventTime < expiredEndTime
         || !stream.legacyOrder.isEvent(record.getKind(), eventTime)) {
       return false;
     }

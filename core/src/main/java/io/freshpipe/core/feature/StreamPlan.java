@@ -116,6 +116,14 @@ final class StreamPlan {
     return 2L * Long.BYTES + (1L + Long.BYTES) * operands.length + inputs.length;
   }
 
+  /** Returns the event time from which no input ignores a record for its log append time. */
+  long computeExpiredEndTime() {
+    return Arrays.stream(inputs)
+        .mapToLong(input -> input.expiredRecords().computeEndTime())
+        .max()
+        .orElseThrow();
+  }
+
   /** Returns whether no expression scans a string or computes one. */
   boolean hasBoundedCost() {
     return evaluatedFields.stream()

@@ -42,8 +42,12 @@ final class StreamProjector {
   private final BitSet aliases = new BitSet();
   private final long maxMinOrderTime;
   private final boolean hasKeptNulls;
+  private final long expiredEndTime;
   private @Nullable RecordBlock block;
   private long evictionTime;
+  // That of the current event, unless the updates are a block's.
+  private long eventLogAppendTime;
+  private boolean isBlockProjected;
   private int projectedEnd;
   private int remainingStringBytes;
   // Whether an evaluation has failed in the current event or block.
@@ -60,6 +64,7 @@ final class StreamProjector {
     Arrays.fill(states[0], NONZERO_VALUE);
     maxMinOrderTime =
         Arrays.stream(stream.inputs).mapToLong(Input::minOrderTime).max().orElseThrow();
+    expiredEndTime = stream.computeExpiredEndTime();
     hasKeptNulls = Arrays.stream(stream.inputs).anyMatch(Input::keepsNulls);
   }
 
@@ -75,6 +80,8 @@ final class StreamProjector {
     hasError = false;
     long eventTime = event.getTimeMillis();
     long age = Window.computeAge(eventTime, evictionTime);
+    eventLogAppendTime = event.getLogAppendTimeMillis();
+    isBlockProjected = false;
     updates.clearExtensions();
     setTimes(0, eventTime, event.getOrderCapMillis(), backfill);
     if (!stream.legacyOrder.isEvent(event.getKind(), eventTime)) {
@@ -87,7 +94,8 @@ final class StreamProjector {
     for (Input input : stream.inputs) {
       byte isPresent =
           combineStates(states[input.whereIndex() + 1][0], states[input.valueIndex() + 1][0]);
-      updates.presence[input.index()][0] = isInTimeRange(input, eventTime) ? isPresent : 0;
+      updates.presence[input.index()][0] =
+          isInTimeRange(input, eventTime) && !isExpired(input, 0, eventTime) ? isPresent : 0;
     }
     completeExtensions(0, 1);
   }
@@ -116,6 +124,7 @@ final class StreamProjector {
   /** Starts a block, which must not change while {@link #projectRecords} is called for it. */
   void projectBlock(RecordBlock newBlock, long newEvictionTime) {
     block = newBlock;
+    isBlockProjected = true;
     evictionTime = newEvictionTime;
     hasError = false;
     projectedEnd = 0;
@@ -215,6 +224,18 @@ final class StreamProjector {
         && eventTime >= input.minEventTime();
   }
 
+  /** Returns whether the record of an update is one of {@link Input#expiredRecords}. */
+  private boolean isExpired(Input input, int update, long eventTime) {
+    return eventTime < expiredEndTime
+        && input
+            .expiredRecords()
+            .containsRecord(
+                eventTime,
+                isBlockProjected
+                    ? Objects.requireNonNull(block).getLogAppendTime(update)
+                    : eventLogAppendTime);
+  }
+
   private void computePresence(long[] times, int start, int end) {
     for (Input input : stream.inputs) {
       byte[] presence = updates.presence[input.index()];
@@ -237,6 +258,11 @@ final class StreamProjector {
       }
       if (updates.minEventTime < input.minEventTime()) {
         clearBefore(input.minEventTime(), times, presence, start, end);
+      }
+      if (updates.minEventTime < expiredEndTime) {
+        for (int i = start; i < end; i++) {
+          presence[i] = isExpired(input, i, times[i]) ? 0 : presence[i];
+        }
       }
       updates.isAlwaysPresent[input.index()] =
           presence[start] != 0 && areAllEqual(presence, start, end);
@@ -261,7 +287,9 @@ final class StreamProjector {
     for (Input input : stream.inputs) {
       byte where = states[input.whereIndex() + 1][update];
       byte value = states[input.valueIndex() + 1][update];
-      if (!isInTimeRange(input, eventTime) || orderTime < input.minOrderTime()) {
+      if (!isInTimeRange(input, eventTime)
+          || orderTime < input.minOrderTime()
+          || isExpired(input, update, eventTime)) {
         updates.presence[input.index()][update] = 0;
       } else if (where == ERROR || (where == NONZERO_VALUE && value == ERROR)) {
         updates.openExtension(update).failedInputs.set(input.index());

@@ -5,6 +5,7 @@ import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.core.feature.FeaturePlan.ExtensionPlan;
 import io.freshpipe.core.feature.FeaturePlan.TotalPlan;
 import io.freshpipe.core.feature.ViewProgram.SectionPlan;
+import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.LegacyOrder;
@@ -48,7 +49,12 @@ final class ViewPlanner {
   private record CountKey(int streamId, FeatureFunction function, Input input, Window window) {}
 
   private record InputKey(
-      int whereIndex, int valueIndex, long minEventTime, long minOrderTime, boolean keepsNulls) {}
+      int whereIndex,
+      int valueIndex,
+      long minEventTime,
+      long minOrderTime,
+      ExpiredRecords expiredRecords,
+      boolean keepsNulls) {}
 
   private final class StreamPlanner {
     final int streamId;
@@ -93,7 +99,13 @@ final class ViewPlanner {
       // Retention selects the value that it keeps for a windowless last by order time.
       long minOrderTime = Window.of(feature).isUnbounded() ? minEventTime : Long.MIN_VALUE;
       return inputsByKey.computeIfAbsent(
-          new InputKey(whereIndex, valueIndex, minEventTime, minOrderTime, feature.keepsNulls()),
+          new InputKey(
+              whereIndex,
+              valueIndex,
+              minEventTime,
+              minOrderTime,
+              feature.getExpiredRecords(),
+              feature.keepsNulls()),
           _ -> {
             inputs.add(
                 new Input(
@@ -104,6 +116,7 @@ final class ViewPlanner {
                     maxAge,
                     minEventTime,
                     minOrderTime,
+                    feature.getExpiredRecords(),
                     feature.keepsNulls()));
             return inputs.getLast();
           });

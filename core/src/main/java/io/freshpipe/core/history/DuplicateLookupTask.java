@@ -3,7 +3,6 @@ package io.freshpipe.core.history;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.record.RecordCursor;
-import io.freshpipe.protocol.record.RecordTimes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,6 +26,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   private final HistorySnapshot snapshot;
   private final LookupCache cache;
   private final @Nullable SlowReadMeter meter;
+  private final DuplicateQuery query;
   private final BitSet candidates;
 
   private final long maxMissingEventTime;
@@ -39,6 +39,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   private long sectionId;
   private List<EventProbe> probes = List.of();
   private final NavigableSet<Long> probeTimes = new TreeSet<>();
+  private List<EventProbe> lateProbes = List.of();
   private Iterator<SegmentRange> ranges = Collections.emptyIterator();
   private @Nullable SectionLookup lookup;
 
@@ -47,16 +48,16 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       HistorySnapshot snapshot,
       LookupCache cache,
       @Nullable SlowReadMeter meter,
-      byte[] records,
-      BitSet candidates,
+      DuplicateQuery query,
       long maxMissingEventTime) {
     this.snapshot = snapshot;
     this.cache = cache;
     this.meter = meter;
-    this.candidates = candidates;
+    this.query = query;
+    candidates = query.candidates();
 
     this.maxMissingEventTime = maxMissingEventTime;
-    cursor.reset(records, 0, records.length);
+    cursor.reset(query.records(), 0, query.records().length);
   }
 
   /** See {@link SegmentFile#forbidStoreReads}. */
@@ -107,9 +108,11 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
         throw new MalformedDataException("a candidate exceeds the record count " + recordIndex);
       }
       if (candidates.get(recordIndex)
-          && RecordTimes.computeMinCopyTime(cursor.getTimeMillis()) <= maxStoredTime) {
+          && EventProbe.computeMinSearchTime(
+                  cursor.getTimeMillis(), query.sendTimes().applyAsLong(recordIndex))
+              <= maxStoredTime) {
         long id = SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId());
-        EventProbe probe = new EventProbe(cursor, recordIndex);
+        EventProbe probe = new EventProbe(cursor, recordIndex, query);
         probesBySection.computeIfAbsent(id, _ -> new ArrayList<>()).add(probe);
       }
     }
@@ -121,7 +124,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       if (copy != null) {
         copies.put(probe.getRecordIndex(), copy);
       }
-      if ((copy == null || !copy.hasEvent()) && probe.getMinTime() <= maxMissingEventTime) {
+      if ((copy == null || !copy.hasEvent()) && probe.getMinSearchTime() <= maxMissingEventTime) {
         throw new IOException(
             "history is being fetched, and may lack an event with time " + probe.getEventTime());
       }
@@ -132,11 +135,19 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       probes = section.getValue();
       probeTimes.clear();
       probes.forEach(probe -> probeTimes.add(probe.getMinTime()));
+      lateProbes = probes.stream().filter(EventProbe::hasSendTime).toList();
+      long minLateTime =
+          lateProbes.stream().mapToLong(EventProbe::getMinSearchTime).min().orElse(Long.MAX_VALUE);
+      long maxLateTime =
+          lateProbes.stream().mapToLong(EventProbe::getMaxSearchTime).max().orElse(Long.MIN_VALUE);
       ranges =
           snapshot
               .getCoverage()
               .searchDescending(
-                  bounds -> hasProbeBetween(bounds.minEventTime(), bounds.maxEventTime()));
+                  bounds ->
+                      hasProbeBetween(bounds.minEventTime(), bounds.maxEventTime())
+                          || (bounds.minEventTime() <= maxLateTime
+                              && bounds.maxEventTime() >= minLateTime));
     }
     return section != null;
   }
@@ -162,14 +173,22 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   }
 
   private @Nullable SectionLookup createLookup(Segment segment) {
-    if (areProbesExcluded(segment.getCachedFilters())) {
+    if (lateProbes.isEmpty() && areProbesExcluded(segment.getCachedFilters())) {
       return null;
     }
     SectionSummary section = segment.getSummary().findSection(sectionId);
-    if (section == null || !hasProbeBetween(section.minTime(), section.maxTime())) {
+    if (section == null) {
       return null;
     }
-    SectionLookup sectionLookup = new SectionLookup(segment, section, probes, cache, meter);
+    List<EventProbe> resendProbes =
+        lateProbes.stream()
+            .filter(probe -> probe.mayResendRecordOf(segment.getSummary(), section))
+            .toList();
+    if (resendProbes.isEmpty() && !hasProbeBetween(section.minTime(), section.maxTime())) {
+      return null;
+    }
+    SectionLookup sectionLookup =
+        new SectionLookup(segment, section, probes, resendProbes, cache, meter);
     if (!mayReadStore) {
       sectionLookup.forbidStoreReads();
     }

@@ -52,12 +52,20 @@ final class EventFilter {
 
   /** Tests an entry: the result of {@link #hashEvent} or {@link #hashLocation}. */
   static boolean mayContain(byte[] page, long entryHash) {
-    int bitCount = (page.length - SegmentFormat.CHECKSUM_BYTES) * Byte.SIZE;
+    return mayContain(page, 0, page.length, entryHash);
+  }
+
+  boolean mayContainEvent(long eventHash) {
+    return mayContain(pages, selectPage(eventHash, pageCount) * pageBytes, pageBytes, eventHash);
+  }
+
+  private static boolean mayContain(byte[] pages, int pageStart, int pageBytes, long entryHash) {
+    int bitCount = (pageBytes - SegmentFormat.CHECKSUM_BYTES) * Byte.SIZE;
     long state = entryHash;
     for (int i = 0; i < PROBE_COUNT; i++) {
       state = state * MULTIPLIER + 1;
       int bit = scaleHash(state, bitCount);
-      if ((page[bit >>> 3] & 1 << (bit & 7)) == 0) {
+      if ((pages[pageStart + (bit >>> 3)] & 1 << (bit & 7)) == 0) {
         return false;
       }
     }

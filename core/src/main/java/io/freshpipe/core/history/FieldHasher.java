@@ -1,9 +1,15 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.ValueTag;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** Hashes a record's fields, with the same result for its encodings in the log and in history. */
 public final class FieldHasher {
@@ -15,19 +21,47 @@ public final class FieldHasher {
     return applyKind(hashEncodedFields(record.getArray(), start, end), record.getKind());
   }
 
+  /**
+   * Returns the hashes of the record with null for its first empty added key, for the first two,
+   * and so on. Release 0.3.0 stored null for all of them, and feature level 3 for the leading ones.
+   */
+  public static List<Integer> hashFormerEncodings(RecordCursor record, StreamSchema stream) {
+    List<Integer> hashes = new ArrayList<>(0);
+    BitSet clearedFields = new BitSet(0);
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      int index = key.fieldIndex();
+      if (key.addedTime() != 0
+          && record.getTag(index) == ValueTag.STRING
+          && record.getStringLength(index) == 0) {
+        clearedFields.set(index);
+        hashes.add(
+            new FieldHasher()
+                .hashValues(
+                    record,
+                    record.getFieldCount(),
+                    field -> clearedFields.get(field) ? ValueTag.NULL : record.getTag(field)));
+      }
+    }
+    return hashes;
+  }
+
   /** Changes the hash of a conflict's alias, so that its resends have other fields too. */
   public static int applyKind(int fieldsHash, RecordKind kind) {
     return kind.isConflict() ? ~fieldsHash : fieldsHash;
   }
 
   int hashStoredFields(SortedRecords record) {
+    return hashValues(record, record.getFieldCount(), record::getTag);
+  }
+
+  private int hashValues(FieldValues record, int fieldCount, IntUnaryOperator getTag) {
     fields.truncate(0);
-    for (int i = 0; i < record.getFieldCount(); i++) {
-      int tag = record.getTag(i);
+    for (int i = 0; i < fieldCount; i++) {
+      int tag = getTag.applyAsInt(i);
       fields.writeByte(tag);
       switch (tag) {
         case ValueTag.LONG -> fields.writeSignedVarLong(record.getLong(i));
-        case ValueTag.DOUBLE -> fields.writeLong(record.getLong(i));
+        case ValueTag.DOUBLE -> fields.writeLong(Double.doubleToRawLongBits(record.getDouble(i)));
         case ValueTag.STRING ->
             fields.writeBytes(
                 record.getStringArray(i), record.getStringStart(i), record.getStringLength(i));

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param peerIds the other nodes that hold the partition
  * @param logTimeMillis the time against which live segments count as recent
  * @param inheritance null unless the replica is a child of a running split
+ * @param isCatalogCurrent false if history may have records that a newer catalog admitted, by a
+ *     longer retention
  */
 public record HistoryContext(
     long sealedOffset,
@@ -19,7 +21,8 @@ public record HistoryContext(
     List<Integer> peerIds,
     Catalog catalog,
     long logTimeMillis,
-    @Nullable Inheritance inheritance) {
+    @Nullable Inheritance inheritance,
+    boolean isCatalogCurrent) {
   /**
    * The offsets up to {@code lastOffset} can be taken from this node's history of {@code parent}.
    */
@@ -31,6 +34,6 @@ public record HistoryContext(
       List<Integer> peerIds,
       Catalog catalog,
       long logTimeMillis) {
-    this(sealedOffset, urgentAfterOffset, peerIds, catalog, logTimeMillis, null);
+    this(sealedOffset, urgentAfterOffset, peerIds, catalog, logTimeMillis, null, true);
   }
 }

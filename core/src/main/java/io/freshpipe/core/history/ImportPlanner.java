@@ -105,6 +105,16 @@ final class ImportPlanner {
             objects);
   }
 
+  /** Returns whether the source had a horizon above {@code time} that {@code stream} never had. */
+  private static boolean hasLoweredHorizon(Source source, StreamSchema stream, long time) {
+    StreamSchema sourceStream = source.rules().getCatalog().findStream(stream.id());
+    return sourceStream != null
+        && sourceStream.getExpiredRecords().ranges().stream()
+            .anyMatch(
+                range ->
+                    range.endTime() > time && !stream.getExpiredRecords().ranges().contains(range));
+  }
+
   /** Returns a stream of which the source may have removed needed records of {@code object}. */
   private @Nullable String findTruncatedStream(
       Source source, StoredObject object, long timeMillis) {
@@ -121,6 +131,9 @@ final class ImportPlanner {
                 .mapToLong(section -> section == null ? Long.MAX_VALUE : section.minTime())
                 .reduce(coverage.covers(offsets) ? Long.MAX_VALUE : Long.MIN_VALUE, Math::min);
         long expiryTime = Math.max(stream.retentionHorizon(), stream.computeExpiryTime(timeMillis));
+        if (hasLoweredHorizon(source, stream, Math.max(minTime, expiryTime))) {
+          return stream.name();
+        }
         if (minTime < sourceRule.cutoffTime()
             && (expiryTime < sourceRule.cutoffTime()
                 || !sourceRule.retainsValuesOf(ownRules.selectRule(sectionId)))) {

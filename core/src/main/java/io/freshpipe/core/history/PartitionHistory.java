@@ -6,6 +6,7 @@ import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -157,6 +158,7 @@ public final class PartitionHistory {
   public void onTick(HistoryContext context) {
     sealedOffset = context.sealedOffset();
     segments.setTimeMillis(context.logTimeMillis());
+    segments.setCatalogCurrent(context.isCatalogCurrent());
     segments
         .getDirectory()
         .setEraser(
@@ -250,24 +252,26 @@ public final class PartitionHistory {
       boolean isBackfill,
       Consumer<Map<Integer, StoredCopy>> onResult,
       Consumer<Exception> onFailure) {
-    findDuplicates(records, candidates, isBackfill, () -> true, onResult, onFailure);
+    findDuplicates(
+        new DuplicateQuery(records, (BitSet) candidates.clone(), Catalog.EMPTY, _ -> 0, 0),
+        isBackfill,
+        () -> true,
+        onResult,
+        onFailure);
   }
 
   /** A live lookup that needs the object store fails unless {@code tryUseStore} returns true. */
   public void findDuplicates(
-      byte[] records,
-      BitSet candidates,
+      DuplicateQuery query,
       boolean isBackfill,
       BooleanSupplier tryUseStore,
       Consumer<Map<Integer, StoredCopy>> onResult,
       Consumer<Exception> onFailure) {
-    BitSet copy = (BitSet) candidates.clone();
     runAfterLoad(
         () ->
             submitLookup(
                 isBackfill ? WorkClass.REPLAY : WorkClass.LIVE,
-                records,
-                copy,
+                query,
                 tryUseStore,
                 onResult,
                 onFailure));
@@ -279,8 +283,7 @@ public final class PartitionHistory {
    */
   private void submitLookup(
       WorkClass workClass,
-      byte[] records,
-      BitSet candidates,
+      DuplicateQuery query,
       BooleanSupplier tryUseStore,
       Consumer<Map<Integer, StoredCopy>> onResult,
       Consumer<Exception> onFailure) {
@@ -289,8 +292,7 @@ public final class PartitionHistory {
     SlowReadMeter meter =
         workClass == WorkClass.LIVE ? resources.createSlowReadMeter(runtime.clock()) : null;
     DuplicateLookupTask task =
-        new DuplicateLookupTask(
-            pinSnapshot(), resources.getCache(), meter, records, candidates, maxMissingTime);
+        new DuplicateLookupTask(pinSnapshot(), resources.getCache(), meter, query, maxMissingTime);
     if (workClass == WorkClass.LIVE) {
       task.forbidStoreReads();
     }
@@ -299,13 +301,12 @@ public final class PartitionHistory {
         workClass,
         workClass == WorkClass.REPLAY
             ? TaskExecutor.BACKFILL_JOB_ID
-            : LookupSize.selectJobId(partition, candidates.cardinality()),
+            : LookupSize.selectJobId(partition, query.candidates().cardinality()),
         task,
         onResult,
         cause -> {
           if (cause instanceof StoreRequiredException && tryUseStore.getAsBoolean()) {
-            submitLookup(
-                WorkClass.STORE_REQUEST, records, candidates, tryUseStore, onResult, onFailure);
+            submitLookup(WorkClass.STORE_REQUEST, query, tryUseStore, onResult, onFailure);
           } else {
             onFailure.accept(cause);
           }

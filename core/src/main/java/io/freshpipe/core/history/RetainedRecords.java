@@ -87,7 +87,10 @@ final class RetainedRecords {
         rowIndexesByKey = rowIndexesByKey.isEmpty() ? rowIndexesByKey : new HashMap<>();
         groupBytes = 0;
       }
-      if (!values.legacyOrder().isEvent(record.getKind(), record.getTimeMillis())) {
+      if (!values.legacyOrder().isEvent(record.getKind(), record.getTimeMillis())
+          || values
+              .expiredRecords()
+              .containsRecord(record.getTimeMillis(), record.getLogAppendTimeMillis())) {
         return;
       }
       int rowIndex = values.groupBy().isEmpty() ? 0 : findRowIndex(record);

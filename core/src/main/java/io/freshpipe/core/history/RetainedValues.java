@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.GroupEvaluator;
 import io.freshpipe.core.expression.Scope;
+import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.LegacyOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
@@ -15,15 +16,18 @@ import java.util.stream.IntStream;
  * @param groupBy SQL expressions in {@code scope}; empty for one row for each key
  * @param fields the row's newest non-null value of these fields never expires; read-only
  * @param keepsNewestRecord whether the row's newest record stays too, for its time or its nulls
+ * @param expiredRecords the features ignore these
  */
 record RetainedValues(
     List<String> groupBy,
     Scope scope,
     BitSet fields,
     boolean keepsNewestRecord,
-    LegacyOrder legacyOrder) {
+    LegacyOrder legacyOrder,
+    ExpiredRecords expiredRecords) {
   boolean containsValues(RetainedValues other) {
     return groupBy.equals(other.groupBy)
+        && expiredRecords.equals(other.expiredRecords)
         && (keepsNewestRecord || !other.keepsNewestRecord)
         && other.fields.stream().allMatch(fields::get);
   }
@@ -52,7 +56,7 @@ record RetainedValues(
   long computeHash() {
     byte[] bits = fields.toByteArray();
     long hash = bits.length == 0 ? 0 : EventFilter.hashBytes(bits, 0, bits.length);
-    hash = keepsNewestRecord ? ~hash : hash;
+    hash = (keepsNewestRecord ? ~hash : hash) + expiredRecords.ranges().size();
     for (String sql : groupBy) {
       byte[] text = (hash + " " + sql).getBytes(StandardCharsets.UTF_8);
       hash = EventFilter.hashBytes(text, 0, text.length);

@@ -4,6 +4,7 @@ import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The {@link RetentionRule} of each stream, as a function of one committed catalog and of no clock.
  * An outdated catalog is safe, since a later feature uses no event before the horizon in force at
- * its {@code apply}. Immutable.
+ * its {@code apply}. It must not be applied to records that a later catalog admitted, though; see
+ * {@link HistoryContext#isCatalogCurrent}. Immutable.
  */
 final class RetentionRules {
   private static final Logger LOG = LoggerFactory.getLogger(RetentionRules.class);
@@ -33,6 +35,9 @@ final class RetentionRules {
   private final Map<Integer, RetentionRule> rulesByStreamId = new HashMap<>();
   // Only for the entities that have a view with group_by.
   private final Map<Long, RetentionRule> rulesBySectionId = new HashMap<>();
+
+  /** Determines the records among which a row's newest values are kept. */
+  private record RowSelection(List<String> groupBy, ExpiredRecords expiredRecords) {}
 
   RetentionRules(Catalog catalog) {
     this.catalog = catalog;
@@ -70,6 +75,15 @@ final class RetentionRules {
     return catalog.isStreamDropped(streamId) ? RetentionRule.KEEP_NONE : RetentionRule.KEEP_ALL;
   }
 
+  /** Returns whether {@code segment} has a record before the horizon of an existing stream. */
+  boolean hasExpiredRecords(Segment segment) {
+    return segment.getSummary().sections().stream()
+        .anyMatch(
+            section ->
+                !catalog.isStreamDropped(SegmentFormat.getStreamId(section.sectionId()))
+                    && section.minTime() < selectRule(section.sectionId()).cutoffTime());
+  }
+
   long getShortestRetentionMillis() {
     return catalog.streams().stream()
         .mapToLong(StreamSchema::retentionMillis)
@@ -97,47 +111,50 @@ final class RetentionRules {
     if (!stream.mayHaveExpiredEvents() || stream.legacyOrder() == null) {
       return RetentionRule.KEEP_ALL;
     }
-    Map<List<String>, List<ViewDefinition>> viewsByGroupBy = new LinkedHashMap<>();
+    Map<RowSelection, List<ViewDefinition.Feature>> featuresBySelection = new LinkedHashMap<>();
     for (ViewEntry entry : catalog.views()) {
       ViewDefinition view = entry.definition();
       if (view.groupBy().isEmpty() || view.entityId() == entityId) {
         List<String> groupBy =
             view.groupBy().stream().map(ViewDefinition.GroupPart::expression).toList();
-        viewsByGroupBy.computeIfAbsent(groupBy, _ -> new ArrayList<>()).add(view);
+        for (ViewDefinition.Feature feature : view.features()) {
+          if (feature.streamId() == stream.id()) {
+            featuresBySelection
+                .computeIfAbsent(
+                    new RowSelection(groupBy, feature.getExpiredRecords()), _ -> new ArrayList<>())
+                .add(feature);
+          }
+        }
       }
     }
     return new RetentionRule(
         stream.retentionHorizon(),
-        viewsByGroupBy.entrySet().stream()
-            .map(views -> collectValues(stream, views.getKey(), views.getValue()))
+        featuresBySelection.entrySet().stream()
+            .map(features -> collectValues(stream, features.getKey(), features.getValue()))
             .filter(values -> !values.isEmpty())
             .toList(),
         stream.retentionMillis());
   }
 
   private static RetainedValues collectValues(
-      StreamSchema stream, List<String> groupBy, List<ViewDefinition> views) {
+      StreamSchema stream, RowSelection selection, List<ViewDefinition.Feature> features) {
     BitSet retainedFields = new BitSet();
     boolean keepsNewestRecord = false;
-    for (ViewDefinition view : views) {
-      for (ViewDefinition.Feature feature : view.features()) {
-        int fieldIndex =
-            feature.streamId() == stream.id()
-                ? ViewScopes.findRetainedField(feature, stream)
-                : ViewScopes.NO_RETAINED_FIELD;
-        if (fieldIndex == ViewScopes.RETAINED_EVENT_TIME) {
-          keepsNewestRecord = true;
-        } else if (fieldIndex != ViewScopes.NO_RETAINED_FIELD) {
-          retainedFields.set(fieldIndex);
-          keepsNewestRecord |= feature.keepsNulls();
-        }
+    for (ViewDefinition.Feature feature : features) {
+      int fieldIndex = ViewScopes.findRetainedField(feature, stream);
+      if (fieldIndex == ViewScopes.RETAINED_EVENT_TIME) {
+        keepsNewestRecord = true;
+      } else if (fieldIndex != ViewScopes.NO_RETAINED_FIELD) {
+        retainedFields.set(fieldIndex);
+        keepsNewestRecord |= feature.keepsNulls();
       }
     }
     return new RetainedValues(
-        groupBy,
+        selection.groupBy(),
         ViewScopes.createStreamScope(stream),
         retainedFields,
         keepsNewestRecord,
-        Objects.requireNonNull(stream.legacyOrder()));
+        Objects.requireNonNull(stream.legacyOrder()),
+        selection.expiredRecords());
   }
 }

@@ -47,7 +47,7 @@ public final class RunScanner implements RecordBlock, Closeable {
             sectionId,
             query.fieldIndexes(),
             /* readsEventIds= */ false,
-            /* readsLogAppendTimes= */ false,
+            query.readsLogAppendTimes(),
             query.minEventTime());
     timeEquivalence = query.timeEquivalence();
     this.index = index;
@@ -92,6 +92,11 @@ public final class RunScanner implements RecordBlock, Closeable {
   @Override
   public long getOrderCap(int recordIndex) {
     return records.getOrderCap(recordIndex);
+  }
+
+  @Override
+  public long getLogAppendTime(int recordIndex) {
+    return records.getLogAppendTime(recordIndex);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ final class SectionLookup implements Closeable {
   private final NavigableMap<Integer, List<EventProbe>> probesByBlock = new TreeMap<>();
   // The probes that the current filter has yet to test, in descending order of their pages.
   private final List<EventProbe> untestedProbes = new ArrayList<>();
+  // The probes that may be in a record's resend window, and that identityFilter has yet to test.
+  private final List<EventProbe> resendProbes;
+  private @Nullable IdentityFilter identityFilter;
   private int filterIndex = -1;
   private int stepCost;
   private int pageIndex;
@@ -39,11 +43,13 @@ final class SectionLookup implements Closeable {
       Segment segment,
       SectionSummary section,
       List<EventProbe> probes,
+      List<EventProbe> resendProbes,
       LookupCache cache,
       @Nullable SlowReadMeter meter) {
     this.segment = segment;
     this.section = section;
     this.probes = probes;
+    this.resendProbes = new ArrayList<>(resendProbes);
     this.cache = cache;
     file = new SegmentFile(segment);
     file.setMeter(meter);
@@ -60,6 +66,8 @@ final class SectionLookup implements Closeable {
         }
       } else if (filterIndex + 1 < section.filters().size()) {
         startFilter(section.filters().get(++filterIndex));
+      } else if (!resendProbes.isEmpty()) {
+        testNextResendProbe();
       } else if (!probesByBlock.isEmpty()) {
         matchNextBlock();
       } else {
@@ -104,6 +112,34 @@ final class SectionLookup implements Closeable {
     } else {
       segment.requestUpgrade();
     }
+    selectBlocks(
+        probe,
+        (block, blockIndex) ->
+            probe.overlapsTimes(block.minTime(), block.maxTime())
+                && (!usesFilter
+                    || !block.hasSingleKey()
+                    || EventFilter.mayContain(page, EventFilter.hashLocation(hash, blockIndex))));
+  }
+
+  private void testNextResendProbe() throws IOException {
+    if (identityFilter == null) {
+      identityFilter = new IdentityFilter(segment, section, file, cache);
+    }
+    if (!identityFilter.isComplete()) {
+      identityFilter.addNextBlock();
+      stepCost = PROBES_PER_STEP;
+      return;
+    }
+    EventProbe probe = resendProbes.removeLast();
+    if (identityFilter.mayContain(probe)) {
+      selectBlocks(
+          probe, (block, _) -> probe.mayResendTimeBetween(block.minTime(), block.maxTime()));
+    }
+  }
+
+  /** Assigns {@code probe} to the blocks that may have its key, and pass {@code isSelected}. */
+  private void selectBlocks(EventProbe probe, BiPredicate<BlockSummary, Integer> isSelected)
+      throws IOException {
     BlockIndex blockIndex = loadIndex();
     stepCost += 8;
     for (int i = blockIndex.findFirstBlock(probe.getKey()); i < blockIndex.blocks().size(); i++) {
@@ -112,10 +148,7 @@ final class SectionLookup implements Closeable {
         break;
       }
       stepCost++;
-      if (probe.overlapsTimes(block.minTime(), block.maxTime())
-          && (!usesFilter
-              || !block.hasSingleKey()
-              || EventFilter.mayContain(page, EventFilter.hashLocation(hash, i)))) {
+      if (isSelected.test(block, i)) {
         probesByBlock.computeIfAbsent(i, _ -> new ArrayList<>()).add(probe);
       }
     }
@@ -186,7 +219,13 @@ final class SectionLookup implements Closeable {
           loadIndex(), isWide ? List.of(probesByBlock.firstKey()) : probesByBlock.keySet());
     }
     Map<Long, List<EventProbe>> probesByIdHash = new HashMap<>();
+    Map<Long, List<EventProbe>> lateProbesByIdentity = new HashMap<>();
     for (EventProbe probe : probesByBlock.pollFirstEntry().getValue()) {
+      if (probe.hasSendTime()) {
+        lateProbesByIdentity
+            .computeIfAbsent(probe.getIdentityHash(), _ -> new ArrayList<>())
+            .add(probe);
+      }
       probesByIdHash
           .computeIfAbsent(
               hashIdAndSecond(probe.getIdHash(), probe.getEventTime()), _ -> new ArrayList<>())
@@ -203,6 +242,12 @@ final class SectionLookup implements Closeable {
           probesByIdHash.getOrDefault(
               hashIdAndSecond(idHash, records.getTimeMillis()), List.of())) {
         probe.compareRecord(records, section, hasher);
+      }
+      if (!lateProbesByIdentity.isEmpty() && IdentityFilter.startsResendWindow(records)) {
+        for (EventProbe probe :
+            lateProbesByIdentity.getOrDefault(IdentityFilter.hashIdentity(records), List.of())) {
+          probe.compareResendWindow(records, section, hasher);
+        }
       }
     }
     if (isWide || probesByBlock.isEmpty()) {

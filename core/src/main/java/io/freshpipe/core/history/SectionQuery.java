@@ -5,6 +5,7 @@ package io.freshpipe.core.history;
  *
  * @param fieldIndexes the fields to read
  * @param minEventTime records with an earlier event time may be omitted
+ * @param readsLogAppendTimes if false, they are read only if an order time depends on them
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 public record SectionQuery(
@@ -13,7 +14,18 @@ public record SectionQuery(
     int entityId,
     int[] fieldIndexes,
     long minEventTime,
-    TimeEquivalence timeEquivalence) {
+    TimeEquivalence timeEquivalence,
+    boolean readsLogAppendTimes) {
+  public SectionQuery(
+      SegmentRange range,
+      int streamId,
+      int entityId,
+      int[] fieldIndexes,
+      long minEventTime,
+      TimeEquivalence timeEquivalence) {
+    this(range, streamId, entityId, fieldIndexes, minEventTime, timeEquivalence, false);
+  }
+
   /**
    * Estimates the heap of a scan.
    *

@@ -125,10 +125,11 @@ final class SegmentMaintenance {
     DamagedObjects damagedObjects = segments.getDirectory().getDamagedObjects();
     rewriteSearch.restrictInputs(
         segment ->
-            !segment.isStub()
-                || (rewritesStubs
-                    && (!damagedObjects.containsObject(segment.findObject())
-                        || RewritePlanner.isOutputEmpty(segment, rules))));
+            (segments.isCatalogCurrent() || !rules.hasExpiredRecords(segment))
+                && (!segment.isStub()
+                    || (rewritesStubs
+                        && (!damagedObjects.containsObject(segment.findObject())
+                            || RewritePlanner.isOutputEmpty(segment, rules)))));
     List<SegmentRange> inputs =
         rewriteSearch.findInputs(
             segments.refreshCoverage(),

@@ -183,7 +183,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
 
   @Override
   public long getLogAppendTimeMillis() {
-    return SegmentFormat.decodeLogAppendTime(logAppendTimes[row]);
+    return getLogAppendTime(row);
   }
 
   @Override
@@ -263,6 +263,10 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   @SuppressWarnings("ReferenceEquality")
   boolean hasLogAppendTimes() {
     return logAppendTimes != NULL_COLUMN.numbers;
+  }
+
+  long getLogAppendTime(int recordIndex) {
+    return SegmentFormat.decodeLogAppendTime(logAppendTimes[recordIndex]);
   }
 
   long getOrderCap(int recordIndex) {

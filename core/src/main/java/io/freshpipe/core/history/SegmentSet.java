@@ -30,6 +30,7 @@ final class SegmentSet {
   private long diskBytes;
   private long changeCount;
   private long timeMillis;
+  private boolean isCatalogCurrent;
 
   SegmentSet(SegmentDirectory directory) {
     this.directory = directory;
@@ -45,6 +46,15 @@ final class SegmentSet {
 
   long allocateSequence() {
     return nextSequence++;
+  }
+
+  /** See {@link HistoryContext#isCatalogCurrent}. */
+  boolean isCatalogCurrent() {
+    return isCatalogCurrent;
+  }
+
+  void setCatalogCurrent(boolean isCurrent) {
+    isCatalogCurrent = isCurrent;
   }
 
   void setTimeMillis(long logTimeMillis) {

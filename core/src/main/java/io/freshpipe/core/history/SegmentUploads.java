@@ -127,7 +127,7 @@ public final class SegmentUploads {
     }
     RetentionRules rules = KEEP_ALL_RULES;
     StoredObject expired =
-        inputs.isEmpty()
+        inputs.isEmpty() && segments.isCatalogCurrent()
             ? expiredObjects.findNextObject(
                 manifest, resources.getRetentionRules(catalog), timeMillis)
             : null;

@@ -11,13 +11,23 @@ import org.jspecify.annotations.Nullable;
  * @param hasExactLiveCopy whether any copy that was found is live, and has the same event time
  * @param batchId its {@link RecordBatch#batchId}, which history does not keep
  * @param hasEvent whether any copy that was found is no alias
+ * @param isInResendWindow whether a history lookup found a copy whose resend window has the record
  */
 public record StoredCopy(
     boolean isConflict,
     long maxLogAppendTime,
     boolean hasExactLiveCopy,
     int batchId,
-    boolean hasEvent) {
+    boolean hasEvent,
+    boolean isInResendWindow) {
+  public StoredCopy(
+      boolean isConflict,
+      long maxLogAppendTime,
+      boolean hasExactLiveCopy,
+      int batchId,
+      boolean hasEvent) {
+    this(isConflict, maxLogAppendTime, hasExactLiveCopy, batchId, hasEvent, false);
+  }
 
   public StoredCopy(boolean isConflict, long maxLogAppendTime) {
     this(isConflict, maxLogAppendTime, false, RecordBatch.NO_BATCH_ID, true);
@@ -35,6 +45,7 @@ public record StoredCopy(
         closest.maxLogAppendTime,
         left.hasExactLiveCopy || right.hasExactLiveCopy,
         Math.max(left.batchId, right.batchId),
-        left.hasEvent || right.hasEvent);
+        left.hasEvent || right.hasEvent,
+        left.isInResendWindow || right.isInResendWindow);
   }
 }

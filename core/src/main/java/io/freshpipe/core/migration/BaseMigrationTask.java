@@ -103,7 +103,7 @@ public final class BaseMigrationTask implements SlicedTask<RowBase> {
         default -> {}
       }
       if (feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
-          && Objects.requireNonNull(catalog.findStream(streamId)).retentionHorizon()
+          && Objects.requireNonNull(catalog.findStream(streamId)).computeMaxHorizon()
               > program.getLegacyOrder(streamId).horizon()) {
         // Since the upgrade, retention may have deleted a correction whose value a row still has.
         step = Step.DELETE;

@@ -90,7 +90,8 @@ final class CopyAppender {
   }
 
   private void appendCopy(int index, RecordCursor copy, RecordOrigin origin, boolean isErased) {
-    StoredCopy recentCopy = recentIds.findCopy(record.getTimeMillis(), false, entry.logAppendTime);
+    StoredCopy recentCopy =
+        recentIds.findCopy(record, false, entry.logAppendTime, eraser.catalog());
     StoredCopy stored = write.duplicates.selectCopy(index, recentCopy);
     if (!origin.kind().isAlias() && (stored == null || !stored.hasEvent())) {
       addEvent(copy, origin, isErased);

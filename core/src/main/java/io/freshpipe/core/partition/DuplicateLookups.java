@@ -85,7 +85,9 @@ final class DuplicateLookups {
     BitSet candidates = new BitSet();
     write.resetCursor(cursor);
     for (int i = 0; recentIds != null && cursor.next(); i++) {
-      if (write.request.backfill() || recentIds.needsHistoryLookup(cursor.getTimeMillis())) {
+      if (write.request.backfill()
+          || recentIds.needsHistoryLookup(cursor.getTimeMillis())
+          || recentIds.mayLackResendWindow(write.request.getSendTime(i))) {
         candidates.set(i);
       }
     }
@@ -116,8 +118,10 @@ final class DuplicateLookups {
             new MaskedAliases(host.getCatalog().getErasures(), host.getPartitionCount()));
     log.getHistory()
         .findDuplicates(
-            searched.getRecords(),
-            searched.getCandidates(),
+            searched.createQuery(
+                write.request,
+                host.getCatalog(),
+                evictionLimit.logTimeMillis() - RecentIds.RESEND_WINDOW_MILLIS),
             write.request.backfill(),
             () -> tryUseStore(lookup),
             copies -> {

@@ -48,7 +48,8 @@ final class DuplicateSet {
               copy.maxLogAppendTime(),
               copy.hasExactLiveCopy(),
               copy.batchId(),
-              copy.hasEvent());
+              copy.hasEvent(),
+              copy.isInResendWindow());
     }
     if (copy != null) {
       long ageMillis =

@@ -3,6 +3,7 @@ package io.freshpipe.core.partition;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.KeyFields;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -77,7 +78,7 @@ public final class HotKeyTracker {
     if (stream == null) {
       return;
     }
-    eventCount += stream.findFirstEntityId(record::isNull) == record.getEntityId() ? 1 : 0;
+    eventCount += KeyFields.findFirstEntityId(record, stream) == record.getEntityId() ? 1 : 0;
     partitionRates.merge(partition, RATE_PER_SAMPLE, Double::sum);
     long hash =
         Hashing.komihash5_0()

@@ -1,8 +1,11 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.erasure.MaskedAliases;
+import io.freshpipe.core.history.DuplicateQuery;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,12 +41,15 @@ final class LookupRecords {
     candidates.set(recordCount, recordCount + maskedIndexes.size());
   }
 
-  byte[] getRecords() {
-    return records;
-  }
-
-  BitSet getCandidates() {
-    return candidates;
+  DuplicateQuery createQuery(Write request, Catalog catalog, long evictedEndTime) {
+    return new DuplicateQuery(
+        records,
+        candidates,
+        catalog,
+        index ->
+            request.getSendTime(
+                index < recordCount ? index : maskedIndexes.get(index - recordCount)),
+        evictedEndTime);
   }
 
   /** Returns {@code copies} by the indexes of {@link DuplicateSet#setHistoryCopies}. */

@@ -676,6 +676,9 @@ public final class PartitionLog implements RaftListener {
     // The expiry of recent ids follows the log's time. Cluster time advances it while
     // the partition is idle or refuses writes, or a full id table would refuse them forever.
     logTime = Math.max(mark.getLogAppendTime(), host.getTrustedTimeMillis());
+    // A peer whose records this replica has received names its metadata version in each frame.
+    boolean isCatalogCurrent =
+        mark.watermark().hasProof() && !host.hasNewerMetadataSince(mark.watermark().proofNanos());
     history.onTick(
         offeredSnapshot == null
             ? new HistoryContext(
@@ -684,13 +687,16 @@ public final class PartitionLog implements RaftListener {
                 peerIds,
                 host.getCatalog(),
                 logTime,
-                splitChild.findInheritance())
+                splitChild.findInheritance(),
+                isCatalogCurrent)
             : new HistoryContext(
                 offeredSnapshot.offset(),
                 offeredSnapshot.replicatedOffset(),
                 peerIds,
                 host.getCatalog(),
-                logTime));
+                logTime,
+                null,
+                isCatalogCurrent));
     isHistoryComplete = history.isLoaded() && history.covers(0, sealedOffset);
   }
 

@@ -7,6 +7,8 @@ import io.freshpipe.core.history.FieldHasher;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MaskedKeys;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
   static final long RESEND_WINDOW_MILLIS = RecordTimes.RESEND_WINDOW_MILLIS;
+
+  /** Without the margin, so that a topic's short delays need no history lookups. */
+  private static final long PROMISED_WINDOW_MILLIS = 120_000;
 
   /** A slot of 20 bytes at a load of one half. A steady stream's mean load is higher. */
   static final long BYTES_PER_ID = 40;
@@ -110,6 +115,7 @@ final class RecentIds {
   private long ignoredHashBits;
   private int fieldsHash;
   private long sendTime;
+  private long minCopyLogAppendTime;
   private long maxBackfillTime = Long.MIN_VALUE;
   // The range of the backfill rows that are not on a whole second.
   private long minFractionalRowTime = Long.MAX_VALUE;
@@ -262,6 +268,41 @@ final class RecentIds {
    * Returns the closest copy of the selected record, which arrives at {@code nowMillis}, or null.
    */
   @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
+    return findCopySince(Long.MIN_VALUE, eventTime, isLive, nowMillis);
+  }
+
+  /**
+   * Like the other overload, for the selected {@code record}. It skips the copies that have expired
+   * by {@code catalog}, and takes a former encoding of the record for no conflict.
+   */
+  @Nullable StoredCopy findCopy(
+      RecordCursor record, boolean isLive, long nowMillis, Catalog catalog) {
+    long eventTime = record.getTimeMillis();
+    StoredCopy copy = findCopy(eventTime, isLive, nowMillis);
+    StreamSchema stream = copy == null ? null : catalog.findStream(record.getStreamId());
+    if (stream == null) {
+      return copy;
+    }
+    long minLogAppendTime = stream.getExpiredRecords().findMinLogAppendTime(eventTime);
+    if (minLogAppendTime != Long.MIN_VALUE) {
+      copy = findCopySince(minLogAppendTime, eventTime, isLive, nowMillis);
+    }
+    if (copy != null && copy.isConflict()) {
+      int ownHash = fieldsHash;
+      for (int formerHash : FieldHasher.hashFormerEncodings(record, stream)) {
+        fieldsHash = formerHash;
+        copy =
+            StoredCopy.selectClosest(
+                copy, findCopySince(minLogAppendTime, eventTime, isLive, nowMillis));
+      }
+      fieldsHash = ownHash;
+    }
+    return copy;
+  }
+
+  private @Nullable StoredCopy findCopySince(
+      long minLogAppendTime, long eventTime, boolean isLive, long nowMillis) {
+    minCopyLogAppendTime = minLogAppendTime;
     selectSlotHash(eventTime, /* isLive= */ true);
     StoredCopy copy = probeSlots(null, eventTime, isLive, nowMillis);
     long secondStart = RecordTimes.computeMinCopyTime(eventTime);
@@ -331,7 +372,8 @@ final class RecentIds {
         slot = getNextSlot(slot, slots)) {
       if (matchesIdentity(slots, slot)
           && (matchesTime(slots[slot + 1], eventTime)
-              || (isLive && mayBeResend(shardIndex, slot, eventTime, nowMillis)))) {
+              ? getTimeMillis(slots[slot + 1]) >= minCopyLogAppendTime
+              : isLive && mayBeResend(shardIndex, slot, eventTime, nowMillis))) {
         int storedHash = fieldsHashes[shardIndex][slot / SLOT_LONGS];
         boolean isConflict = ((storedHash ^ fieldsHash) & ~ALIAS_FLAG) != 0;
         int batchId = getBatchIdOrTag(shardIndex, slot);
@@ -426,9 +468,11 @@ final class RecentIds {
     sendSeconds[shardIndex][slot / SLOT_LONGS] = second;
   }
 
+  /** A window that has ended by the log's time stays open for a topic's earlier sends. */
   private boolean hasOpenWindow(long fields, long nowMillis) {
     return (fields & (LIVE_FLAG | RETRY_FLAG)) == LIVE_FLAG
-        && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS;
+        && (sendTime == 0 ? nowMillis : Math.min(nowMillis, sendTime)) - getTimeMillis(fields)
+            <= RESEND_WINDOW_MILLIS;
   }
 
   void addAlias(long eventTime, long logAppendTime, RecordKind kind) {
@@ -628,6 +672,11 @@ final class RecentIds {
   boolean needsHistoryLookup(long eventTime) {
     return RecordTimes.computeMinCopyTime(eventTime) <= horizonMillis
         || futureTimes.mayContain(eventTime, horizonMillis);
+  }
+
+  /** Returns whether a resend window that has {@code recordSendTime} could be in history only. */
+  boolean mayLackResendWindow(long recordSendTime) {
+    return recordSendTime != 0 && recordSendTime - PROMISED_WINDOW_MILLIS <= horizonMillis;
   }
 
   boolean mayHaveMaskedAliases() {

@@ -91,6 +91,17 @@ public final class RecordValidator {
     return false;
   }
 
+  /** Returns whether readers would skip one of the valid records at {@code logAppendTime}. */
+  static boolean hasExpiredRecord(RecordCursor record, Catalog catalog, long logAppendTime) {
+    while (record.next()) {
+      if (catalog.findMinLogAppendTime(record.getStreamId(), record.getTimeMillis())
+          > logAppendTime) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static @Nullable String findProblem(
       RecordCursor record, StreamSchema stream, long nowMillis, boolean isCopy) {
     if (record.getKeyLength() > MAX_KEY_BYTES

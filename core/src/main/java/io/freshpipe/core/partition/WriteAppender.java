@@ -85,7 +85,7 @@ final class WriteAppender {
         }
         recentIds.selectIdentity(identities, i);
       }
-      StoredCopy recentCopy = recentIds.findCopy(cursor.getTimeMillis(), isLive, logAppendTime);
+      StoredCopy recentCopy = recentIds.findCopy(cursor, isLive, logAppendTime, host.getCatalog());
       StoredCopy closestCopy = write.duplicates.selectCopy(i, recentCopy);
       boolean mayHaveSurrogate = fields instanceof ErasedFields;
       if (closestCopy != null && closestCopy.isConflict()) {
@@ -111,7 +111,8 @@ final class WriteAppender {
         if (isLive && !copy.hasExactLiveCopy()) {
           RecordKind kind =
               RecordKind.selectAliasKind(
-                  copy.isConflict(), recentIds.isInResendWindow(logAppendTime));
+                  copy.isConflict(),
+                  copy.isInResendWindow() || recentIds.isInResendWindow(logAppendTime));
           recentIds.addAlias(cursor.getTimeMillis(), logAppendTime, kind);
           entry.addAlias(record, kind);
         }
@@ -156,7 +157,10 @@ final class WriteAppender {
     boolean isStored = copy != null && copy.hasExactLiveCopy();
     if (isLive && !isStored) {
       RecordKind kind =
-          RecordKind.selectAliasKind(false, recentIds.isInResendWindow(entry.logAppendTime));
+          RecordKind.selectAliasKind(
+              false,
+              (copy != null && copy.isInResendWindow())
+                  || recentIds.isInResendWindow(entry.logAppendTime));
       recentIds.addAlias(eventTime, entry.logAppendTime, kind);
       entry.addAlias(masked, kind);
     }

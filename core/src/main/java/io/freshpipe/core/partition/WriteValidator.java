@@ -1,9 +1,11 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Write;
+import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.function.Consumer;
 
@@ -83,6 +85,13 @@ final class WriteValidator {
               .formatted(write.recordCount, request.origins().size()));
       return false;
     }
+    if (mayAwaitLongerRetention(write)) {
+      guard.failWrite(
+          write,
+          ErrorCode.UNAVAILABLE,
+          "an event needs a longer retention, which is not yet in force at the leader");
+      return false;
+    }
     if (mayPrecedeShorterRetention(write)) {
       guard.failWrite(
           write,
@@ -107,6 +116,29 @@ final class WriteValidator {
     if (write.request.hasCopies() || write.request.metadataVersion() >= host.getMetadataVersion()) {
       return false;
     }
+    return hasExpiredEvent(write);
+  }
+
+  /**
+   * Returns whether a record may be admitted by a catalog that the leader lacks, or would be one of
+   * its stream's {@link ExpiredRecords} if it were appended now.
+   */
+  private boolean mayAwaitLongerRetention(PendingWrite write) {
+    if (write.request.metadataVersion() > host.getMetadataVersion() && hasExpiredEvent(write)) {
+      return true;
+    }
+    long nowMillis = host.getClusterClock().getTimeMillis();
+    write.resetCursor(cursor);
+    for (StreamFingerprint fingerprint : write.request.streams()) {
+      StreamSchema stream = host.getCatalog().findStream(fingerprint.streamId());
+      if (stream != null && stream.getExpiredRecords().containsRecord(Long.MIN_VALUE, nowMillis)) {
+        return RecordValidator.hasExpiredRecord(cursor, host.getCatalog(), nowMillis);
+      }
+    }
+    return false;
+  }
+
+  private boolean hasExpiredEvent(PendingWrite write) {
     write.resetCursor(cursor);
     return RecordValidator.hasExpiredEvent(
         cursor, host.getCatalog(), host.getClusterClock().getTimeMillis());

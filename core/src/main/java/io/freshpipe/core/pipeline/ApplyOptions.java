@@ -1,5 +1,6 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.core.control.FeatureLevels;
 import java.util.Set;
 
 /**
@@ -11,14 +12,16 @@ import java.util.Set;
  * @param timeMillis the cluster time, which new fields of existing streams record
  * @param oversizedGroupIds the groups that are known to have an oversized row
  * @param force whether a retention may become shorter
+ * @param featureLevel that of the cluster
  */
 public record ApplyOptions(
     long maxReplayRate,
     boolean rebuild,
     long timeMillis,
     Set<Integer> oversizedGroupIds,
-    boolean force) {
+    boolean force,
+    int featureLevel) {
   public ApplyOptions(long maxReplayRate, boolean rebuild, long timeMillis) {
-    this(maxReplayRate, rebuild, timeMillis, Set.of(), false);
+    this(maxReplayRate, rebuild, timeMillis, Set.of(), false, FeatureLevels.FOURTH);
   }
 }

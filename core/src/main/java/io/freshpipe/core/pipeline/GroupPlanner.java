@@ -164,6 +164,8 @@ final class GroupPlanner {
 
   /** Returns all that determines a feature's value. */
   private static Feature createKey(Feature feature) {
-    return feature.toIdentity().withMinEventTime(feature.minEventTime());
+    return feature
+        .toIdentity()
+        .withHistoryLimits(feature.minEventTime(), feature.getExpiredRecords());
   }
 }

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import java.util.Comparator;
 import java.util.Objects;
 
 /**
@@ -23,20 +24,17 @@ final class MinEventTimes {
       ViewDefinition view, Catalog original, Catalog catalog, long timeMillis) {
     return view.withFeatures(
         view.features().stream()
-            .map(
-                feature ->
-                    feature.withMinEventTime(
-                        computeTime(view, feature, original, catalog, timeMillis)))
+            .map(feature -> limitHistory(view, feature, original, catalog, timeMillis))
             .toList(),
         view.derived());
   }
 
-  private static long computeTime(
+  private static Feature limitHistory(
       ViewDefinition view, Feature feature, Catalog original, Catalog catalog, long timeMillis) {
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
     if (stream.retainsAllEventsAt(timeMillis)) {
       // All replicas have every event, and a longer retention can still admit earlier ones.
-      return 0;
+      return feature.withMinEventTime(0);
     }
     Feature identity = feature.toIdentity();
     int retainedField = ViewScopes.findRetainedField(feature, stream);
@@ -45,7 +43,7 @@ final class MinEventTimes {
         feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
             && original.findStream(stream.id()) != null;
     long expiryTime = couldKeepExpiredEvents ? stream.computeExpiryTime(timeMillis) : 0;
-    // Retention has kept what an existing feature needs, so an equivalent one inherits its time.
+    // Retention has kept what an existing feature needs, so an equivalent one inherits its limits.
     return catalog.views().stream()
         .map(ViewEntry::definition)
         .filter(view::hasSameGrouping)
@@ -57,8 +55,12 @@ final class MinEventTimes {
                 retainedField == ViewScopes.NO_RETAINED_FIELD
                     ? other.toIdentity().equals(identity)
                     : ViewScopes.findRetainedField(other, stream) == retainedField)
-        .mapToLong(Feature::minEventTime)
-        .min()
-        .orElse(Math.max(stream.retentionHorizon(), expiryTime));
+        .min(
+            Comparator.<Feature>comparingInt(other -> other.getExpiredRecords().ranges().size())
+                .thenComparingLong(Feature::minEventTime))
+        .map(other -> feature.withHistoryLimits(other.minEventTime(), other.getExpiredRecords()))
+        .orElse(
+            feature.withHistoryLimits(
+                Math.max(stream.retentionHorizon(), expiryTime), stream.getExpiredRecords()));
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -135,8 +136,15 @@ public final class PipelineCompiler {
       long expiryTime = stream.computeExpiryTime(options.timeMillis());
       if (expiryTime > options.timeMillis() - stream.retentionMillis()) {
         changes.add(
-            "stream %s still refuses events before %s, since earlier ones may have expired"
-                .formatted(stream.name(), Instant.ofEpochMilli(expiryTime)));
+            "stream %s still refuses events before %s, since %s"
+                .formatted(
+                    stream.name(),
+                    Instant.ofEpochMilli(expiryTime),
+                    options.featureLevel() < FeatureLevels.FOURTH
+                        ? "the upgrade is not finalized"
+                        : expiryTime <= original.getErasureProgress().computeExpiredEndTime()
+                            ? "earlier ones may belong to an erasure that has expired"
+                            : "a feature that was applied earlier ignores them"));
       }
     }
     if (stream.rejectsUnknownFields() != previous.rejectsUnknownFields()) {

@@ -1,6 +1,8 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.RetentionGrowth;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -31,11 +33,7 @@ final class RetentionChange {
                 retentionMillis, new RetentionGrowth(startTime, List.copyOf(formerMillis)))
             .restartRetention(Math.min(stream.minAcceptedTime(), startTime));
       }
-      // Replicas delete expired events at different times, so none may count, or match a resend.
-      return stream.withRetention(
-          retentionMillis,
-          new RetentionGrowth(
-              stream.computeExpiryTime(options.timeMillis()), List.copyOf(formerMillis)));
+      return extendRetention(stream, retentionMillis, List.copyOf(formerMillis), catalog, options);
     }
     requireWindowsWithin(retentionMillis, stream, value, catalog);
     if (!options.force()) {
@@ -57,6 +55,65 @@ final class RetentionChange {
     return stream
         .withRetention(retentionMillis, growth)
         .withRetentionHorizon(stream.retentionHorizon() == 0 ? 0 : horizon);
+  }
+
+  /** Extends the retention of a stream that may have expired events. */
+  private static StreamSchema extendRetention(
+      StreamSchema stream,
+      long retentionMillis,
+      List<Long> formerMillis,
+      Catalog catalog,
+      ApplyOptions options) {
+    long timeMillis = options.timeMillis();
+    long startTime = stream.computeExpiryTime(timeMillis);
+    // The horizon is above the expiry time only if it was set by clocks that were ahead.
+    boolean mayLowerStart =
+        options.featureLevel() >= FeatureLevels.FOURTH && stream.retentionHorizon() <= startTime;
+    if (mayLowerStart) {
+      startTime =
+          Math.min(
+              startTime,
+              Math.max(
+                  timeMillis - retentionMillis, findMinStartTime(stream, catalog, timeMillis)));
+    }
+    if (!mayLowerStart || startTime >= stream.retentionHorizon()) {
+      RetentionGrowth growth = stream.retentionGrowth();
+      return stream.withRetention(
+          retentionMillis,
+          new RetentionGrowth(
+              startTime, formerMillis, growth == null ? null : growth.expiredRecords()));
+    }
+    // Replicas delete expired events at different times, so none may count, or match a resend.
+    ExpiredRecords.Range range =
+        new ExpiredRecords.Range(
+            roundUpToSecond(stream.retentionHorizon()), roundUpToSecond(timeMillis));
+    return stream
+        .withRetention(
+            retentionMillis,
+            new RetentionGrowth(
+                startTime, formerMillis, stream.getExpiredRecords().withRange(range)))
+        .restartRetention(0);
+  }
+
+  /**
+   * Returns the earliest event time that no feature would ignore, and that no erasure can cover
+   * without being in the catalog.
+   */
+  private static long findMinStartTime(StreamSchema stream, Catalog catalog, long timeMillis) {
+    return catalog.groups().stream()
+        .flatMap(group -> group.definition().features().stream())
+        .filter(feature -> feature.streamId() == stream.id())
+        .filter(
+            feature ->
+                feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
+                    || feature.minEventTime()
+                        > timeMillis - feature.windowMillis() - feature.resolutionMillis())
+        .mapToLong(ViewDefinition.Feature::minEventTime)
+        .reduce(catalog.getErasureProgress().computeExpiredEndTime(), Math::max);
+  }
+
+  private static long roundUpToSecond(long timeMillis) {
+    return Math.ceilDiv(timeMillis, 1000) * 1000;
   }
 
   /** Returns whether a feature ignores early events, as after an apply under fast clocks. */

@@ -119,7 +119,8 @@ final class StreamCompiler {
             existing == null ? LegacyOrder.NONE : existing.legacyOrder(),
             readRejectsUnknownFields(),
             existing == null ? null : existing.retentionGrowth(),
-            existing == null ? 0 : existing.minAcceptedTime());
+            existing == null ? 0 : existing.minAcceptedTime(),
+            existing == null ? null : existing.retentionSuspension());
     YamlValue retention = section.findValue("retention");
     return retention == null
         ? stream

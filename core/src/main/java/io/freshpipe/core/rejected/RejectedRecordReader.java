@@ -186,7 +186,7 @@ public final class RejectedRecordReader {
             JOB_ID,
             new RejectedScanTask(
                 query,
-                stream.retentionHorizon(),
+                stream.computeMaxHorizon(),
                 cursor,
                 new InvalidRecordEraser(
                     host.getCatalog().getErasures(), stream, InvalidRecordEraser.NO_SEARCH)),

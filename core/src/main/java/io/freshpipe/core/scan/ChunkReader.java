@@ -235,6 +235,7 @@ final class ChunkReader implements Closeable {
     long logAppendTime = record.getLogAppendTimeMillis();
     boolean isSelected =
         time >= input.schema().retentionHorizon()
+            && !input.schema().getExpiredRecords().containsRecord(time, logAppendTime)
             && pass.isSelected(input, record, eventId, pass.isImported(isBackfill, logAppendTime));
     if (isSelected || !pass.getQuery().viewIds().isEmpty()) {
       // An order cap is relative to the records at lower offsets.

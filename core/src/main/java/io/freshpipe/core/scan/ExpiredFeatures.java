@@ -30,7 +30,7 @@ final class ExpiredFeatures {
     for (int index = 0; index < group.features().size(); index++) {
       ViewDefinition.Feature feature = group.features().get(index);
       StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
-      long horizon = stream.retentionHorizon();
+      long horizon = stream.computeMaxHorizon();
       if (feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW) {
         int fieldIndex = feature.keepsNulls() ? -1 : ViewScopes.findRetainedField(feature, stream);
         windowlessFeatures.add(new Windowless(index, stream.id(), fieldIndex, horizon));

@@ -27,7 +27,18 @@ record SectionInput(ViewProgram program, SegmentRange range, int streamId, long 
         program.getDefinition().entityId(),
         program.getFieldIndexes(streamId, getMaxEventTime(), evictionTime),
         program.computeMinEventTime(streamId, evictionTime),
-        (minTime, maxTime) -> program.areTimesEquivalent(streamId, minTime, maxTime, evictionTime));
+        (minTime, maxTime) -> program.areTimesEquivalent(streamId, minTime, maxTime, evictionTime),
+        mayHaveExpiredRecords());
+  }
+
+  /** Returns whether a feature selects some of the records by their log append times. */
+  private boolean mayHaveExpiredRecords() {
+    long minTime = range.getMinEventTime(streamId, program.getDefinition().entityId());
+    return program.getDefinition().features().stream()
+        .anyMatch(
+            feature ->
+                feature.streamId() == streamId
+                    && minTime < feature.getExpiredRecords().computeEndTime());
   }
 
   /** Returns the heap that reading and projecting the section takes. */

@@ -43,6 +43,7 @@ final class TestReplica implements NodeClock, RemoteFiles {
 
   Catalog catalog = Catalog.EMPTY;
   long urgentAfterOffset = Long.MAX_VALUE;
+  boolean isCatalogCurrent = true;
   int listingCount;
   long readDurationNanos;
   private long nanos = 1;
@@ -75,7 +76,13 @@ final class TestReplica implements NodeClock, RemoteFiles {
     nanos += TimeUnit.SECONDS.toNanos(10);
     history.onTick(
         new HistoryContext(
-            sealedOffset, urgentAfterOffset, List.copyOf(peers.keySet()), catalog, logTimeMillis));
+            sealedOffset,
+            urgentAfterOffset,
+            List.copyOf(peers.keySet()),
+            catalog,
+            logTimeMillis,
+            null,
+            isCatalogCurrent));
   }
 
   void runTicks(int tickCount, long sealedOffset, long logTimeMillis) {

@@ -3,9 +3,11 @@ package io.freshpipe.core.history;
 import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -84,11 +86,15 @@ class WideStreamTest {
       cursor.reset(records, 0, records.length);
       List<EventProbe> probes = new ArrayList<>();
       while (cursor.next()) {
-        probes.add(new EventProbe(cursor, probes.size()));
+        probes.add(
+            new EventProbe(
+                cursor,
+                probes.size(),
+                new DuplicateQuery(new byte[0], new BitSet(), Catalog.EMPTY, _ -> 0, 0)));
       }
       lookups.add(
           new SectionLookup(
-              segment, segment.getSummary().sections().getFirst(), probes, cache, null));
+              segment, segment.getSummary().sections().getFirst(), probes, List.of(), cache, null));
       while (!probes.getFirst().isResolved()) {
         assertThat(lookups.getLast().runStep()).isFalse();
       }

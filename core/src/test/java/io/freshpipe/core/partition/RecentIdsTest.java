@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.fail;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecentIdsTest {
   private static final long NOW = 1_799_323_200_000L;
@@ -58,9 +57,6 @@ class RecentIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ids are kept for 2 minutes of the log's time, not of a topic's",
-      withExceptions = AssertionError.class)
   void findsARestampedResendThatIsReadMinutesAfterItsFirstCopy() {
     selectIdentity("c-1", "p-1");
     ids.addRecord(NOW, true, NOW);

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.ClusterMetadata;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A stream's retention is extended after a cold copy, whose event then outlives the former one. */
 class ColdCopyRetentionTest {
@@ -45,14 +44,27 @@ class ColdCopyRetentionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The copy expires events by its own retention before the apply can be repeated",
-      withExceptions = AssertionFailedError.class)
   void restoreKeepsTheEventUntilTheApplyIsRepeated() throws IOException {
     fixture.restoreDisks(backup, fixture.listNodeIds());
     fixture.markRestored(fixture.listNodeIds(), 1);
 
     assertEventIsRetainedAfterStart();
+  }
+
+  @Test
+  void retentionContinuesAnHourAfterTheRestore() throws IOException {
+    fixture.restoreDisks(backup, fixture.listNodeIds());
+    fixture.markRestored(fixture.listNodeIds(), 1);
+    fixture.startNodes(fixture.listNodeIds());
+    test.timeline.runFor(10 * SECOND);
+    ClusterMetadata metadata = test.cluster.getNewestMetadata();
+    long horizon = metadata.catalog().findStream("logins").retentionHorizon();
+
+    test.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(3_600_000));
+    test.timeline.runFor(30 * SECOND);
+
+    assertThat(test.cluster.getNewestMetadata().catalog().findStream("logins").retentionHorizon())
+        .isGreaterThan(horizon);
   }
 
   private void assertEventIsRetainedAfterStart() {

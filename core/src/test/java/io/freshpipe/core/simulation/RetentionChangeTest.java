@@ -8,14 +8,24 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionChangeTest {
   private static final String PIPELINE =
@@ -29,18 +39,26 @@ class RetentionChangeTest {
       """;
   private static final String COUNT = "total: {stream: payments, function: count, window: %s}";
 
-  private final DirectedCluster test =
-      new DirectedCluster(
-          new SimulatedCluster.Shape(
-              3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 3_600_000, new LogTuning(500, SECOND, 5)));
+  private static final SimulatedCluster.Shape SHAPE =
+      new SimulatedCluster.Shape(
+          3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 3_600_000, new LogTuning(500, SECOND, 5));
+
+  private DirectedCluster test = new DirectedCluster(SHAPE);
 
   @AfterEach
   void closeCluster() {
     test.close();
   }
 
-  @Test
-  void longerRetentionKeepsCurrentEventsButRevivesNoExpiredOne() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void longerRetentionKeepsCurrentEventsButRevivesNoExpiredOne(int featureLevel) {
+    test.close();
+    test =
+        new DirectedCluster(
+            SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), SHAPE, featureLevel));
+    boolean acceptsEarlierEvents = featureLevel == 4;
+    long expectedCount = acceptsEarlierEvents ? 3 : 2;
     applyVersion("20s", 1, COUNT.formatted("10s"));
     long expiredTime = test.timeline.getWallMillis();
     assertThat(tryWriteEvent(expiredTime)).isTrue();
@@ -53,14 +71,14 @@ class RetentionChangeTest {
     test.timeline.runFor(60 * SECOND);
 
     assertThat(listMinEventTimes()).isEqualTo(minTimes);
-    assertThat(tryWriteEvent(expiredTime + 1000)).isFalse();
+    assertThat(tryWriteEvent(expiredTime + 1000)).isEqualTo(acceptsEarlierEvents);
     assertThat(tryWriteEvent(test.timeline.getWallMillis() - 70_000)).isTrue();
     // The first event is still in the files.
     applyVersion("10m", 3, COUNT.formatted("10m"));
-    assertThat(readTotal(3)).isEqualTo(2L);
+    assertThat(readTotal(3)).isEqualTo(expectedCount);
     test.timeline.runFor(200 * SECOND);
     applyVersion("10m", 4, COUNT.formatted("9m"));
-    assertThat(readTotal(4)).isEqualTo(2L);
+    assertThat(readTotal(4)).isEqualTo(expectedCount);
   }
 
   @Test
@@ -111,10 +129,6 @@ class RetentionChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Replicas may differ in the expired events, which nothing tells from later ones of that age",
-      withExceptions = AssertionError.class)
   void longerRetentionOfAnOlderStreamAcceptsEarlierEvents() {
     applyVersion("20s", 1, COUNT.formatted("10s"));
     test.timeline.runFor(10 * SECOND);
@@ -122,6 +136,69 @@ class RetentionChangeTest {
     applyVersion("10m", 1, COUNT.formatted("10s"));
 
     assertThat(tryWriteEvent(test.timeline.getWallMillis() - 300_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 170})
+  void resendOfAnExpiredEventCountsOnce(int ageSeconds) {
+    applyVersion("5s", 1, COUNT.formatted("5s"));
+    long eventTime = test.timeline.getWallMillis();
+    assertThat(tryWriteEvent(eventTime)).isTrue();
+    assertThat(tryWriteEvent(eventTime - 1)).isTrue();
+    test.timeline.runFor(ageSeconds * SECOND);
+
+    applyVersion("1h", 2, COUNT.formatted("1h"));
+    assertThat(readTotal(2)).isEqualTo(0L);
+    assertThat(scanEventTimes()).isEmpty();
+
+    assertThat(writeEvent(eventTime).status()).isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(writeEvent(eventTime).status()).isEqualTo(WriteStatus.DUPLICATE);
+    assertThat(readTotal(2)).isEqualTo(1L);
+    // The segments are then old enough for a rewrite.
+    test.timeline.runFor(200 * SECOND);
+    assertThat(writeEvent(eventTime).status()).isEqualTo(WriteStatus.DUPLICATE);
+    applyVersion("2h", 3, COUNT.formatted("2h"));
+    assertThat(readTotal(3)).isEqualTo(1L);
+    assertThat(scanEventTimes()).containsExactly(eventTime);
+  }
+
+  @Test
+  void windowlessFeatureKeepsItsExpiredValueAndALaterOneHasTheAdmittedEvents() {
+    String lastTime = "total: {stream: payments, function: last, value: event_time}";
+    applyVersion("5s", 1, lastTime);
+    long eventTime = test.timeline.getWallMillis();
+    assertThat(tryWriteEvent(eventTime)).isTrue();
+    test.timeline.runFor(20 * SECOND);
+
+    applyVersion("1h", 2, lastTime.replace("event_time", "card"));
+    assertThat(readTotal(2)).isNull();
+    assertThat(tryWriteEvent(eventTime - 60_000)).isTrue();
+
+    assertThat(readTotal(2)).isEqualTo("c");
+    test.runCommand(
+        1,
+        new AdminCommand.Apply(
+            PIPELINE.formatted("1h", 3, lastTime), 0, /* rebuild= */ true, false));
+    test.waitUntilReady("totals", 3);
+    assertThat(readTotal(3)).isEqualTo(eventTime);
+  }
+
+  @Test
+  void longerRetentionRefusesTheEventsThatAWindowlessFeatureIgnores() {
+    applyVersion("5s", 1, COUNT.formatted("5s"));
+    test.timeline.runFor(10 * SECOND);
+    long featureTime = test.timeline.getWallMillis();
+    applyVersion("5s", 2, "total: {stream: payments, function: last, value: event_time}");
+    test.timeline.runFor(30 * SECOND);
+
+    AdminResult result =
+        test.runCommand(1, new AdminCommand.Apply("streams: {payments: {retention: 1h}}", 0));
+
+    assertThat(result.changes())
+        .anyMatch(change -> change.contains("a feature that was applied earlier"));
+    assertThat(tryWriteEvent(featureTime - 6000)).isFalse();
+    assertThat(tryWriteEvent(featureTime)).isTrue();
+    assertThat(readTotal(2)).isEqualTo(featureTime);
   }
 
   @Test
@@ -165,13 +242,38 @@ class RetentionChangeTest {
     test.waitUntilReady("totals", version);
   }
 
+  private List<Long> scanEventTimes() {
+    ScanQuery query =
+        new ScanQuery(
+            ScanQuery.Kind.EVENTS,
+            1,
+            List.of(),
+            new EventSelection(1, 0, Long.MAX_VALUE),
+            List.of());
+    CompletableFuture<Response> page = new CompletableFuture<>();
+    SimulatedClient client = test.connectClient();
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .openScan(new PartitionKeys(0, 1), query.encode(), new byte[0])
+                .fetchPage(page));
+    test.waitUntil(page::isDone);
+    return ScanRow.decodeRows(((Response.ScanPage) page.join()).rows()).stream()
+        .map(row -> RecordCursor.openRecord(row.record()).getTimeMillis())
+        .toList();
+  }
+
   private boolean tryWriteEvent(long eventTime) {
+    return writeEvent(eventTime).isAcknowledged();
+  }
+
+  private WriteResult writeEvent(long eventTime) {
     return test.writeEvents(
             test.connectClient(),
             "payments",
             List.of(Map.of("event_id", "e" + eventTime, "event_time", eventTime, "card", "c")))
-        .getFirst()
-        .isAcknowledged();
+        .getFirst();
   }
 
   private Object readTotal(int version) {

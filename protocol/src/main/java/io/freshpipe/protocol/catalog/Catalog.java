@@ -179,6 +179,14 @@ public record Catalog(
     return streamId >= 1 && streamId < nextStreamId && findStream(streamId) == null;
   }
 
+  /** See {@link ExpiredRecords#findMinLogAppendTime}. */
+  public long findMinLogAppendTime(int streamId, long eventTime) {
+    StreamSchema stream = findStream(streamId);
+    return stream == null
+        ? Long.MIN_VALUE
+        : stream.getExpiredRecords().findMinLogAppendTime(eventTime);
+  }
+
   public @Nullable FeatureGroup findGroup(int groupId) {
     int low = 0;
     int high = groups.size();

@@ -22,6 +22,8 @@ public final class CatalogCodec {
   private static final int STORED_FORMAT_VERSION = 1;
   private static final int REJECTS_UNKNOWN_FIELDS_FLAG = 1;
   private static final int KEY_TIMES_FLAG = 2;
+  // Release 0.3.0 ignores it.
+  private static final int KEEPS_EMPTY_VALUES_FLAG = 4;
 
   private static final StreamSchema DROPPED_STREAM =
       new StreamSchema(0, "", 0, List.of(), List.of(), "", "", List.of());
@@ -98,7 +100,10 @@ public final class CatalogCodec {
     boolean hasAddedKey = stream.hasAddedKey();
     output.writeByte(
         (stream.rejectsUnknownFields() ? REJECTS_UNKNOWN_FIELDS_FLAG : 0)
-            | (hasAddedKey ? KEY_TIMES_FLAG : 0));
+            | (hasAddedKey ? KEY_TIMES_FLAG : 0)
+            | (stream.keys().stream().anyMatch(KeyBinding::keepsEmptyValue)
+                ? KEEPS_EMPTY_VALUES_FLAG
+                : 0));
     if (hasAddedKey) {
       for (KeyBinding key : stream.keys()) {
         output.writeVarLong(key.addedTime());
@@ -130,6 +135,9 @@ public final class CatalogCodec {
     if ((flags & KEY_TIMES_FLAG) != 0) {
       stream =
           stream.withKeys(stream.keys().stream().map(key -> readKeyTimes(key, input)).toList());
+    }
+    if ((flags & KEEPS_EMPTY_VALUES_FLAG) != 0) {
+      stream = stream.withKeys(stream.keys().stream().map(KeyBinding::withKeptEmptyValue).toList());
     }
     return isCurrent && input.readBoolean()
         ? stream.withRetention(

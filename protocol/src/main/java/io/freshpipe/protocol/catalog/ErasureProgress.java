@@ -1,5 +1,7 @@
 package io.freshpipe.protocol.catalog;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * For each step of a batch, the id through which all erasures have passed it.
  *
@@ -97,6 +99,11 @@ public record ErasureProgress(
         rebuiltId,
         expiredId,
         isImportPending);
+  }
+
+  /** Returns an event time after all that the expired erasures covered, or 0 if there is none. */
+  public long computeExpiredEndTime() {
+    return expiredId == 0 ? 0 : expiredId + TimeUnit.DAYS.toMillis(1);
   }
 
   public ErasureProgress withExpiredId(long id) {

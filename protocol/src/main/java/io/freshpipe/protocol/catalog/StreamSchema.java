@@ -2,7 +2,6 @@ package io.freshpipe.protocol.catalog;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionGrowth null if the retention was never extended
  * @param minAcceptedTime the stream has never accepted an earlier event time. It is 0 if unknown,
  *     as for a stream from before feature level 4, and in a client's catalog.
+ * @param retentionSuspension null if no cold copy has been restored
  */
 public record StreamSchema(
     int id,
@@ -39,7 +39,8 @@ public record StreamSchema(
     @Nullable LegacyOrder legacyOrder,
     boolean rejectsUnknownFields,
     @Nullable RetentionGrowth retentionGrowth,
-    long minAcceptedTime) {
+    long minAcceptedTime,
+    @Nullable RetentionSuspension retentionSuspension) {
   /** Creates a stream with the default options. */
   public StreamSchema(
       int id,
@@ -66,17 +67,8 @@ public record StreamSchema(
         LegacyOrder.NONE,
         false,
         null,
-        0);
-  }
-
-  /** Returns the entity of an event's first key that is not null, or 0. */
-  public int findFirstEntityId(IntPredicate isFieldNull) {
-    for (KeyBinding key : keys) {
-      if (!isFieldNull.test(key.fieldIndex())) {
-        return key.entityId();
-      }
-    }
-    return 0;
+        0,
+        null);
   }
 
   /** Returns whether a field from {@code startIndex} on holds the event's id or time. */
@@ -138,7 +130,8 @@ public record StreamSchema(
         legacyOrder,
         rejectsUnknownFields,
         retentionGrowth,
-        minAcceptedTime);
+        minAcceptedTime,
+        retentionSuspension);
   }
 
   /**
@@ -175,7 +168,8 @@ public record StreamSchema(
         legacyOrder,
         rejectsUnknownFields,
         retentionGrowth,
-        minAcceptedTime);
+        minAcceptedTime,
+        retentionSuspension);
   }
 
   public StreamSchema withLegacyOrder(LegacyOrder newOrder) {
@@ -195,7 +189,8 @@ public record StreamSchema(
         newOrder,
         rejectsUnknownFields,
         retentionGrowth,
-        minAcceptedTime);
+        minAcceptedTime,
+        retentionSuspension);
   }
 
   public StreamSchema withTopic(StreamTopic newTopic) {
@@ -215,7 +210,8 @@ public record StreamSchema(
         legacyOrder,
         rejectsUnknownFields,
         retentionGrowth,
-        minAcceptedTime);
+        minAcceptedTime,
+        retentionSuspension);
   }
 
   public StreamSchema withRejectsUnknownFields(boolean rejects) {
@@ -235,7 +231,8 @@ public record StreamSchema(
         legacyOrder,
         rejects,
         retentionGrowth,
-        minAcceptedTime);
+        minAcceptedTime,
+        retentionSuspension);
   }
 
   public StreamSchema withRetention(long newRetentionMillis, @Nullable RetentionGrowth growth) {
@@ -255,23 +252,32 @@ public record StreamSchema(
         legacyOrder,
         rejectsUnknownFields,
         growth,
-        minAcceptedTime);
+        minAcceptedTime,
+        retentionSuspension);
   }
 
   public StreamSchema withMinAcceptedTime(long time) {
-    return withRetentionTimes(retentionHorizon, firstHorizon, time);
+    return withRetentionState(retentionHorizon, firstHorizon, time, retentionSuspension);
+  }
+
+  public StreamSchema withRetentionSuspension(@Nullable RetentionSuspension suspension) {
+    return withRetentionState(retentionHorizon, firstHorizon, minAcceptedTime, suspension);
   }
 
   /**
-   * Resets the horizon of a stream that has no expired event, so that it keeps those from {@code
-   * time}.
+   * Resets the horizon of a stream whose expired events, if any, are in {@link #getExpiredRecords}.
+   *
+   * @param time the new {@code minAcceptedTime}
    */
   public StreamSchema restartRetention(long time) {
-    return withRetentionTimes(0, 0, time);
+    return withRetentionState(0, 0, time, retentionSuspension);
   }
 
-  private StreamSchema withRetentionTimes(
-      long horizon, long newFirstHorizon, long newMinAcceptedTime) {
+  private StreamSchema withRetentionState(
+      long horizon,
+      long newFirstHorizon,
+      long newMinAcceptedTime,
+      @Nullable RetentionSuspension suspension) {
     return new StreamSchema(
         id,
         name,
@@ -288,7 +294,18 @@ public record StreamSchema(
         legacyOrder,
         rejectsUnknownFields,
         retentionGrowth,
-        Math.max(0, newMinAcceptedTime));
+        Math.max(0, newMinAcceptedTime),
+        suspension);
+  }
+
+  public ExpiredRecords getExpiredRecords() {
+    ExpiredRecords expired = retentionGrowth == null ? null : retentionGrowth.expiredRecords();
+    return Objects.requireNonNullElse(expired, ExpiredRecords.NONE);
+  }
+
+  /** Returns the highest horizon that any replica may have applied. */
+  public long computeMaxHorizon() {
+    return Math.max(retentionHorizon, getExpiredRecords().computeEndTime());
   }
 
   /** Returns false while the horizon is known to precede every accepted event. */
@@ -356,6 +373,8 @@ public record StreamSchema(
    * @param rekeyedTime the cluster time from which an added key has had all earlier events, and
    *     producers write it; or 0
    * @param progress null unless those events are being copied, and in a client's catalog
+   * @param keepsEmptyValue whether an added key's empty string is stored also in an event that has
+   *     no earlier key. It needs feature level 4
    */
   public record KeyBinding(
       int entityId,
@@ -363,9 +382,26 @@ public record StreamSchema(
       int fieldIndex,
       long addedTime,
       long rekeyedTime,
-      @Nullable RekeyProgress progress) {
+      @Nullable RekeyProgress progress,
+      boolean keepsEmptyValue) {
     public KeyBinding(int entityId, String entity, int fieldIndex) {
       this(entityId, entity, fieldIndex, 0, 0, null);
+    }
+
+    public KeyBinding(
+        int entityId,
+        String entity,
+        int fieldIndex,
+        long addedTime,
+        long rekeyedTime,
+        @Nullable RekeyProgress progress) {
+      this(entityId, entity, fieldIndex, addedTime, rekeyedTime, progress, false);
+    }
+
+    /** Returns the key as of feature level 4. */
+    public KeyBinding withKeptEmptyValue() {
+      return new KeyBinding(
+          entityId, entity, fieldIndex, addedTime, rekeyedTime, progress, addedTime != 0);
     }
 
     /** Returns whether the key still lacks some of the stream's events. */
@@ -380,7 +416,8 @@ public record StreamSchema(
     }
 
     public KeyBinding withRekeyState(long newRekeyedTime, @Nullable RekeyProgress newProgress) {
-      return new KeyBinding(entityId, entity, fieldIndex, addedTime, newRekeyedTime, newProgress);
+      return new KeyBinding(
+          entityId, entity, fieldIndex, addedTime, newRekeyedTime, newProgress, keepsEmptyValue);
     }
   }
 }

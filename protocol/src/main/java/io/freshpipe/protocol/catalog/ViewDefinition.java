@@ -2,6 +2,7 @@ package io.freshpipe.protocol.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,8 @@ public record ViewDefinition(
    *     may have deleted some of them before the feature was applied; or {@link #NO_MIN_EVENT_TIME}
    * @param quantile the share of a {@code quantile}; otherwise 0
    * @param halfLifeMillis that of a {@code decayed_sum}; otherwise 0
+   * @param expiredRecords the feature ignores these, which were those of its stream when it was
+   *     applied; or null
    */
   public record Feature(
       String name,
@@ -96,7 +99,38 @@ public record ViewDefinition(
       boolean keepsNulls,
       long minEventTime,
       double quantile,
-      long halfLifeMillis) {
+      long halfLifeMillis,
+      @Nullable ExpiredRecords expiredRecords) {
+    /** Creates a feature with no expired records. */
+    public Feature(
+        String name,
+        int streamId,
+        FeatureFunction function,
+        @Nullable String value,
+        @Nullable String where,
+        long windowMillis,
+        long resolutionMillis,
+        int limit,
+        boolean keepsNulls,
+        long minEventTime,
+        double quantile,
+        long halfLifeMillis) {
+      this(
+          name,
+          streamId,
+          function,
+          value,
+          where,
+          windowMillis,
+          resolutionMillis,
+          limit,
+          keepsNulls,
+          minEventTime,
+          quantile,
+          halfLifeMillis,
+          null);
+    }
+
     /** Creates a feature with no quantile or half-life. */
     public Feature(
         String name,
@@ -147,7 +181,15 @@ public record ViewDefinition(
           NO_MIN_EVENT_TIME);
     }
 
+    public ExpiredRecords getExpiredRecords() {
+      return Objects.requireNonNullElse(expiredRecords, ExpiredRecords.NONE);
+    }
+
     public Feature withMinEventTime(long newMinEventTime) {
+      return withHistoryLimits(newMinEventTime, getExpiredRecords());
+    }
+
+    public Feature withHistoryLimits(long newMinEventTime, ExpiredRecords newExpiredRecords) {
       return new Feature(
           name,
           streamId,
@@ -160,10 +202,11 @@ public record ViewDefinition(
           keepsNulls,
           newMinEventTime,
           quantile,
-          halfLifeMillis);
+          halfLifeMillis,
+          newExpiredRecords.ranges().isEmpty() ? null : newExpiredRecords);
     }
 
-    /** Returns what identifies the computation: the feature without a name or a minimum time. */
+    /** Returns what identifies the computation: the feature without a name or history limits. */
     public Feature toIdentity() {
       return new Feature(
           "",

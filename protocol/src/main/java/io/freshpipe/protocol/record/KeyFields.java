@@ -10,6 +10,16 @@ public final class KeyFields {
 
   private KeyFields() {}
 
+  /** Returns the entity of the first key that an event has, or 0. */
+  public static int findFirstEntityId(FieldValues record, StreamSchema stream) {
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      if (hasKey(record, stream, key)) {
+        return key.entityId();
+      }
+    }
+    return 0;
+  }
+
   /** The field of an added key can also have a string that is empty, or too long for a key. */
   public static boolean hasKey(
       FieldValues record, StreamSchema stream, StreamSchema.KeyBinding key) {

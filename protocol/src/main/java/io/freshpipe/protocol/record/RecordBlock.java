@@ -38,6 +38,9 @@ public interface RecordBlock {
   /** Returns a record's order cap. It may be absent unless the record is capped. */
   long getOrderCap(int recordIndex);
 
+  /** Returns a record's log append time, if {@link #hasLogAppendTimes}. */
+  long getLogAppendTime(int recordIndex);
+
   /** Returns a record's kind. A block with a correction or an alias has log append times. */
   RecordKind getKind(int recordIndex);
 

@@ -174,7 +174,8 @@ class PipelineChangeTest {
             LegacyOrder.NONE,
             false,
             null,
-            0);
+            0,
+            null);
     return new Catalog(List.of(stream), List.of(), 1);
   }
 }
