@@ -1,5 +1,6 @@
 package io.freshpipe.server;
 
+import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.backup.RestoreAttempt;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -28,7 +29,9 @@ public final class StorageFormatter {
   private final ClusterMetadata metadata;
   private final int foundingNodeCount;
   private final FoundingStorage.StateSource states;
-  private final @Nullable RestoreAttempt restore;
+  private final @Nullable Restore restore;
+
+  private record Restore(RestoreAttempt attempt, RoleRecord role) {}
 
   /** Computes the placement, which is the same wherever the founding nodes and the count are. */
   public StorageFormatter(NodeConfig config, int partitionCount) {
@@ -59,24 +62,24 @@ public final class StorageFormatter {
   }
 
   /** Founds a cluster that continues from a backup. */
-  public StorageFormatter(NodeConfig config, RestorePoint point) throws IOException {
+  public StorageFormatter(NodeConfig config, RestorePoint point, RoleRecord role) throws IOException {
     this(
         config,
-        RestoreAttempt.selectAttempt(
+        new Restore(RestoreAttempt.selectAttempt(
             point,
             createMetadata(config, point.logs().size(), Catalog.EMPTY, _ -> 1),
-            config.getNodeId()));
+            config.getNodeId()), role));
   }
 
-  private StorageFormatter(NodeConfig config, RestoreAttempt restore) {
-    this(config, restore.metadata(), restore.point()::restoreGroup, restore);
+  private StorageFormatter(NodeConfig config, Restore restore) {
+    this(config, restore.attempt().metadata(), restore.attempt().point()::restoreGroup, restore);
   }
 
   private StorageFormatter(
       NodeConfig config,
       ClusterMetadata metadata,
       FoundingStorage.StateSource states,
-      @Nullable RestoreAttempt restore) {
+      @Nullable Restore restore) {
     this.restore = restore;
     this.metadata = metadata;
     this.states = states;
@@ -166,7 +169,8 @@ public final class StorageFormatter {
     }
     if (restore != null) {
       try {
-        restore.recordNode(config.getNodeId());
+        restore.attempt().recordRole(config.getNodeId(), restore.role());
+        restore.attempt().recordNode(config.getNodeId());
       } catch (IOException e) {
         throw new IOException(
             "cannot record the restore in the object store; empty data_dir %s, and run the command again: %s"

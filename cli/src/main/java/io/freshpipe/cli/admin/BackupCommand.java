@@ -1,5 +1,6 @@
 package io.freshpipe.cli.admin;
 
+import io.freshpipe.cli.node.SetRoleCommand;
 import io.freshpipe.cli.node.VerifyBackupCommand;
 import java.time.Instant;
 import java.util.stream.Collectors;
@@ -17,6 +18,7 @@ import tools.jackson.databind.JsonNode;
       BackupCommand.Create.class,
       BackupCommand.ListAll.class,
       VerifyBackupCommand.class,
+      SetRoleCommand.class,
       BackupCommand.Delete.class
     },
     footer = {"%nExamples:", "  freshpipe backup create", "  freshpipe backup list"})

@@ -1,5 +1,7 @@
 package io.freshpipe.cli.cluster;
 
+import io.freshpipe.cli.node.RoleOption;
+import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.node.RestoreCommand;
 import io.freshpipe.core.backup.RestorePoint;
@@ -106,6 +108,8 @@ final class ClusterUpCommand implements Callable<Integer> {
           "Creates the cluster from a backup, or from 'latest', in the object_store of --node-config.")
   @Nullable String backupId;
 
+  @Mixin RoleOption roleOption = new RoleOption();
+
   // Off because a local cluster listens only on loopback, and every client would need a token. Turn
   // it on to rehearse a deployment, or if the machine has other users (journal/tls.md).
   @Option(
@@ -115,6 +119,9 @@ final class ClusterUpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (roleOption.isPresent() && backupId == null) {
+      throw new CommandException("--role requires --backup");
+    }
     LocalCluster cluster =
         LocalCluster.containsCluster(directory.path) ? reopenCluster() : createCluster();
     cluster.startAllNodes();
@@ -153,11 +160,13 @@ final class ClusterUpCommand implements Callable<Integer> {
       return LocalCluster.createCluster(directory.path, options);
     }
     spec.commandLine().getOut().println(RestoreCommand.describeRestorePoint(point));
+    RoleRecord role = roleOption.selectRole(point);
+    spec.commandLine().getOut().println(RoleOption.describeRole(role));
     return LocalCluster.createCluster(
         directory.path,
         options,
         (configs, _) -> {
-          StorageFormatter formatter = new StorageFormatter(configs.getFirst(), point);
+          StorageFormatter formatter = new StorageFormatter(configs.getFirst(), point, role);
           for (NodeConfig config : configs) {
             formatter.formatStorage(config);
           }

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.node;
 
+import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.ControlPlane;
@@ -59,6 +60,8 @@ public final class RestoreCommand implements Callable<Integer> {
           "An id from 'backup list', or 'latest' for all that a lost cluster has uploaded. data_dir must be empty.")
   @Nullable String backupId;
 
+  @Mixin RoleOption roleOption = new RoleOption();
+
   @Option(
       names = "--time",
       paramLabel = "TIME",
@@ -68,7 +71,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (backupId != null && restoreTime == null) {
+    if (backupId == null && roleOption.isPresent()) {
+      throw new ParameterException(spec.commandLine(), "--role requires --backup");
+    } else if (backupId != null && restoreTime == null) {
       restoreBackup(backupId);
     } else if (backupId == null && restoreTime != null) {
       markColdCopy(restoreTime.toInstant().truncatedTo(ChronoUnit.MINUTES));
@@ -88,13 +93,15 @@ public final class RestoreCommand implements Callable<Integer> {
   private void restoreBackup(String id) throws IOException {
     NodeConfig config = NodeConfigFile.readConfig(configOption.path);
     RestorePoint point = ObjectStores.openBackups(config.objectStore()).readRestorePoint(id);
-    new StorageFormatter(config, point).formatStorage(config);
+    RoleRecord role = roleOption.selectRole(point);
+    new StorageFormatter(config, point, role).formatStorage(config);
     spec.commandLine()
         .getOut()
         .println(
             "Restored %s for node %d. %s"
                 .formatted(
                     config.dataDirectory(), config.getNodeId(), describeRestorePoint(point)));
+    spec.commandLine().getOut().println(RoleOption.describeRole(role));
   }
 
   private void markColdCopy(Instant time) throws IOException {

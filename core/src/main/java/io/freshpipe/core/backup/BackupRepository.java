@@ -1,5 +1,8 @@
 package io.freshpipe.core.backup;
 
+import io.freshpipe.core.objects.ErasureOwners;
+import io.freshpipe.core.objects.RestoreRole;
+import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.expression.Suggestions;
 import io.freshpipe.core.objects.ClusterKey;
@@ -153,6 +156,7 @@ public final class BackupRepository {
     point.readInvalidRecords();
     // A restore imports these, and serves nothing while one is damaged.
     runner.runRequests(StoredErasures.listAllKeys(store), key -> Envelope.readContents(store, key));
+    runner.runRequests(ErasureOwners.listAllKeys(store), key -> Envelope.readContents(store, key));
     return runner.runRequests(point.logs(), point::verifyContents).stream()
         .mapToLong(Long::longValue)
         .sum();
@@ -227,9 +231,28 @@ public final class BackupRepository {
         || (restore != null && RestoreRecord.sharesId(ownHistory.ids(), restore.ancestorIds()));
   }
 
+  /** Overrides the role of a restored cluster. {@code id} is its upload's, or its first one. */
+  public void setRole(String id, RestoreRole role) throws IOException {
+    String formattedId =
+        id.startsWith(UploadHistory.LATEST)
+            ? ObjectKey.formatId(findHistory(id).metadata().history().ids().getFirst())
+            : id;
+    HistoryId firstId =
+        ClusterKey.listKeys(store, ClusterKey.Kind.RESTORES).stream()
+            .map(ClusterKey::owner)
+            .filter(owner -> ObjectKey.formatId(owner).equals(formattedId))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "the object store records no restore of " + Suggestions.quoteText(id)));
+    new RoleRecord(role, true).writeObject(store, firstId, RoleRecord.OVERRIDE_NUMBER);
+  }
+
   /** Finds what {@code id} restores. It changes nothing in the store. */
   public RestorePoint readRestorePoint(String id) throws IOException {
     RestorePoint point = readStoredPoint(id);
+    RoleSelector.requireUnambiguousRoles(point);
     HistoryId sourceId = point.metadata().history().getCurrentId();
     List<Catalog> laterCatalogs = LaterCatalogs.listCatalogs(store, sourceId);
     for (Catalog later : laterCatalogs) {
@@ -319,17 +342,22 @@ public final class BackupRepository {
   }
 
   /**
-   * Returns whether the cluster went on after a recovery, or another was restored from all of
-   * {@code history}, and started after its end.
+   * Returns whether the cluster went on after a recovery, or another that is no rehearsal was
+   * restored from all of {@code history}, and started after its end.
    */
   private boolean isContinued(UploadHistory history, List<UploadHistory> histories)
       throws IOException {
-    List<HistoryId> firstIds =
-        histories.stream()
-            .filter(other -> other.getFirstTime() >= history.getLastTime())
-            .map(other -> other.metadata().history().ids().getFirst())
-            .filter(id -> id.metadataVersion() == history.metadata().version() + 1)
-            .toList();
+    List<HistoryId> firstIds = new ArrayList<>();
+    for (UploadHistory other : histories) {
+      HistoryId firstId = other.metadata().history().ids().getFirst();
+      if (other.getFirstTime() >= history.getLastTime()
+          && firstId.metadataVersion() == history.metadata().version() + 1) {
+        RoleRecord record = RoleRecord.findRecord(store, firstId);
+        if (record == null || record.role() == RestoreRole.REPLACEMENT) {
+          firstIds.add(firstId);
+        }
+      }
+    }
     if (histories.stream().anyMatch(other -> other.followsRecoveryOf(history))) {
       return true;
     }

@@ -1,5 +1,9 @@
 package io.freshpipe.core.backup;
 
+import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.core.objects.RestoreRole;
+import io.freshpipe.core.objects.RoleRecord;
+import java.util.Set;
 import io.freshpipe.core.objects.RestoreRecord;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -13,8 +17,8 @@ final class LaterCatalogs {
   private LaterCatalogs() {}
 
   /**
-   * Returns the newest catalogs of the cluster that had {@code sourceId}, and of the clusters that
-   * descend from it and started after its end. One that started earlier is a rehearsal.
+   * Returns the newest catalogs of the cluster that had {@code sourceId}, and of its replacements. A
+   * descendant without a {@link RoleRecord} is one if it started after the source's end.
    */
   static List<Catalog> listCatalogs(ObjectStore store, HistoryId sourceId) throws IOException {
     List<UploadHistory> histories = UploadHistory.listHistories(store).intact();
@@ -33,9 +37,13 @@ final class LaterCatalogs {
       }
     }
     for (UploadHistory history : histories) {
-      if (history.getFirstTime() > sourceEndMillis) {
-        RestoreRecord restore = RestoreRecord.findRecord(store, history.metadata().history());
-        if (restore != null && restore.ancestorIds().contains(sourceId)) {
+      ClusterHistory other = history.metadata().history();
+      RestoreRecord restore = RestoreRecord.findRecord(store, other);
+      if (restore != null && restore.ancestorIds().contains(sourceId)) {
+        RestoreRole role = RoleRecord.findRole(store, other.ids().getFirst(), Set.of(sourceId));
+        if (role == null
+            ? history.getFirstTime() > sourceEndMillis
+            : role == RestoreRole.REPLACEMENT) {
           catalogs.add(history.metadata().catalog());
         }
       }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.backup;
 
+import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ClusterKey;
@@ -107,21 +108,22 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
   /** Records that node {@code nodeId} has been formatted with {@link #metadata}. */
   public void recordNode(int nodeId) throws IOException {
     ClusterHistory source = point.metadata().history();
-    List<HistoryId> ancestorIds = new ArrayList<>(source.ids());
-    RestoreRecord sourceRestore = RestoreRecord.findRecord(point.store(), source);
-    if (sourceRestore != null) {
-      ancestorIds.addAll(sourceRestore.ancestorIds());
-    }
+    List<HistoryId> ancestorIds = List.copyOf(RestoreRecord.readLineageIds(point.store(), source));
     CHANGES.writeValue(
         point.store(),
         new ClusterKey(ClusterKey.Kind.RESTORE_CHANGES, getFirstId(), point.completeTime()),
         new Changes(point.metadata().catalog().streams(), point.topics()));
-    new RestoreRecord(source.ids(), ancestorIds, readSourceEndMillis())
+    new RestoreRecord(source.ids(), ancestorIds, readSourceEndMillis(point))
         .writeObject(point.store(), getFirstId(), nodeId);
   }
 
+  /** Must precede {@link #recordNode}. */
+  public void recordRole(int nodeId, RoleRecord role) throws IOException {
+    role.writeObject(point.store(), getFirstId(), nodeId);
+  }
+
   /** Earlier restores keep the time once the source's continuous upload is deleted. */
-  private long readSourceEndMillis() throws IOException {
+  static long readSourceEndMillis(RestorePoint point) throws IOException {
     List<HistoryId> sourceIds = point.metadata().history().ids();
     long endMillis =
         Math.max(point.completeTime(), UploadHistory.readLastTime(point.store(), sourceIds));

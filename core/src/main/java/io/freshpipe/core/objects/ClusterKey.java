@@ -28,6 +28,8 @@ public record ClusterKey(Kind kind, HistoryId owner, long number) {
     RESTORES,
     /** What the first node of a restore took from later catalogs. The number is a cluster time. */
     RESTORE_CHANGES,
+    /** See {@link RoleRecord}. The number is a node id, or 0. */
+    RESTORE_ROLES,
     /** The invalid Kafka records from before release 0.3.0. The number is a cluster time. */
     INVALID_RECORDS;
 

@@ -1,5 +1,12 @@
 package io.freshpipe.core.objects;
 
+import io.freshpipe.protocol.ByteReader;
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.catalog.Erasure;
@@ -28,6 +35,18 @@ public final class ErasureOwners {
   /** Half of the ids that a history keeps, so that earlier and later histories have the owner. */
   private static final int MAX_OWNER_AGE = 128;
 
+  /**
+   * A cluster that has accepted erasures under the history id {@code id}.
+   *
+   * @param firstId its first history id, or null if an earlier build has stored the erasures
+   */
+  public record Owner(
+      HistoryId id, @Nullable HistoryId firstId, Map<String, Long> timesByErasureKey) {
+    public long getLastErasureTime() {
+      return Collections.max(timesByErasureKey.values());
+    }
+  }
+
   private ErasureOwners() {}
 
   /** Must precede {@link StoredErasures#writeErasure}. */
@@ -45,23 +64,21 @@ public final class ErasureOwners {
             + getName(StoredErasures.formatKey(erasure))
             + "-"
             + ObjectKey.formatId(owner),
-        Envelope.encodeContents(_ -> {}));
+        Envelope.encodeContents(history.ids().getFirst()::writeTo));
   }
 
   /**
    * Returns the {@code erasureKeys} that apply to the cluster of {@code history}: its own, its
-   * ancestors', and those from between the end of its source and its own start. Those last ones are
-   * of an earlier restore, which this cluster replaces. Any other is of a cluster that ran beside
-   * this one or its source.
+   * ancestors', and those that their replacements accepted before this cluster's start. A cluster
+   * without a {@link RoleRecord} counts as a replacement from the end of this one's source on.
    */
   public static List<String> selectOwnKeys(
       ObjectStore store, ClusterHistory history, List<String> erasureKeys) throws IOException {
 
     RestoreRecord restore = RestoreRecord.findRecord(store, history);
-    Set<HistoryId> lineageIds = new HashSet<>(history.ids());
+    Set<HistoryId> lineageIds = RestoreRecord.readLineageIds(store, history);
     long sourceEndMillis = history.containsId(HistoryId.INITIAL) ? Long.MAX_VALUE : 0;
     if (restore != null) {
-      lineageIds.addAll(restore.ancestorIds());
       sourceEndMillis = restore.sourceEndMillis();
     }
     long startMillis =
@@ -70,21 +87,24 @@ public final class ErasureOwners {
             .mapToLong(ClusterKey::number)
             .min()
             .orElse(Long.MAX_VALUE);
-    Set<String> foreignNames = new HashSet<>();
-    for (FileStore.FileInfo object : store.listObjects(DIRECTORY)) {
-      Matcher key = KEY_PATTERN.matcher(object.name());
-      if (key.matches() && !lineageIds.contains(ObjectKey.parseId(key.group(3)))) {
-        long timeMillis = Long.parseLong(key.group(2));
-        if (timeMillis <= sourceEndMillis || timeMillis >= startMillis) {
-          foreignNames.add(key.group(1));
+    Set<String> foreignKeys = new HashSet<>();
+    for (Owner owner : listOwners(store, erasureKeys, lineageIds)) {
+      RestoreRole role =
+          owner.firstId() == null ? null : RoleRecord.findRole(store, owner.firstId(), lineageIds);
+      for (Map.Entry<String, Long> erasure : owner.timesByErasureKey().entrySet()) {
+        boolean isOfReplacement =
+            role == null
+                ? erasure.getValue() > sourceEndMillis
+                : role == RestoreRole.REPLACEMENT && restore != null;
+        if (!isOfReplacement || erasure.getValue() >= startMillis) {
+          foreignKeys.add(erasure.getKey());
         }
       }
     }
-    List<String> ownKeys =
-        erasureKeys.stream().filter(key -> !foreignNames.contains(getName(key))).toList();
+    List<String> ownKeys = erasureKeys.stream().filter(key -> !foreignKeys.contains(key)).toList();
     if (ownKeys.size() < erasureKeys.size()) {
       LOGGER.info(
-          "Skipping {} erasures in the object store, which are of clusters that ran beside this one or its source",
+          "Skipping {} erasures in the object store, which are of rehearsals, or of clusters that ran beside this one",
           erasureKeys.size() - ownKeys.size());
     }
     return ownKeys;
@@ -102,6 +122,46 @@ public final class ErasureOwners {
             .map(key -> key.group(1))
             .collect(Collectors.toSet());
     return erasureKeys.stream().filter(key -> acceptedNames.contains(getName(key))).toList();
+  }
+
+  /** Each object is an {@link Envelope}. */
+  public static List<String> listAllKeys(ObjectStore store) throws IOException {
+    return store.listObjects(DIRECTORY).stream()
+        .map(FileStore.FileInfo::name)
+        .filter(KEY_PATTERN.asMatchPredicate())
+        .toList();
+  }
+
+  /** Returns the owners of {@code erasureKeys}, except those in {@code excludedIds}. */
+  public static List<Owner> listOwners(
+      ObjectStore store, List<String> erasureKeys, Set<HistoryId> excludedIds) throws IOException {
+    Map<String, String> erasureKeysByName =
+        erasureKeys.stream().collect(Collectors.toMap(ErasureOwners::getName, key -> key));
+    Map<HistoryId, List<Matcher>> keysByOwnerId = new LinkedHashMap<>();
+    for (FileStore.FileInfo object : store.listObjects(DIRECTORY)) {
+      Matcher key = KEY_PATTERN.matcher(object.name());
+      if (key.matches() && erasureKeysByName.containsKey(key.group(1))) {
+        keysByOwnerId
+            .computeIfAbsent(ObjectKey.parseId(key.group(3)), _ -> new ArrayList<>())
+            .add(key);
+      }
+    }
+    keysByOwnerId.keySet().removeAll(excludedIds);
+    List<Owner> owners = new ArrayList<>();
+    for (Map.Entry<HistoryId, List<Matcher>> entry : keysByOwnerId.entrySet()) {
+      Map<String, Long> times = new HashMap<>();
+      entry
+          .getValue()
+          .forEach(
+              key -> times.put(erasureKeysByName.get(key.group(1)), Long.parseLong(key.group(2))));
+      ByteReader contents = Envelope.readContents(store, entry.getValue().getFirst().group());
+      owners.add(
+          new Owner(
+              entry.getKey(),
+              contents.hasRemaining() ? HistoryId.readFrom(contents) : null,
+              times));
+    }
+    return owners;
   }
 
   private static String getName(String erasureKey) {

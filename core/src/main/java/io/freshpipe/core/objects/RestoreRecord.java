@@ -1,5 +1,7 @@
 package io.freshpipe.core.objects;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
@@ -31,6 +33,17 @@ public record RestoreRecord(
     return readRecords(store, history::containsId).stream()
         .max(Comparator.comparingLong(RestoreRecord::sourceEndMillis))
         .orElse(null);
+  }
+
+  /** Returns the history ids of the cluster of {@code history}, and of its ancestors. */
+  public static Set<HistoryId> readLineageIds(ObjectStore store, ClusterHistory history)
+      throws IOException {
+    Set<HistoryId> ids = new LinkedHashSet<>(history.ids());
+    RestoreRecord restore = findRecord(store, history);
+    if (restore != null) {
+      ids.addAll(restore.ancestorIds());
+    }
+    return ids;
   }
 
   /**

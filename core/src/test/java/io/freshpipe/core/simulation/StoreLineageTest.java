@@ -41,11 +41,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.smile.SmileMapper;
 
-/** Clusters that share a store change only what their own lineage owns. */
+/**
+ * Clusters that share a store change only what their own lineage owns. Its restores record no role,
+ * like those of earlier builds; {@link RestoreRoleTest} has the others.
+ */
 class StoreLineageTest {
   private final ObjectStorage storage = StoreFixture.createStorage(false);
   private final SlowStore store = new SlowStore(storage.store(), () -> {});
@@ -53,10 +55,6 @@ class StoreLineageTest {
   private final StoreFixture original = new StoreFixture(1, 3, storage, null);
   private final List<StoreFixture> clusters = new ArrayList<>(List.of(original));
   private final String backupId = createBackup();
-
-  private static final class ErasedKeyError extends AssertionError {
-    private static final long serialVersionUID = 1;
-  }
 
   @AfterEach
   void closeClusters() {
@@ -207,21 +205,6 @@ class StoreLineageTest {
         store, getHistory(original), List.of(), erasureMillis + (isEarlierRestore ? -1 : 1));
     StoreFixture restored = restoreCluster();
     assertThat(StoreFixture.CARDS).map(card -> restored.readTotal(1, card)).containsExactly(0L, 5L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A replacement that the original has run after cannot be told from a rehearsal",
-      withExceptions = ErasedKeyError.class)
-  void restoreAppliesTheErasureOfAReplacementAfterTheOriginalHasRunAgain() throws IOException {
-    StoreFixture replacement = restoreCluster();
-    long erasureMillis = eraseFirstCard(replacement);
-    UploadHistory.writePositions(store, getHistory(original), List.of(), erasureMillis + 1);
-    UploadHistory.writePositions(store, getHistory(replacement), List.of(), erasureMillis + 2);
-
-    if (restoreCluster().readTotal(1, StoreFixture.CARDS.getFirst()) != 0) {
-      throw new ErasedKeyError();
-    }
   }
 
   @Test

@@ -1,0 +1,191 @@
+package io.freshpipe.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.core.backup.BackupRepository;
+import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.core.backup.RoleSelector;
+import io.freshpipe.core.backup.UploadHistory;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.objects.ErasureOwners;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.RestoreRole;
+import io.freshpipe.core.objects.RoleRecord;
+import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.message.ClusterHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The recorded role of a restored cluster decides which later restores apply its changes. */
+class RestoreRoleTest {
+  private final ObjectStorage storage = StoreFixture.createStorage(false);
+  private final SlowStore store = new SlowStore(storage.store(), () -> {});
+  private final BackupRepository repository = store.openRepository();
+  private final StoreFixture original = new StoreFixture(1, 3, storage, null);
+  private final List<StoreFixture> clusters = new ArrayList<>(List.of(original));
+  private String backupId;
+
+  @BeforeEach
+  void createBackup() {
+    original.writeEvents(5);
+    backupId = store.tryBackup(original.test.cluster, List.of(), 8);
+    uploadPositions(original, original.test.timeline.getWallMillis());
+  }
+
+  @AfterEach
+  void closeClusters() {
+    clusters.forEach(StoreFixture::close);
+  }
+
+  @Test
+  void restoreSkipsTheErasureOfARehearsalAfterTheOriginalsLastRun() throws IOException {
+    long erasureMillis = eraseFirstCard(restoreCluster(backupId, original));
+    uploadPositions(original, erasureMillis - 1);
+    restoreCluster(backupId).assertTotals(1, 5);
+  }
+
+  @Test
+  void restoreAppliesTheErasureOfAReplacementAfterTheOriginalHasRunAgain() throws IOException {
+    StoreFixture replacement = restoreCluster(backupId);
+    long erasureMillis = eraseFirstCard(replacement);
+    uploadPositions(original, erasureMillis + 1);
+    uploadPositions(replacement, erasureMillis + 2);
+    assertThat(readFirstTotal(restoreCluster(backupId))).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restoreNeedsTheRoleOfADefaultReplacementThatTheOriginalHasOutlived(RestoreRole role)
+      throws IOException {
+    StoreFixture copy = restoreCluster(backupId);
+    uploadPositions(original, eraseFirstCard(copy) + 1);
+    String id = ObjectKey.formatId(getHistory(copy).ids().getFirst());
+    assertThatThrownBy(() -> repository.readRestorePoint(backupId))
+        .hasMessageContaining("backup set-role " + id);
+
+    repository.setRole(id, role);
+    assertThat(readFirstTotal(restoreCluster(backupId)))
+        .isEqualTo(role == RestoreRole.REHEARSAL ? 5 : 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void erasureOfASecondReplacementFollowsTheRoleOfTheFirstRestore(RestoreRole role)
+      throws IOException {
+    StoreFixture first = restoreCluster(backupId);
+    repository.setRole("latest-" + ObjectKey.formatId(first.test.getHistoryId()), role);
+    eraseFirstCard(restoreCluster(store.tryBackup(first.test.cluster, List.of(), 8)));
+    assertThat(readFirstTotal(restoreCluster(backupId)))
+        .isEqualTo(role == RestoreRole.REHEARSAL ? 5 : 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void defaultIsARehearsalOnlyBesideARunningReplacement(RestoreRole runningRole)
+      throws IOException {
+    StoreFixture copy = restoreCluster(backupId);
+    repository.setRole(ObjectKey.formatId(getHistory(copy).ids().getFirst()), runningRole);
+    assertThat(selectDefaultRole(repository.readRestorePoint(backupId), copy))
+        .isNotEqualTo(runningRole);
+  }
+
+  @Test
+  void runningAncestorLeavesTheDefaultAReplacement() throws IOException {
+    String laterId = store.tryBackup(restoreCluster(backupId).test.cluster, List.of(), 8);
+    assertThat(selectDefaultRole(repository.readRestorePoint(laterId), original))
+        .isEqualTo(RestoreRole.REPLACEMENT);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void secondRestoreAdoptsOnlyTheRetentionOfAReplacement(RestoreRole role) throws IOException {
+    StoreFixture copy = restoreCluster(backupId);
+    repository.setRole(ObjectKey.formatId(getHistory(copy).ids().getFirst()), role);
+    copy.test.applyPipeline(
+        1, "streams: {payments: {retention: 90d, fields: {card: string}, keys: {card: card}}}");
+    copy.runSeconds(3);
+    long startMillis = copy.test.timeline.getWallMillis();
+    uploadPositions(copy, startMillis);
+    uploadPositions(original, startMillis + (role == RestoreRole.REPLACEMENT ? 1 : -1));
+
+    RestorePoint point = repository.readRestorePoint(backupId);
+    assertThat(point.metadata().catalog().findStream(1).retentionMillis())
+        .isEqualTo(Duration.ofDays(role == RestoreRole.REPLACEMENT ? 90 : 35).toMillis());
+  }
+
+  @Test
+  void latestDoesNotSelectARehearsalThatStartedAfterTheOriginalsEnd() throws IOException {
+    StoreFixture copy = restoreCluster(backupId);
+    uploadPositions(copy, copy.test.timeline.getWallMillis());
+    assertThat(repository.readRestorePoint("latest").metadata().history())
+        .isEqualTo(getHistory(copy));
+
+    repository.setRole(
+        "latest-" + ObjectKey.formatId(copy.test.getHistoryId()), RestoreRole.REHEARSAL);
+    assertThatThrownBy(() -> repository.readRestorePoint("latest"))
+        .hasMessageContaining("needs exactly one cluster");
+  }
+
+  /** Restores {@code id} with the default role, while {@code runningClusters} upload positions. */
+  private StoreFixture restoreCluster(String id, StoreFixture... runningClusters)
+      throws IOException {
+    RestorePoint point = repository.readRestorePoint(id);
+    RoleRecord role = new RoleRecord(selectDefaultRole(point, runningClusters), false);
+    StoreFixture cluster = new StoreFixture(clusters.size() + 1, 3, storage, point);
+    clusters.add(cluster);
+    role.writeObject(store, getHistory(cluster).ids().getFirst(), 1);
+    cluster.runSeconds(5);
+    return cluster;
+  }
+
+  private RestoreRole selectDefaultRole(RestorePoint point, StoreFixture... runningClusters)
+      throws IOException {
+    AtomicLong timeMillis = new AtomicLong(original.test.timeline.getWallMillis());
+    return RoleSelector.selectDefaultRole(
+        point,
+        timeMillis.get(),
+        millis -> {
+          timeMillis.addAndGet(millis);
+          List.of(runningClusters).forEach(cluster -> uploadPositions(cluster, timeMillis.get()));
+        });
+  }
+
+  private void uploadPositions(StoreFixture cluster, long timeMillis) {
+    try {
+      UploadHistory.writePositions(store, getHistory(cluster), List.of(), timeMillis);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the time of the erasure. */
+  private long eraseFirstCard(StoreFixture cluster) throws IOException {
+    cluster.test.runCommand(
+        1, new AdminCommand.Erase("card", StoreFixture.CARDS.getFirst(), false, 1, 2));
+    Erasure erasure =
+        cluster.test.cluster.getNewestMetadata().catalog().getErasures().entries().getFirst();
+    ErasureOwners.writeOwner(store, erasure, getHistory(cluster));
+    StoredErasures.writeErasure(store, erasure);
+    return erasure.timeMillis();
+  }
+
+  private static long readFirstTotal(StoreFixture cluster) {
+    return cluster.readTotal(1, StoreFixture.CARDS.getFirst());
+  }
+
+  private static ClusterHistory getHistory(StoreFixture cluster) {
+    return cluster.test.cluster.getNewestMetadata().history();
+  }
+}
