@@ -119,7 +119,7 @@ record CommandEffect(
           SplitPlanner.requestSplit(split.partitionCount(), metadata);
       case AdminCommand.CancelSplit _ -> SplitPlanner.cancelSplit(metadata);
       case AdminCommand.Erase erase ->
-          ErasureCommand.computeEffect(erase, metadata.catalog(), timeMillis);
+          ErasureCommand.computeEffect(erase, metadata, timeMillis);
       case AdminCommand.EndTopicLoad end -> TopicLoads.endLoad(end, metadata.catalog());
       case Drain drain -> drainNode(drain.nodeId(), metadata);
     };

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.feature.Fingerprints;
 import io.freshpipe.core.erasure.LongKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
@@ -28,7 +29,8 @@ public final class ErasureCommand {
 
   private ErasureCommand() {}
 
-  static CommandEffect computeEffect(AdminCommand.Erase command, Catalog catalog, long timeMillis) {
+  static CommandEffect computeEffect(AdminCommand.Erase command, ClusterMetadata metadata, long timeMillis) {
+    Catalog catalog = metadata.catalog();
     byte[] key;
     try {
       key = encodeKey(command, catalog, timeMillis);
@@ -53,7 +55,10 @@ public final class ErasureCommand {
             Erasure.hashKey(secret, key, 0, key.length),
             key.length,
             timeMillis + TIME_MARGIN_MILLIS,
-            command.surrogate());
+            command.surrogate(),
+            metadata.featureLevel() >= FeatureLevels.FOURTH
+                ? Erasure.hashFingerprint(secret, Fingerprints.hashText(key))
+                : 0);
     erasures = erasures.addErasures(List.of(erasure), 0);
     if (command.isUrgent()) {
       erasures = erasures.withProgress(erasures.progress().withUrgentId(erasures.lastId()));

@@ -1,5 +1,7 @@
 package io.freshpipe.core.feature;
 
+import java.util.stream.LongStream;
+import java.util.function.LongConsumer;
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.core.feature.FeaturePlan.ExtensionPlan;
 import io.freshpipe.core.feature.FeaturePlan.TotalPlan;
@@ -15,6 +17,8 @@ import java.util.function.IntPredicate;
 
 /** Evaluates a row's features, for {@link AnswerComposer}. */
 final class AnswerWriter {
+  private static final LongConsumer IGNORE_RANK = _ -> {};
+
   private final ViewProgram program;
   private final BucketPage[] totals;
   private final Value value = new Value();
@@ -23,6 +27,7 @@ final class AnswerWriter {
   private IntPredicate isFeatureUsed = _ -> true;
   // That of the current feature.
   private LegacyOrder legacyOrder = LegacyOrder.NONE;
+  private LongConsumer rankListener = IGNORE_RANK;
 
   AnswerWriter(ViewProgram program) {
     this.program = program;
@@ -93,6 +98,15 @@ final class AnswerWriter {
     }
   }
 
+  /** Returns the ranks of the values of a {@code first}, {@code last} or {@code last_n}. */
+  LongStream listRanks(RowState row, long time, int featureIndex) {
+    LongStream.Builder ranks = LongStream.builder();
+    rankListener = ranks;
+    writeAnswer(row, time, index -> index == featureIndex, new ByteWriter());
+    rankListener = IGNORE_RANK;
+    return ranks.build();
+  }
+
   private boolean hasFailure(RowState row, ExtensionPlan plan) {
     return plan.failureSectionIndex() != ExtensionPlan.NO_SECTION
         && ((FailureTimes) row.openSection(plan.failureSectionIndex()))
@@ -109,7 +123,9 @@ final class AnswerWriter {
     long rank = count == 0 ? Long.MAX_VALUE : selection.getFirstRank(total);
     if (!capped.isEmpty() && !isOlderThanCapped(rank, RecentValues.NO_RANK, capped.getFirst())) {
       value.readTagged(new ByteReader(capped.getFirst().taggedValue()));
+      rank = capped.getFirst().rank();
     }
+    rankListener.accept(rank);
     writeFeature(index, output);
   }
 
@@ -164,8 +180,10 @@ final class AnswerWriter {
                       ? displacedLiveRank
                       : Math.max(displacedLiveRank, recent.getRank(liveIndex)),
                   capped.get(cappedIndex)))) {
+        rankListener.accept(recent.getRank(recentIndex));
         recent.loadValue(recentIndex++, value);
       } else {
+        rankListener.accept(capped.get(cappedIndex).rank());
         value.readTagged(new ByteReader(capped.get(cappedIndex++).taggedValue()));
       }
       writeFeature(index, output);

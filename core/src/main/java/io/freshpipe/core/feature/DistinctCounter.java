@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import java.util.stream.IntStream;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.Objects;
@@ -174,6 +175,18 @@ final class DistinctCounter extends RowSection {
     return exactCount <= MAX_EXACT_COUNT
         ? exactCount
         : Math.max(MAX_EXACT_COUNT + 1, Objects.requireNonNull(sketch).estimateCount(fromBucket));
+  }
+
+  /** Returns the fingerprints that {@link #countFrom} counts, or none if it estimates. */
+  long[] listFingerprints(long fromBucket, BucketEntries entries) {
+    if (countFrom(fromBucket) > MAX_EXACT_COUNT) {
+      return new long[0];
+    }
+    recent.listEntries(entries);
+    return IntStream.range(0, entries.size)
+        .filter(i -> entries.buckets[i] >= fromBucket)
+        .mapToLong(i -> entries.keys[i])
+        .toArray();
   }
 
   @Override

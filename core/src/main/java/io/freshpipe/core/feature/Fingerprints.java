@@ -11,7 +11,7 @@ import java.nio.ByteOrder;
  * Maps values to 64 bits for {@code count_distinct}. Numbers never collide, and two strings collide
  * with a probability of at most 2^-64.
  */
-final class Fingerprints {
+public final class Fingerprints {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final int MAX_DIGIT_COUNT = 18;
   private static final long ONE_IN_EACH_BYTE = 0x0101010101010101L;
@@ -19,6 +19,11 @@ final class Fingerprints {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Fingerprints() {}
+
+  /** Returns the fingerprint of a string. That of a long is the long itself. */
+  public static long hashText(byte[] text) {
+    return hashString(text, 0, text.length);
+  }
 
   /** {@code value} is an element of {@link Updates#values}, and a string is in {@code array}. */
   static long computeFingerprint(FieldType type, long value, byte[] array) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -82,6 +83,29 @@ public final class RowWorkspace {
       RowState source, long evaluatedAt, IntPredicate isFeatureUsed, ByteWriter output) {
 
     answerWriter.writeAnswer(source, evaluatedAt, isFeatureUsed, output);
+  }
+
+  /**
+   * Returns, for each value of a {@code first}, {@code last} or {@code last_n}, a lower bound on
+   * both the event time and the log append time of its record. Other features have none.
+   */
+  public long[] listMinRecordTimes(RowState source, long evaluatedAt, int featureIndex) {
+    return answerWriter
+        .listRanks(source, evaluatedAt, featureIndex)
+        .map(
+            rank ->
+                Updates.extractEventTime(rank)
+                    - (Updates.isBackfill(rank)
+                        ? RecordTimes.MAX_STORED_LEAD_MILLIS
+                        : RecordTimes.MAX_ORDER_LEAD_MILLIS))
+        .toArray();
+  }
+
+  /** Returns the {@link Fingerprints} of a {@code count_distinct}, or none if it is an estimate. */
+  public long[] listFingerprints(RowState source, long evaluatedAt, int featureIndex) {
+    FeaturePlan.Distinct plan = (FeaturePlan.Distinct) program.features.get(featureIndex);
+    return ((DistinctCounter) source.openSection(plan.sectionIndex()))
+        .listFingerprints(plan.window().computeFirstBucket(evaluatedAt), scratch.entries);
   }
 
   /** Returns the heap that large rows and their encodings have taken, or 0 if none was large. */

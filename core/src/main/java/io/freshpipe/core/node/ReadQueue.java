@@ -1,5 +1,7 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.serving.EvaluatedRow;
+import io.freshpipe.core.serving.ErasedValueMasker;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.freshness.FreshnessBudget;
@@ -450,7 +452,7 @@ final class ReadQueue implements ReadHandler {
                 : "a quorum's confirmation of the latest writes");
   }
 
-  /** Uses other rows for an erased key, until its groups are rebuilt. */
+  /** Uses other rows for an erased key or a group of one, until its groups are rebuilt. */
   private boolean tryAnswerFromRows(
       PendingRead read, ReadPlan plan, RowStore[] groups, Watermark watermark, long nowNanos) {
     Erasures erasures = context.getCatalog().getErasures();
@@ -461,11 +463,19 @@ final class ReadQueue implements ReadHandler {
           "the restored cluster has yet to read its erasures from the object store");
       return true;
     }
+    ReadArguments arguments;
+    try {
+      arguments =
+          EventArguments.completeArguments(
+              read.request(), plan.getView().definition(), groups, context.getCatalog());
+    } catch (EventArguments.ArgumentException e) {
+      fail(read, e.code, String.valueOf(e.getMessage()));
+      return true;
+    }
     byte[] key = read.request().key();
-    long erasureTime =
-        ErasedKeyRows.findErasureTime(erasures, plan.getView().definition().entity(), key, groups);
+    long erasureTime = plan.findErasureTime(key, arguments.group(), groups);
     if (erasureTime == ErasedKeyRows.NOT_ERASED) {
-      return tryEvaluateRows(read, plan, groups, watermark, nowNanos);
+      return tryEvaluateRows(read, plan, arguments, groups, watermark, nowNanos);
     }
     ErasedKeyRows rows = erasedRows.get(read);
     if (rows == null || !rows.replacesRows(groups, erasureTime)) {
@@ -479,20 +489,12 @@ final class ReadQueue implements ReadHandler {
               context.getRowStores().getMemory().getMaxRowBytes());
       erasedRows.put(read, rows);
     }
-    return tryEvaluateRows(read, plan, rows.getGroups(), rows.getWatermark(), nowNanos);
+    return tryEvaluateRows(read, plan, arguments, rows.getGroups(), rows.getWatermark(), nowNanos);
   }
 
   private boolean tryEvaluateRows(
-      PendingRead read, ReadPlan plan, RowStore[] groups, Watermark watermark, long nowNanos) {
+      PendingRead read, ReadPlan plan, ReadArguments arguments, RowStore[] groups, Watermark watermark, long nowNanos) {
     ViewDefinition view = plan.getView().definition();
-    ReadArguments arguments;
-    try {
-      arguments =
-          EventArguments.completeArguments(read.request(), view, groups, context.getCatalog());
-    } catch (EventArguments.ArgumentException e) {
-      fail(read, e.code, String.valueOf(e.getMessage()));
-      return true;
-    }
     Runnable listener = read.position() == null ? new RowListener(this, read) : positionListener;
     byte[] key = RowKeys.encode(read.request().key(), arguments.group());
     AnswerComposer composer = plan.findComposer();
@@ -565,8 +567,12 @@ final class ReadQueue implements ReadHandler {
                 .formatted(view.name(), context.getRowStores().getMemory().getMaxRowBytes()));
         return true;
       }
-      if (groupFeatures.getSize() <= maxBytes) {
-        plan.maskErasedKeys(i, groupFeatures, groupStart);
+      ErasedValueMasker masker = plan.findMasker(i);
+      if (masker != null && groupFeatures.getSize() <= maxBytes) {
+        masker.maskFeatures(
+            new EvaluatedRow(groups[i], key, watermark.offset(), evaluatedAt),
+            groupFeatures,
+            groupStart);
       }
     }
     ByteWriter features = groupFeatures;

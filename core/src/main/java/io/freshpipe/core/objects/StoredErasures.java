@@ -38,6 +38,7 @@ public final class StoredErasures {
               writer.writeVarLong(erasure.keyLength());
               writer.writeVarLong(erasure.timeMillis());
               writer.writeLong(erasure.surrogate());
+              writer.writeLong(erasure.fingerprintHash());
             }));
   }
 
@@ -82,7 +83,8 @@ public final class StoredErasures {
         reader.readLong(),
         reader.readVarInt(),
         reader.readVarLong(),
-        reader.readLong());
+        reader.readLong(),
+        reader.hasRemaining() ? reader.readLong() : 0);
   }
 
   /**

@@ -30,6 +30,7 @@ public final class AnswerComposers {
   private final Map<Integer, AnswerComposer> composersByViewId = new HashMap<>();
   private final Map<Integer, String> failuresByViewId = new HashMap<>();
   private final Map<VersionName, ReadPlan> readPlans = new HashMap<>();
+  private final BatchSurrogates surrogates = new BatchSurrogates();
   private Catalog catalog = Catalog.EMPTY;
 
   private record VersionName(String view, int version) {}
@@ -46,7 +47,7 @@ public final class AnswerComposers {
     ReadPlan plan = readPlans.get(key);
     ViewEntry view = plan == null ? catalog.findView(name, version) : null;
     if (view != null) {
-      plan = new ReadPlan(view, catalog, this);
+      plan = new ReadPlan(view, catalog, this, surrogates);
       readPlans.put(key, plan);
     }
     return plan;

@@ -1,5 +1,8 @@
 package io.freshpipe.core.serving;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshpipe.core.expression.ReturnedVariables;
@@ -14,7 +17,6 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.ValueTag;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
@@ -26,12 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces other entities' erased keys in one group's features by their surrogates, until a batch
- * has rebuilt the group. A row does not tell whether a value is from before the erasure, so such a
- * feature is marked as incomplete.
- *
- * @param entitiesByFeature for each feature, the entities whose keys it can return
+ * has rebuilt the group, and marks those features as incomplete. During the batch, it also counts a
+ * key and its surrogate as one distinct value.
  */
-record ErasedValueMasker(Erasures erasures, long appliedId, List<Set<String>> entitiesByFeature) {
+public final class ErasedValueMasker {
   private static final Set<FeatureFunction> SELECTING_FUNCTIONS =
       EnumSet.of(
           FeatureFunction.MIN,
@@ -41,103 +41,206 @@ record ErasedValueMasker(Erasures erasures, long appliedId, List<Set<String>> en
           FeatureFunction.LAST_N,
           FeatureFunction.TOP_K);
 
-  /** Returns null if the group's rows have applied all erasures, or can return no such key. */
-  static @Nullable ErasedValueMasker createMasker(Catalog catalog, int groupId) {
-    Erasures erasures = catalog.getErasures();
-    long appliedId = erasures.progress().getAppliedId(groupId);
-    if (appliedId == erasures.lastId()) {
+  private final Erasures erasures;
+  private final long appliedId;
+  private final List<ViewDefinition.Feature> definitions;
+  // For each feature, the entities whose keys it can return or count.
+  private final List<Set<String>> entitiesByFeature;
+  private final Map<Long, Erasure> erasuresBySurrogate;
+
+  private ErasedValueMasker(
+      Catalog catalog, ViewDefinition group, long appliedId, BatchSurrogates surrogates) {
+    erasures = catalog.getErasures();
+    this.appliedId = appliedId;
+    definitions = group.features();
+    erasuresBySurrogate =
+        definitions.stream().anyMatch(ErasedValueMasker::isDistinctCount)
+            ? surrogates.getErasures(catalog, appliedId)
+            : Map.of();
+    entitiesByFeature =
+        definitions.stream()
+            .map(
+                feature ->
+                    SELECTING_FUNCTIONS.contains(feature.function())
+                            || (isDistinctCount(feature) && !erasuresBySurrogate.isEmpty())
+                        ? findEntities(catalog.findStream(feature.streamId()), group, feature)
+                        : Set.<String>of())
+            .toList();
+  }
+
+  /** Returns null if the group's rows have applied all erasures, or can have no such key. */
+  static @Nullable ErasedValueMasker createMasker(
+      Catalog catalog, int groupId, BatchSurrogates surrogates) {
+    long appliedId = catalog.getErasureProgress().getAppliedId(groupId);
+    if (appliedId == catalog.getErasures().lastId()) {
       return null;
     }
     ViewDefinition group = Objects.requireNonNull(catalog.findGroup(groupId)).definition();
-    List<Set<String>> entities =
-        group.features().stream()
-            .map(feature -> findEntities(catalog.findStream(feature.streamId()), group, feature))
-            .toList();
-    return entities.stream().allMatch(Set::isEmpty)
-        ? null
-        : new ErasedValueMasker(erasures, appliedId, entities);
+    ErasedValueMasker masker = new ErasedValueMasker(catalog, group, appliedId, surrogates);
+    return masker.entitiesByFeature.stream().allMatch(Set::isEmpty) ? null : masker;
   }
 
-  /** Rewrites the group's features, which are the bytes of {@code features} from {@code start}. */
-  void maskFeatures(ByteWriter features, int start) {
-    ByteReader input = new ByteReader(features.getArray(), start, features.getSize() - start);
-    ByteWriter output = new ByteWriter();
-    List<Integer> maskedIndexes = new ArrayList<>();
-    Value scratch = new Value();
-    for (int index = 0; index < entitiesByFeature.size(); index++) {
-      if (copyValue(input, entitiesByFeature.get(index), scratch, output)) {
-        maskedIndexes.add(index);
+  /** Rewrites the features of {@code row}, which are those in {@code features} from {@code start}. */
+  public void maskFeatures(EvaluatedRow row, ByteWriter features, int start) {
+    Masking masking =
+        new Masking(row, new ByteReader(features.getArray(), start, features.getSize() - start));
+    if (masking.copyFeatures()) {
+      features.truncate(start);
+      features.writeRaw(masking.output.getArray(), 0, masking.output.getSize());
+    }
+  }
+
+  /** The masking of one answer. */
+  private final class Masking {
+    final ByteWriter output = new ByteWriter();
+    private final EvaluatedRow row;
+    private final ByteReader input;
+    private final Value value = new Value();
+    private final BitSet incompleteFeatures = new BitSet();
+    private boolean isChanged;
+    private int featureIndex;
+    private long @Nullable [] minRecordTimes;
+
+    Masking(EvaluatedRow row, ByteReader input) {
+      this.row = row;
+      this.input = input;
+    }
+
+    /** Returns whether {@link #output} differs from the input. */
+    boolean copyFeatures() {
+      for (; featureIndex < definitions.size(); featureIndex++) {
+        minRecordTimes = null;
+        copyValue(0);
       }
-    }
-    if (maskedIndexes.isEmpty()) {
-      return;
-    }
-    if (input.hasRemaining()) {
-      input.skipBytes(1);
-      maskedIndexes.addAll(input.readList(input::readVarInt));
-    }
-    output.writeByte(ValueTag.INCOMPLETE_FEATURES);
-    output.writeList(
-        maskedIndexes.stream().distinct().sorted().toList(), index -> output.writeVarLong(index));
-    features.truncate(start);
-    features.writeRaw(output.getArray(), 0, output.getSize());
-  }
-
-  /** Returns whether the value had an erased key. */
-  private boolean copyValue(
-      ByteReader input, Set<String> entities, Value value, ByteWriter output) {
-    int start = input.getPosition();
-    int tag = input.getArray()[start];
-    if (tag == ValueTag.LIST && !entities.isEmpty()) {
-      output.writeByte(input.readByte());
-      int elementCount = input.readVarInt();
-      output.writeVarLong(elementCount);
-      boolean isMasked = false;
-      for (int i = 0; i < elementCount; i++) {
-        isMasked |= copyValue(input, entities, value, output);
+      if (input.hasRemaining()) {
+        input.skipBytes(1);
+        input.readList(input::readVarInt).forEach(incompleteFeatures::set);
       }
-      return isMasked;
+      if (!incompleteFeatures.isEmpty()) {
+        output.writeByte(ValueTag.INCOMPLETE_FEATURES);
+        output.writeVarLong(incompleteFeatures.cardinality());
+        incompleteFeatures.stream().forEach(output::writeVarLong);
+      }
+      return isChanged;
     }
-    if (tag == ValueTag.ERROR) {
-      input.skipBytes(1);
-      input.skipBytes(input.readVarInt());
-    } else {
-      value.readTagged(input);
+
+    private void copyValue(int elementIndex) {
+      boolean mayHaveKey = !entitiesByFeature.get(featureIndex).isEmpty();
+      int start = input.getPosition();
+      int tag = input.getArray()[start];
+      if (tag == ValueTag.LIST && mayHaveKey) {
+        output.writeByte(input.readByte());
+        int elementCount = input.readVarInt();
+        output.writeVarLong(elementCount);
+        for (int i = 0; i < elementCount; i++) {
+          copyValue(i);
+        }
+        return;
+      }
+      if (tag == ValueTag.ERROR) {
+        input.skipBytes(1);
+        input.skipBytes(input.readVarInt());
+      } else {
+        value.readTagged(input);
+      }
+      boolean isReplaced =
+          mayHaveKey
+              && (isDistinctCount(definitions.get(featureIndex))
+                  ? tryCorrectCount(tag)
+                  : tryReplaceKey(tag, elementIndex));
+      if (!isReplaced) {
+        output.writeRaw(input.getArray(), start, input.getPosition() - start);
+      }
+      isChanged |= isReplaced;
     }
-    Erasure erasure = entities.isEmpty() ? null : findErasure(tag, value, entities);
-    if (erasure == null) {
-      output.writeRaw(input.getArray(), start, input.getPosition() - start);
-      return false;
+
+    private boolean tryReplaceKey(int tag, int elementIndex) {
+      Erasure erasure =
+          findErasures(tag, value).stream()
+              .filter(this::isPending)
+              .filter(candidate -> mayCover(candidate, elementIndex))
+              .min(Comparator.comparingLong(Erasure::id))
+              .orElse(null);
+      if (erasure == null) {
+        return false;
+      }
+      incompleteFeatures.set(featureIndex);
+      output.writeByte(tag);
+      if (tag == ValueTag.LONG) {
+        output.writeSignedVarLong(erasure.surrogate());
+      } else {
+        output.writeString(erasure.formatSurrogate());
+      }
+      return true;
     }
-    output.writeByte(tag);
-    if (tag == ValueTag.LONG) {
-      output.writeSignedVarLong(erasure.surrogate());
-    } else {
-      output.writeString(erasure.formatSurrogate());
+
+    private boolean mayCover(Erasure erasure, int elementIndex) {
+      if (minRecordTimes == null) {
+        minRecordTimes = row.listMinRecordTimes(featureIndex);
+      }
+      return elementIndex >= minRecordTimes.length
+          || minRecordTimes[elementIndex] <= erasure.timeMillis();
     }
-    return true;
+
+    private boolean tryCorrectCount(int tag) {
+      if (tag != ValueTag.LONG || value.getLong() < 2) {
+        return false;
+      }
+      long[] fingerprints = row.listFingerprints(featureIndex);
+      long count = value.getLong();
+      for (long fingerprint : fingerprints) {
+        Erasure erasure = erasuresBySurrogate.get(fingerprint);
+        if (erasure == null || !isPending(erasure)) {
+          continue;
+        }
+        boolean isLong = fingerprint == erasure.surrogate();
+        if (!isLong && erasure.fingerprintHash() == 0) {
+          incompleteFeatures.set(featureIndex);
+          isChanged = true;
+        } else if (Arrays.stream(fingerprints).anyMatch(each -> isKey(erasure, each, isLong))) {
+          count--;
+        }
+      }
+      output.writeByte(tag);
+      output.writeSignedVarLong(count);
+      return true;
+    }
+
+    private boolean isPending(Erasure erasure) {
+      return erasure.id() > appliedId
+          && entitiesByFeature.get(featureIndex).contains(erasure.entity());
+    }
   }
 
-  private @Nullable Erasure findErasure(int tag, Value value, Set<String> entities) {
-    List<Erasure> candidates = List.of();
-    if (tag == ValueTag.STRING) {
-      candidates =
+  private boolean isKey(Erasure erasure, long fingerprint, boolean isLong) {
+    return isLong
+        ? findErasures(fingerprint).contains(erasure)
+        : Erasure.hashFingerprint(erasure.secret(), fingerprint) == erasure.fingerprintHash();
+  }
+
+  private List<Erasure> findErasures(int tag, Value value) {
+    return switch (tag) {
+      case ValueTag.STRING ->
           erasures.findErasures(
               value.getStringArray(), value.getStringStart(), value.getStringLength());
-    } else if (tag == ValueTag.LONG) {
-      byte[] key = Long.toString(value.getLong()).getBytes(UTF_8);
-      candidates = erasures.findErasures(key, 0, key.length);
-    }
-    return candidates.stream()
-        .filter(erasure -> erasure.id() > appliedId && entities.contains(erasure.entity()))
-        .min(Comparator.comparingLong(Erasure::id))
-        .orElse(null);
+      case ValueTag.LONG -> findErasures(value.getLong());
+      default -> List.of();
+    };
+  }
+
+  private List<Erasure> findErasures(long number) {
+    byte[] key = Long.toString(number).getBytes(UTF_8);
+    return erasures.findErasures(key, 0, key.length);
+  }
+
+  private static boolean isDistinctCount(ViewDefinition.Feature feature) {
+    return feature.function() == FeatureFunction.COUNT_DISTINCT;
   }
 
   private static Set<String> findEntities(
       @Nullable StreamSchema stream, ViewDefinition group, ViewDefinition.Feature feature) {
     String expression = feature.value();
-    if (stream == null || expression == null || !SELECTING_FUNCTIONS.contains(feature.function())) {
+    if (stream == null || expression == null) {
       return Set.of();
     }
     return stream.keys().stream()
@@ -154,7 +257,11 @@ record ErasedValueMasker(Erasures erasures, long appliedId, List<Set<String>> en
             .matcher(text)
             .find()
         && (field.type() != FieldType.LONG
-            || text.equalsIgnoreCase(field.name())
+            || isField(expression, field)
             || ReturnedVariables.mayReturnVariable(expression, field.name()));
+  }
+
+  static boolean isField(String expression, StreamSchema.Field field) {
+    return expression.replace("\"", "").strip().equalsIgnoreCase(field.name());
   }
 }

@@ -1,9 +1,9 @@
 package io.freshpipe.core.serving;
 
+import java.util.List;
 import io.freshpipe.core.control.MinEventTimeRepair;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.rowstore.RowStore;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ViewFingerprint;
@@ -17,13 +17,14 @@ public final class ReadPlan {
   private final int[] groupIds;
   private final long rekeyedTime;
   private final @Nullable ErasedValueMasker[] maskers;
+  private final ErasedGroups erasedGroups;
   private @Nullable AnswerComposer composer;
   private long fingerprint;
   private int fingerprintPartitionCount = -1;
   // No feature is premature from this time on.
   private long matureTimeMillis = Long.MAX_VALUE;
 
-  ReadPlan(ViewEntry view, Catalog catalog, AnswerComposers composers) {
+  ReadPlan(ViewEntry view, Catalog catalog, AnswerComposers composers, BatchSurrogates surrogates) {
     this.view = view;
     this.catalog = catalog;
     this.composers = composers;
@@ -31,16 +32,22 @@ public final class ReadPlan {
     groupIds = view.listGroupIds().stream().mapToInt(Integer::intValue).toArray();
     maskers = new ErasedValueMasker[groupIds.length];
     for (int i = 0; i < groupIds.length; i++) {
-      maskers[i] = ErasedValueMasker.createMasker(catalog, groupIds[i]);
+      maskers[i] = ErasedValueMasker.createMasker(catalog, groupIds[i], surrogates);
     }
+    erasedGroups = ErasedGroups.findParts(catalog, view.definition());
   }
 
-  /** Masks other entities' erased keys in a group's features, which begin at {@code start}. */
-  public void maskErasedKeys(int groupIndex, ByteWriter features, int start) {
-    ErasedValueMasker masker = maskers[groupIndex];
-    if (masker != null) {
-      masker.maskFeatures(features, start);
-    }
+  /** Returns null unless the group's features can have other entities' erased keys. */
+  public @Nullable ErasedValueMasker findMasker(int groupIndex) {
+    return maskers[groupIndex];
+  }
+
+  /** Like {@link ErasedKeyRows#findErasureTime}, for {@code key} and the keys in {@code group}. */
+  public long findErasureTime(byte[] key, List<Object> group, RowStore[] groups) {
+    return Math.max(
+        ErasedKeyRows.findErasureTime(
+            catalog.getErasures(), view.definition().entity(), key, groups),
+        erasedGroups.findErasureTime(catalog, group, groups));
   }
 
   public ViewEntry getView() {

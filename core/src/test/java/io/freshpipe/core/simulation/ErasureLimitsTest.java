@@ -7,7 +7,6 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -32,26 +31,20 @@ class ErasureLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "During a batch, new records have the surrogate, and old rows the key",
+      value = "A top_k does not tell which occurrences of a value are from before the erasure",
       withExceptions = AssertionFailedError.class)
-  void lateEventDuringTheBatchAddsNoDistinctValue() {
-    Map<String, Object> lateEvent = new HashMap<>(cluster.writePayments(1).getLast());
-    lateEvent.put("event_id", "late");
-    cluster.eraseKey("card", CARD, true);
-    cluster.test.waitUntil(() -> cluster.getErasures().getResendFilter().requestedId() > 0);
-    cluster.test.writeEvents(cluster.client, "payments", List.of(lateEvent));
-    assertThat(cluster.readFeature("merchants", "7", "cards")).isEqualTo(2L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A row does not tell whether its value is from before the erasure",
-      withExceptions = AssertionFailedError.class)
-  void otherEntityShowsTheKeyOfALaterEventBeforeTheBatch() {
+  void frequentValuesHaveTheKeyOfLaterEventsBeforeTheBatch() {
+    cluster.test.applyPipeline(
+        1,
+        """
+        views:
+          regulars: {version: 1, entity: merchant, features: {cards: {stream: payments, function: top_k, k: 2, value: card, window: 1d}}}
+        """);
+    cluster.test.waitUntilReady("regulars", 1);
     cluster.postponeBatches();
     cluster.eraseKey("card", CARD, false);
     cluster.writePayments(1);
-    assertThat(cluster.readFeature("merchants", "7", "last_card")).isEqualTo(CARD);
+    assertThat(cluster.readFeature("regulars", "7", "cards").toString().contains(CARD)).isTrue();
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.util.HexFormat;
  *
  * @param id a cluster time, so that ids also rise across restores
  * @param surrogate the random number that replaces the key under other entities
+ * @param fingerprintHash the {@link #hashFingerprint} of the key as a string in a {@code
+ *     count_distinct}, or 0 for an erasure from before feature level 4
  */
 public record Erasure(
     long id,
@@ -20,9 +22,27 @@ public record Erasure(
     long keyHash,
     int keyLength,
     long timeMillis,
-    long surrogate) {
+    long surrogate,
+    long fingerprintHash) {
   private static final ThreadLocal<MessageDigest> DIGEST =
       ThreadLocal.withInitial(Erasure::createDigest);
+
+  /** Creates an erasure without a {@code fingerprintHash}. */
+  public Erasure(
+      long id,
+      String entity,
+      long secret,
+      long keyHash,
+      int keyLength,
+      long timeMillis,
+      long surrogate) {
+    this(id, entity, secret, keyHash, keyLength, timeMillis, surrogate, 0);
+  }
+
+  public static long hashFingerprint(long secret, long fingerprint) {
+    return hashKey(
+        secret, ByteBuffer.allocate(Long.BYTES).putLong(fingerprint).array(), 0, Long.BYTES);
+  }
 
   /** Returns the first 8 bytes of the SHA-256 of the big-endian secret and the key. */
   public static long hashKey(long secret, byte[] array, int start, int length) {
@@ -44,7 +64,7 @@ public record Erasure(
   }
 
   Erasure withId(long newId) {
-    return new Erasure(newId, entity, secret, keyHash, keyLength, timeMillis, surrogate);
+    return new Erasure(newId, entity, secret, keyHash, keyLength, timeMillis, surrogate, fingerprintHash);
   }
 
   private static MessageDigest createDigest() {

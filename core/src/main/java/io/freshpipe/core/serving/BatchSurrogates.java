@@ -1,0 +1,42 @@
+package io.freshpipe.core.serving;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshpipe.core.erasure.RecordEraser;
+import io.freshpipe.core.feature.Fingerprints;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasure;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The surrogates that new records can have while a group's rows have their keys. It outlives
+ * catalogs, since a batch can have thousands.
+ */
+final class BatchSurrogates {
+  private final Map<Long, Map<Long, Erasure>> erasuresByAppliedId = new HashMap<>();
+  private long maxId;
+
+  /** Returns the erasures after {@code appliedId}, by both fingerprints of their surrogates. */
+  Map<Long, Erasure> getErasures(Catalog catalog, long appliedId) {
+    long newMaxId = RecordEraser.forRequestedBatch(catalog).maxId();
+    if (newMaxId != maxId || catalog.getErasureProgress().rebuiltId() == newMaxId) {
+      maxId = newMaxId;
+      erasuresByAppliedId.clear();
+    }
+    return appliedId >= maxId
+        ? Map.of()
+        : erasuresByAppliedId.computeIfAbsent(appliedId, _ -> indexErasures(catalog, appliedId));
+  }
+
+  private Map<Long, Erasure> indexErasures(Catalog catalog, long appliedId) {
+    Map<Long, Erasure> erasures = new HashMap<>();
+    for (Erasure erasure : catalog.getErasures().listErasuresAfter(appliedId)) {
+      if (erasure.id() <= maxId) {
+        erasures.put(erasure.surrogate(), erasure);
+        erasures.put(Fingerprints.hashText(erasure.formatSurrogate().getBytes(UTF_8)), erasure);
+      }
+    }
+    return erasures;
+  }
+}

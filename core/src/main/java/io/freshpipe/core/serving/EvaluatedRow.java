@@ -1,0 +1,27 @@
+package io.freshpipe.core.serving;
+
+import io.freshpipe.core.feature.RowState;
+import io.freshpipe.core.feature.RowWorkspace;
+import io.freshpipe.core.rowstore.RowStore;
+import java.util.function.BiFunction;
+
+/** A row whose features have been written in this step of the event loop. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+public record EvaluatedRow(RowStore rows, byte[] key, long offset, long evaluatedAt) {
+  /** See {@link RowWorkspace#listMinRecordTimes}. */
+  long[] listMinRecordTimes(int featureIndex) {
+    return inspectRow((workspace, row) -> workspace.listMinRecordTimes(row, evaluatedAt, featureIndex));
+  }
+
+  /** See {@link RowWorkspace#listFingerprints}. */
+  long[] listFingerprints(int featureIndex) {
+    return inspectRow((workspace, row) -> workspace.listFingerprints(row, evaluatedAt, featureIndex));
+  }
+
+  private long[] inspectRow(BiFunction<RowWorkspace, RowState, long[]> inspection) {
+    RowWorkspace workspace = rows.getProgram().acquireWorkspace();
+    long[] result = inspection.apply(workspace, rows.openRow(key, offset, workspace));
+    rows.getProgram().releaseWorkspace(workspace);
+    return result;
+  }
+}

@@ -1,0 +1,130 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.ErasureFixture.CARD;
+import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteResult;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Other entities' answers between the acceptance of an erasure and the end of its batch. */
+class PendingErasureTest {
+  private static final String VIEWS =
+      """
+      views:
+        recent:
+          version: 1
+          entity: merchant
+          features:
+            cards: {stream: payments, function: last_n, n: 9, value: card, window: 1d}
+            first_card: {stream: payments, function: first, value: card, where: "amount > 1", window: 1d}
+        pairs:
+          version: 1
+          entity: merchant
+          group_by: [card]
+          features: {total: {stream: payments, function: sum, value: amount, window: 1d}}
+        shops: {version: 1, entity: card, features: {merchants: {stream: payments, function: count_distinct, value: merchant, window: 1d}}}
+      """;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void answersHaveTheKeyOnlyForLaterEventsAsAfterTheBatch(int indexNodeCount) {
+    try (ErasureFixture cluster = createCluster(indexNodeCount)) {
+      cluster.postponeBatches();
+      writePayment(cluster, "punctual", 0, CARD, 7, 1);
+      writePayment(cluster, "future", 60_000, CARD, 7, 1);
+      writePayment(cluster, "other", 0, OTHER_CARD, 7, 1);
+      cluster.eraseKey("card", CARD, false);
+      assertThat(readPairTotal(cluster, CARD)).isEqualTo(0L);
+      writePayment(cluster, "later", 0, CARD, 7, 10);
+      writePayment(cluster, "later-future", 60_000, CARD, 7, 10);
+
+      Object cards = cluster.readFeature("recent", "7", "cards");
+      assertThat(cards.toString())
+          .matches("\\[%s, %<s, %s, erased-\\w+, erased-\\w+]".formatted(CARD, OTHER_CARD));
+      assertThat(cluster.readFeature("recent", "7", "first_card")).isEqualTo(CARD);
+      assertThat(cluster.readFeature("merchants", "7", "last_card")).isEqualTo(CARD);
+      assertThat(readPairTotal(cluster, CARD)).isEqualTo(20L);
+      assertThat(readPairTotal(cluster, OTHER_CARD)).isEqualTo(1L);
+
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.readFeature("recent", "7", "cards")).isEqualTo(cards);
+      assertThat(readPairTotal(cluster, CARD)).isEqualTo(20L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void lateEventDuringTheBatchAddsNoDistinctString(int indexNodeCount) {
+    try (ErasureFixture cluster = createCluster(indexNodeCount)) {
+      cluster.writePayments(1);
+      writePayment(cluster, "other", 0, OTHER_CARD, 8, 1);
+      startBatch(cluster, "card", CARD);
+      writePayment(cluster, "late", -10_000, CARD, 7, 1);
+      writePayment(cluster, "first", -10_000, CARD, 8, 1);
+      assertCountUntilComplete(cluster, "merchants", List.of("7", "8"), "cards");
+    }
+  }
+
+  @Test
+  void lateEventDuringTheBatchAddsNoDistinctLong() {
+    try (ErasureFixture cluster = createCluster(0)) {
+      writePayment(cluster, "erased", 0, CARD, 7, 1);
+      writePayment(cluster, "other", 0, CARD, 8, 1);
+      startBatch(cluster, "merchant", "7");
+      writePayment(cluster, "late", -10_000, CARD, 7, 1);
+      assertCountUntilComplete(cluster, "shops", List.of(CARD), "merchants");
+    }
+  }
+
+  private static ErasureFixture createCluster(int indexNodeCount) {
+    ErasureFixture cluster =
+        new ErasureFixture(0, indexNodeCount, StoreFixture.createStorage(false), null);
+    cluster.test.applyPipeline(1, VIEWS);
+    List.of("recent", "pairs", "shops").forEach(view -> cluster.test.waitUntilReady(view, 1));
+    cluster.runSeconds(1);
+    return cluster;
+  }
+
+  private static void startBatch(ErasureFixture cluster, String entity, String key) {
+    cluster.eraseKey(entity, key, true);
+    cluster.test.waitUntil(() -> cluster.getErasures().getResendFilter().requestedId() > 0);
+  }
+
+  private static void assertCountUntilComplete(
+      ErasureFixture cluster, String view, List<String> keys, String feature) {
+    assertThat(cluster.getErasures().progress().rewrittenId()).isZero();
+    for (int step = 0; step < 600 && !cluster.isComplete(); step++) {
+      keys.forEach(key -> assertThat(cluster.readFeature(view, key, feature)).isEqualTo(2L));
+      cluster.test.timeline.runFor(200 * Timeline.MILLISECOND);
+    }
+    assertThat(cluster.isComplete()).isTrue();
+  }
+
+  private static void writePayment(
+      ErasureFixture cluster, String id, long leadMillis, String card, long merchant, long amount) {
+    long eventTime = cluster.test.timeline.getWallMillis() + leadMillis;
+    Map<String, Object> event =
+        Map.of(
+            "event_id", id, "event_time", eventTime, "card", card, "merchant", merchant, "amount",
+            amount);
+    assertThat(cluster.test.writeEvents(cluster.client, "payments", List.of(event)))
+        .allMatch(WriteResult::isAcknowledged);
+    cluster.test.timeline.runFor(10 * Timeline.MILLISECOND);
+  }
+
+  private static Object readPairTotal(ErasureFixture cluster, String card) {
+    ReadResult result =
+        cluster.test.readKey(cluster.client, new KeyRead("pairs", 1, "7").withGroup(List.of(card)));
+    assertThat(result.status()).as("%s", result).isEqualTo(ReadStatus.FRESH);
+    return result.features().getValue("total");
+  }
+}
