@@ -1,5 +1,6 @@
 package io.freshpipe.core.erasure;
 
+import io.freshpipe.protocol.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshpipe.core.erasure.JsonScalars.Scalar;
@@ -40,6 +41,22 @@ public final class InvalidRecordEraser {
   private final Set<String> normalizedNames = new HashSet<>();
   private final Map<String, List<StreamSchema.KeyBinding>> keysByNormalizedName = new HashMap<>();
   private @Nullable KeySearch search;
+  private @Nullable Chunk previousChunk;
+
+  /** A part of a value, before its masking. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  private record Chunk(long identity, long start, byte[] bytes) {
+    Chunk(FieldValues record) {
+      this(
+          record.getLong(RejectedFormat.IDENTITY_FIELD),
+          record.getLong(RejectedFormat.CHUNK_START_FIELD),
+          copyField(record, RejectedFormat.CHUNK_FIELD));
+    }
+
+    boolean precedesChunk(Chunk other) {
+      return identity == other.identity && start + RejectedFormat.CHUNK_BYTES == other.start;
+    }
+  }
 
   /** Searches only the records with a log append time up to {@code maxSearchedTime}. */
   public InvalidRecordEraser(Erasures erasures, StreamSchema stream, long maxSearchedTime) {
@@ -57,11 +74,27 @@ public final class InvalidRecordEraser {
     }
   }
 
+  /** Returns whether the search of {@code record} needs the record that follows it. */
+  public boolean needsNextRecord(FieldValues record) {
+    return isSearched(record)
+        && !RejectedFormat.isMarker(record)
+        && !RejectedFormat.isLastChunk(record);
+  }
+
   public FieldValues eraseRecord(FieldValues record) {
+    return eraseRecord(record, null);
+  }
+
+  /**
+   * A key can span two chunks of a value, so a search includes the edges of {@code next} and of the
+   * previous call's record. Where that is not the adjacent chunk, it overwrites the chunk's edge.
+   */
+  public FieldValues eraseRecord(FieldValues record, @Nullable FieldValues next) {
     if (erasures.entries().isEmpty() || RejectedFormat.isMarker(record)) {
       return record;
     }
-    Masking masking = new Masking(record);
+    Masking masking = new Masking(record, next);
+    previousChunk = masking.original;
     if (!masking.maskKeys()) {
       return record;
     }
@@ -69,6 +102,10 @@ public final class InvalidRecordEraser {
     erased.replaceField(RejectedFormat.REASON_FIELD, 0, masking.formatReason().getBytes(UTF_8));
     erased.replaceField(RejectedFormat.CHUNK_FIELD, 0, masking.chunk);
     return erased;
+  }
+
+  private boolean isSearched(FieldValues record) {
+    return maxSearchedTime != NO_SEARCH && record.getLogAppendTimeMillis() <= maxSearchedTime;
   }
 
   private StreamSchema.Field getField(StreamSchema.KeyBinding key) {
@@ -122,21 +159,30 @@ public final class InvalidRecordEraser {
   /** The masking of one record. */
   private final class Masking {
     final byte[] chunk;
+    final Chunk original;
+    private final @Nullable Chunk previous;
+    private final @Nullable Chunk next;
     private final boolean isFirstChunk;
+    private final boolean isLastChunk;
     private final @Nullable KeySearch recordSearch;
     private final Set<String> namedEntities = new HashSet<>();
     private String reason;
     private @Nullable String properties;
     private boolean isChanged;
 
-    Masking(FieldValues record) {
-      chunk = copyField(record, RejectedFormat.CHUNK_FIELD);
-      isFirstChunk = record.getLong(RejectedFormat.CHUNK_START_FIELD) == 0;
+    Masking(FieldValues record, @Nullable FieldValues nextRecord) {
+      original = new Chunk(record);
+      chunk = original.bytes().clone();
+      previous =
+          previousChunk != null && previousChunk.precedesChunk(original) ? previousChunk : null;
+      Chunk following = nextRecord == null ? null : new Chunk(nextRecord);
+      next = following != null && original.precedesChunk(following) ? following : null;
+      isFirstChunk = original.start() == 0;
+      isLastChunk = RejectedFormat.isLastChunk(record);
       String storedReason = new String(copyField(record, RejectedFormat.REASON_FIELD), UTF_8);
       reason = RejectedFormat.removeProperties(storedReason);
       properties = RejectedFormat.findProperties(storedReason);
-      boolean isSearched =
-          maxSearchedTime != NO_SEARCH && record.getLogAppendTimeMillis() <= maxSearchedTime;
+      boolean isSearched = isSearched(record);
       if (isSearched && search == null) {
         search = new KeySearch(erasures);
       }
@@ -253,18 +299,43 @@ public final class InvalidRecordEraser {
     }
 
     private void searchRemainder(int start, Set<String> excludedEntities) {
-      if (recordSearch == null || start == chunk.length) {
+      if (recordSearch == null || (start == chunk.length && isLastChunk)) {
         return;
       }
-      byte[] remainder = Arrays.copyOfRange(chunk, start, chunk.length);
-      boolean isBinary = start == 0 && (!isFirstChunk || JsonScalars.hasSchemaPrefix(chunk));
+      // One more byte tells whether a key ends at a delimiter.
+      int edgeLength = Math.min(recordSearch.getMaxEncodedBytes() + 1, RejectedFormat.CHUNK_BYTES);
+      int searchStart = start;
+      // The parser accepts a number that the next chunk continues.
+      while (start == chunk.length && searchStart > 0 && Character.isDigit(chunk[searchStart - 1])) {
+        searchStart--;
+      }
+      ByteWriter text = new ByteWriter(chunk.length + 2 * edgeLength);
+      if (previous != null) {
+        text.writeRaw(previous.bytes(), previous.bytes().length - edgeLength, edgeLength);
+      }
+      int origin = text.getSize() - searchStart;
+      text.writeRaw(original.bytes(), searchStart, chunk.length - searchStart);
+      if (next != null) {
+        text.writeRaw(next.bytes(), 0, Math.min(edgeLength, next.bytes().length));
+      }
+      byte[] remainder = text.toByteArray();
       Predicate<Erasure> filter = erasure -> !excludedEntities.contains(erasure.entity());
       BitSet matches = recordSearch.findWords(remainder, filter);
-      if (isBinary) {
+      if (!isFirstChunk || !isLastChunk || (start == 0 && JsonScalars.hasSchemaPrefix(chunk))) {
         matches.or(recordSearch.findInBinary(remainder, filter));
       }
-      matches.stream().forEach(index -> chunk[start + index] = MASK);
-      isChanged |= !matches.isEmpty();
+      if (!isFirstChunk && previous == null) {
+        matches.set(0, edgeLength);
+      }
+      if (!isLastChunk && next == null) {
+        matches.set(remainder.length - edgeLength, remainder.length);
+      }
+      for (int index = searchStart; index < chunk.length; index++) {
+        if (matches.get(origin + index)) {
+          chunk[index] = MASK;
+          isChanged = true;
+        }
+      }
       searchReason(recordSearch, filter);
     }
   }

@@ -33,6 +33,12 @@ final class KeySearch {
     keyLengths = erasures.entries().stream().mapToInt(Erasure::keyLength).distinct().toArray();
   }
 
+  /** Returns the most bytes that a key takes in any searched encoding. */
+  int getMaxEncodedBytes() {
+    return Math.max(
+        MAX_VARINT_BYTES, UNICODE_ESCAPE_LENGTH * Arrays.stream(keyLengths).max().orElse(0));
+  }
+
   /** Finds the keys that no letter or digit adjoins, with or without JSON's escapes. */
   BitSet findWords(byte[] text, Predicate<Erasure> filter) {
     BitSet matches = findSubstrings(text, Integer.MAX_VALUE, filter);

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -74,20 +73,31 @@ final class SegmentWriter implements Closeable {
                             record.getKeyLength())));
   }
 
-  private Function<SortedRecords, @Nullable FieldValues> createErasure(long sectionId) {
+  /** Applies the erasures to the records of one section, in their order. */
+  private interface SectionErasure {
+    /** Returns null to omit {@code record}. */
+    @Nullable FieldValues eraseRecord(SortedRecords record, @Nullable SortedRecords next);
+
+    /** Returns whether {@link #eraseRecord} needs the next record, if the section has one. */
+    default boolean needsNextRecord(SortedRecords record) {
+      return false;
+    }
+  }
+
+  private SectionErasure createErasure(long sectionId) {
     int streamId = SegmentFormat.getStreamId(sectionId);
     int entityId = SegmentFormat.getEntityId(sectionId);
     if (eraser.maxId() == 0) {
-      return record -> record;
+      return (record, _) -> record;
     }
     // Without the stream's keys, the erasures could not be applied.
     if (eraser.catalog().isStreamDropped(streamId)) {
-      return _ -> null;
+      return (_, _) -> null;
     }
     if (entityId == RejectedFormat.ENTITY_ID) {
       return createInvalidRecordErasure(streamId);
     }
-    return record ->
+    return (record, _) ->
         eraser.eraseRecord(
             streamId,
             entityId,
@@ -99,21 +109,29 @@ final class SegmentWriter implements Closeable {
   }
 
   /** A seal leaves the search to a rewrite, since live writes wait for seals. */
-  private Function<SortedRecords, @Nullable FieldValues> createInvalidRecordErasure(int streamId) {
+  private SectionErasure createInvalidRecordErasure(int streamId) {
     StreamSchema stream = eraser.catalog().findStream(streamId);
     if (stream == null) {
-      return record -> record;
+      return (record, _) -> record;
     }
     InvalidRecordEraser recordEraser =
         new InvalidRecordEraser(
             eraser.catalog().getErasures(),
             stream,
             isReplacement ? eraser.maxId() : InvalidRecordEraser.NO_SEARCH);
-    return record -> {
-      if (!isReplacement && record.getLogAppendTimeMillis() <= eraser.maxId()) {
-        erasureId = 0;
+    return new SectionErasure() {
+      @Override
+      public FieldValues eraseRecord(SortedRecords record, @Nullable SortedRecords next) {
+        if (!isReplacement && record.getLogAppendTimeMillis() <= eraser.maxId()) {
+          erasureId = 0;
+        }
+        return recordEraser.eraseRecord(record, next);
       }
-      return recordEraser.eraseRecord(record);
+
+      @Override
+      public boolean needsNextRecord(SortedRecords record) {
+        return recordEraser.needsNextRecord(record);
+      }
     };
   }
 
@@ -174,14 +192,16 @@ final class SegmentWriter implements Closeable {
 
   private final class PendingSection {
     private final SectionEncoder encoder;
-    private final Function<SortedRecords, @Nullable FieldValues> erasure;
+    private final SectionErasure erasure;
     private final MergingCursor records;
     private final Predicate<SortedRecords> isIncluded;
     private boolean exhausted;
+    // An included record that was read ahead, and is the next to copy.
+    private @Nullable SortedRecords lookahead;
 
     PendingSection(
         SectionEncoder encoder,
-        Function<SortedRecords, @Nullable FieldValues> erasure,
+        SectionErasure erasure,
         MergingCursor records,
         Predicate<SortedRecords> isIncluded) {
       this.encoder = encoder;
@@ -206,12 +226,21 @@ final class SegmentWriter implements Closeable {
 
     private void copyRecords() throws IOException {
       for (int i = 0; i < RECORDS_PER_STEP && !encoder.isBlockFull(); i++) {
-        SortedRecords record = records.next();
+        SortedRecords record = lookahead == null ? records.next() : lookahead;
         if (record == null) {
           exhausted = true;
           return;
         }
-        FieldValues fields = isIncluded.test(record) ? erasure.apply(record) : null;
+        if (lookahead == null && !isIncluded.test(record)) {
+          continue;
+        }
+        lookahead = null;
+        if (erasure.needsNextRecord(record)) {
+          record = new CopiedRecord(record);
+          SortedRecords next = records.next();
+          lookahead = next != null && isIncluded.test(next) ? next : null;
+        }
+        FieldValues fields = erasure.eraseRecord(record, lookahead);
         if (fields != null) {
           encoder.addRecord(record, fields);
         }

@@ -37,6 +37,9 @@ record ErasedGroups(List<Part> parts) {
   long findErasureTime(Catalog catalog, List<Object> group, RowStore[] groups) {
     long time = ErasedKeyRows.NOT_ERASED;
     for (Part part : parts) {
+      if (part.index() >= group.size()) {
+        continue;
+      }
       byte[] key = group.get(part.index()).toString().getBytes(UTF_8);
       time =
           Math.max(

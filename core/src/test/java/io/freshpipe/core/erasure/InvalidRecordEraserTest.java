@@ -174,8 +174,45 @@ class InvalidRecordEraserTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          x c-         | 1 y       | x *** y
+          x c-1        | 7 y       | x c-17 y
+          xcard-1      | 0000y     | x**********y
+          "j\\u00      | e9="      | "********"
+          {"a":4111111 | 111111111 | {"a":****************
+          """)
+  void searchesAcrossTwoChunks(String firstEnd, String second, String expected) {
+    byte[] value =
+        (" ".repeat(RejectedFormat.CHUNK_BYTES - firstEnd.length()) + firstEnd + second)
+            .getBytes(UTF_8);
+    FieldValues last = createChunk(value, "", RejectedFormat.CHUNK_BYTES);
+    InvalidRecordEraser eraser = new InvalidRecordEraser(ERASURES, STREAM, Long.MAX_VALUE);
+    String erased =
+        new String(copyChunk(eraser.eraseRecord(createChunk(value, "", 0), last)), UTF_8)
+            + new String(copyChunk(eraser.eraseRecord(last)), UTF_8);
+    assertThat(erased.strip()).isEqualTo(expected);
+  }
+
+  @Test
+  void overwritesTheEdgesOfAChunkWithoutItsNeighbors() {
+    byte[] value = "x".repeat(3 * RejectedFormat.CHUNK_BYTES).getBytes(UTF_8);
+    FieldValues erased =
+        new InvalidRecordEraser(ERASURES, STREAM, Long.MAX_VALUE)
+            .eraseRecord(createChunk(value, "", RejectedFormat.CHUNK_BYTES));
+    // The longest key has 16 bytes, and an escape 6.
+    assertThat(new String(copyChunk(erased), UTF_8)).matches("\\*{97}x+\\*{97}");
+  }
+
   private static byte[] eraseValue(byte[] value, String reason, long maxSearchedTime) {
-    FieldValues erased = eraseRecord(value, reason, maxSearchedTime);
+    return copyChunk(eraseRecord(value, reason, maxSearchedTime));
+  }
+
+  private static byte[] copyChunk(FieldValues erased) {
     int start = erased.getStringStart(RejectedFormat.CHUNK_FIELD);
     return Arrays.copyOfRange(
         erased.getStringArray(RejectedFormat.CHUNK_FIELD),
@@ -184,12 +221,16 @@ class InvalidRecordEraserTest {
   }
 
   private static FieldValues eraseRecord(byte[] value, String reason, long maxSearchedTime) {
+    return new InvalidRecordEraser(ERASURES, STREAM, maxSearchedTime)
+        .eraseRecord(createChunk(value, reason, 0));
+  }
+
+  private static FieldValues createChunk(byte[] value, String reason, int start) {
     RecordWriter writer = new RecordWriter();
-    RejectedFormat.beginChunk(writer, new RejectedRecord(1, "client", reason, value), 0, 0, 1);
+    RejectedFormat.beginChunk(writer, new RejectedRecord(1, "client", reason, value), 0, start, 1);
     ByteWriter record = new ByteWriter();
     writer.writeRecord(1, RejectedFormat.ENTITY_ID, new byte[1], record);
-    return new InvalidRecordEraser(ERASURES, STREAM, maxSearchedTime)
-        .eraseRecord(RecordCursor.openRecord(record.toByteArray()));
+    return RecordCursor.openRecord(record.toByteArray());
   }
 
   private static Erasure createErasure(String key) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -126,6 +127,20 @@ class ErasureTest {
       cluster.waitUntilComplete();
       assertThat(cluster.readFeature("merchants", "7", "last_card")).isEqualTo(surrogate);
       assertThat(cluster.readFeature("merchants", "7", "cards")).isEqualTo(2L);
+    }
+  }
+
+  @Test
+  void keyAcrossTwoChunksOfAnUndecodableValueIsMasked() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(1, 0, storage, null)) {
+      String padding = " ".repeat(RejectedFormat.CHUNK_BYTES - "4111-forgotten".length());
+      cluster.writeInvalidRecords(padding + CARD + " tail", padding + "4111-unrelated-text");
+      cluster.eraseKey("card", CARD, true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.findCopies("4111-forgotten")).isEmpty();
+      assertThat(cluster.findCopies("-card tail")).isEmpty();
+      assertThat(cluster.findCopies("***** tail")).isNotEmpty();
+      assertThat(cluster.findCopies("4111-unrelated")).isNotEmpty();
     }
   }
 

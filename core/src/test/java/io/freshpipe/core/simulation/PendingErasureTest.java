@@ -123,7 +123,7 @@ class PendingErasureTest {
 
   private static Object readPairTotal(ErasureFixture cluster, String card) {
     ReadResult result =
-        cluster.test.readKey(cluster.client, new KeyRead("pairs", 1, "7").withGroup(List.of(card)));
+        cluster.test.readKey(cluster.client, new KeyRead("pairs", 1, "7").withGroup(card));
     assertThat(result.status()).as("%s", result).isEqualTo(ReadStatus.FRESH);
     return result.features().getValue("total");
   }
