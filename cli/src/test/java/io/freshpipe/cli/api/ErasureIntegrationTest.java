@@ -1,5 +1,11 @@
 package io.freshpipe.cli.api;
 
+import io.freshpipe.cli.cluster.ClusterOptions;
+import io.freshpipe.cli.cluster.LocalNode;
+import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.Main;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -64,6 +70,46 @@ class ErasureIntegrationTest {
       Path laterOutput = directory.resolve("later.jsonl");
       cluster.runSuccessfully("export", "payments", "--output", laterOutput.toString());
       assertThat(laterOutput).content().containsOnlyOnce(CARD);
+    }
+  }
+
+  @Test
+  void restoreBeforeTheBatchSuppressesTheResendOfALostEvent() throws Exception {
+    String nodeConfig = "object_store: {url: 'file://" + directory.resolve("store") + "'}\n";
+    Path restoredDirectory = directory.resolve("restored");
+    ObjectNode futureEvent;
+    try (ClusterFixture original = new ClusterFixture(directory.resolve("original"), nodeConfig)) {
+      original.startCluster();
+      // This batch makes the next one wait for a day.
+      original.runSuccessfully("erase", "card", "unknown", "--wait");
+      JsonNode backup = original.runSuccessfully("backup", "create", "--json").parseJson();
+      futureEvent =
+          ClusterFixture.createPayment("future", System.currentTimeMillis() + 280_000, CARD);
+      original.writePayments(futureEvent);
+      original.runSuccessfully("erase", "card", CARD);
+
+      ClusterOptions options =
+          ClusterOptions.createDefault(
+                  3, ClusterFixture.PARTITION_COUNT, LocalCluster.findFreeBasePort(3))
+              .withNodeConfig(nodeConfig);
+      for (LocalNode node :
+          LocalCluster.createCluster(restoredDirectory, options, (_, _) -> {}).getNodes()) {
+        StringWriter output = new StringWriter();
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output, true))
+            .execute(
+                "restore",
+                "--config=" + node.configFile(),
+                "--backup=" + backup.path("backup_id").asString());
+        assertThat(output.toString()).contains("The cluster is a rehearsal");
+      }
+    }
+    try (ClusterFixture restored =
+        new ClusterFixture(directory, LocalCluster.openCluster(restoredDirectory))) {
+      restored.startNodes();
+      assertThat(restored.readFeatures(CARD).path("count_1d").asInt()).isZero();
+      assertThat(restored.writePayments(futureEvent)).containsExactly("DUPLICATE");
+      assertThat(restored.readFeatures(CARD).path("count_1d").asInt()).isZero();
     }
   }
 

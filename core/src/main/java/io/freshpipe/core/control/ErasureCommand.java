@@ -117,6 +117,14 @@ public final class ErasureCommand {
     }
   }
 
+  /** Returns the key of the committed {@code command}, as the records of {@code erasure} have it. */
+  public static String findStoredKey(AdminCommand.Erase command, Erasure erasure) {
+    byte[] key = command.key().getBytes(StandardCharsets.UTF_8);
+    return Erasure.hashKey(erasure.secret(), key, 0, key.length) == erasure.keyHash()
+        ? command.key()
+        : formatLongKey(command.key());
+  }
+
   private static String formatLongKey(String key) {
     try {
       return Long.toString(Long.parseLong(key));

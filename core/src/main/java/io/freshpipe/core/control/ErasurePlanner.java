@@ -61,7 +61,7 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
     Erasures erasures = catalog.getErasures();
     ResendFilter filter = erasures.getResendFilter();
     if (filter.isCollecting()) {
-      return finishCollection(catalog, filter);
+      return advanceCollection(catalog, filter);
     }
     if (erasures.isBatchRequested()) {
       return canStartBatch()
@@ -73,8 +73,25 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
         : removeExpiredErasures(catalog, progress, timeMillis);
   }
 
-  /** Returns null until a replica of each partition has reported its erased events. */
-  private @Nullable Catalog finishCollection(Catalog catalog, ResendFilter filter) {
+  /** Returns null unless a leader has reported a new page of erased events that is not its last. */
+  private @Nullable Catalog addNextPage(Catalog catalog, ResendFilter filter) {
+    long batchId = catalog.getErasureProgress().batchId();
+    return tracker.getReports().values().stream()
+        .flatMap(report -> report.getReport().replicas().stream())
+        .filter(replica -> replica.collectedErasureId() == 0)
+        .map(NodeReport.Replica::erasedEvents)
+        .filter(
+            page ->
+                page.stream()
+                    .anyMatch(events -> events.erasureId() > batchId && filter.lacksFirstId(events)))
+        .findFirst()
+        .map(
+            page -> catalog.withErasures(catalog.getErasures().withResendFilter(filter.addEvents(page))))
+        .orElse(null);
+  }
+
+  /** Ends the collection once a replica of each partition has reported its last page. */
+  private @Nullable Catalog advanceCollection(Catalog catalog, ResendFilter filter) {
     Map<Integer, List<ErasedEvents>> eventsByPartition = new TreeMap<>();
     tracker.getReports().values().stream()
         .flatMap(report -> report.getReport().replicas().stream())
@@ -82,7 +99,7 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
         .forEach(replica -> eventsByPartition.put(replica.partition(), replica.erasedEvents()));
     if (!IntStream.range(0, metadata.getPartitionCount())
         .allMatch(eventsByPartition::containsKey)) {
-      return null;
+      return addNextPage(catalog, filter);
     }
     List<ErasedEvents> events = eventsByPartition.values().stream().flatMap(List::stream).toList();
     return catalog.withErasures(

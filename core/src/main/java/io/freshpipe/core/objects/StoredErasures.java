@@ -97,18 +97,23 @@ public final class StoredErasures {
     for (Erasure erasure : erasures.entries()) {
       ErasedEvents erased = eventsByErasureId.get(erasure.id());
       if (erased != null) {
-        byte[] contents =
-            Envelope.encodeContents(
-                writer -> {
-                  writer.writeVarLong(erased.maxTimeMillis());
-                  writer.writeVarLong(erased.idHashes().size());
-                  erased.idHashes().forEach(writer::writeLong);
-                });
-        long contentsHash = Erasure.hashKey(0, contents, 0, contents.length);
-        store.writeObject(
-            formatKey(erasure) + "-" + HexFormat.of().toHexDigits(contentsHash), contents);
+        writeEvents(store, erasure, erased);
       }
     }
+  }
+
+  public static void writeEvents(ObjectStore store, Erasure erasure, ErasedEvents events)
+      throws IOException {
+    byte[] contents =
+        Envelope.encodeContents(
+            writer -> {
+              writer.writeVarLong(events.maxTimeMillis());
+              writer.writeVarLong(events.idHashes().size());
+              events.idHashes().forEach(writer::writeLong);
+            });
+    long contentsHash = Erasure.hashKey(0, contents, 0, contents.length);
+    store.writeObject(
+        formatKey(erasure) + "-" + HexFormat.of().toHexDigits(contentsHash), contents);
   }
 
   /** Returns the keys of {@link #writeEvents}, by the {@link #formatKey} of their erasure. */

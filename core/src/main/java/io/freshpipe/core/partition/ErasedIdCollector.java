@@ -12,8 +12,6 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.ResendFilter;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,9 +24,6 @@ public final class ErasedIdCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ErasedIdCollector.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Limits what one partition adds to the metadata for one batch, to about 1 MB. */
-  private static final int MAX_ID_COUNT = 100_000;
-
   private final PartitionLog log;
   private final PartitionHost host;
   private long requestedId;
@@ -37,19 +32,22 @@ public final class ErasedIdCollector {
   private long startTimeMillis;
   private TaskExecutor.@Nullable Handle task;
   private @Nullable List<ErasedEvents> result;
+  private ErasedIdPages.Page page = ErasedIdPages.Page.NONE;
+  // The metadata version under which the page was selected.
+  private long pageVersion;
 
   ErasedIdCollector(PartitionLog log, PartitionHost host) {
     this.log = log;
     this.host = host;
   }
 
-  /** Returns the last erasure for which {@link #getEvents} is complete, or 0. */
+  /** Returns the last erasure for which {@link #getEvents} has all that the catalog lacks, or 0. */
   public long getCollectedId() {
-    return result == null ? 0 : requestedId;
+    return page.isLast() ? requestedId : 0;
   }
 
   public List<ErasedEvents> getEvents() {
-    return result == null ? List.of() : result;
+    return page.events();
   }
 
   void runHousekeeping(long nowNanos) {
@@ -69,6 +67,9 @@ public final class ErasedIdCollector {
         && log.getMark().watermark().proofNanos() > startNanos) {
       startScan();
     }
+    if (result != null && !page.isLast() && pageVersion != host.getMetadataVersion()) {
+      selectPage(result);
+    }
   }
 
   void cancelCollection() {
@@ -77,6 +78,20 @@ public final class ErasedIdCollector {
     }
     task = null;
     result = null;
+    page = ErasedIdPages.Page.NONE;
+  }
+
+  private void selectPage(List<ErasedEvents> events) {
+    result = events;
+    pageVersion = host.getMetadataVersion();
+    page = ErasedIdPages.selectPage(events, host.getCatalog().getErasures().getResendFilter());
+    if (page.omittedCount() > 0) {
+      LOGGER.warn(
+          "partition {}: the metadata has reached its limit of {} ids of erased events; the resends of {} more are not suppressed",
+          log.getGroup().getGroupId(),
+          ErasedIdPages.MAX_FILTER_ID_COUNT,
+          page.omittedCount());
+    }
   }
 
   private void startScan() {
@@ -100,45 +115,24 @@ public final class ErasedIdCollector {
   }
 
   private void onScanned(List<ErasedEvents> events) {
-    long idCount = events.stream().mapToLong(erased -> erased.idHashes().size()).sum();
     // An erasure's id is at least its time.
     long windowEnd = requestedId + ErasedIdSelector.WINDOW_MILLIS;
-    if (idCount <= MAX_ID_COUNT) {
+    if (ErasedIdPages.countIds(events) <= ErasedIdPages.MAX_PAGE_ID_COUNT
+        || startTimeMillis >= windowEnd) {
       storeEvents(events);
-    } else if (startTimeMillis < windowEnd) {
+    } else {
       // Only future-dated and retried events remain once the resend windows have ended.
       long delayMillis =
           Math.clamp(windowEnd - host.getTrustedTimeMillis(), 0, ErasedIdSelector.WINDOW_MILLIS);
       startNanos = host.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
       startTimeMillis = host.getTrustedTimeMillis() + delayMillis;
-    } else {
-      LOGGER.warn(
-          "partition {}: {} erased events have a time after their erasure; only the resends of {} are suppressed",
-          log.getGroup().getGroupId(),
-          idCount,
-          MAX_ID_COUNT);
-      storeEvents(truncateEvents(events));
     }
-  }
-
-  /** Shortens the longest lists, so that a busy key costs no other key its ids. */
-  private static List<ErasedEvents> truncateEvents(List<ErasedEvents> events) {
-    List<ErasedEvents> truncated = new ArrayList<>(events);
-    truncated.sort(Comparator.comparingInt(erased -> erased.idHashes().size()));
-    int remainingCount = MAX_ID_COUNT;
-    for (int i = 0; i < truncated.size(); i++) {
-      ErasedEvents erased = truncated.get(i);
-      List<Long> idHashes = erased.idHashes().stream().limit(remainingCount).toList();
-      remainingCount -= idHashes.size();
-      truncated.set(i, new ErasedEvents(erased.erasureId(), erased.maxTimeMillis(), idHashes));
-    }
-    return truncated;
   }
 
   private void storeEvents(List<ErasedEvents> events) {
     ObjectStorage storage = host.getRuntime().objectStorage();
     if (storage == null || events.isEmpty()) {
-      result = events;
+      selectPage(events);
       return;
     }
     Erasures erasures = host.getCatalog().getErasures();
@@ -148,7 +142,7 @@ public final class ErasedIdCollector {
           StoredErasures.writeEvents(storage.store(), erasures, events);
           return events;
         },
-        stored -> result = stored);
+        this::selectPage);
   }
 
   private void submitTask(

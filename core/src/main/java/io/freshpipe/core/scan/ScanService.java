@@ -43,6 +43,9 @@ public final class ScanService {
   private static final long UNSTARTED_SLACK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long STARTED_SLACK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  private static final int MAX_KEY_QUERY_BYTES = 8 << 10;
+  private static final long MAX_NEWEST_EVENT_AGE_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
   private static final long MAX_BUFFER_BYTES = 16 << 20;
   private static final int PAGE_BYTES = 512 << 10;
 
@@ -170,8 +173,26 @@ public final class ScanService {
         host.getSplit().getServedKeys(log.getGroup().getGroupId()));
   }
 
+  /** An erasure's command waits for such a scan, which reads little. */
+  private static boolean readsNewestEventsOfKey(byte[] encodedQuery, long timeMillis) {
+    if (encodedQuery.length > MAX_KEY_QUERY_BYTES || timeMillis == 0) {
+      return false;
+    }
+    try {
+      ScanQuery query = ScanQuery.decode(encodedQuery);
+      return query.kind() == ScanQuery.Kind.EVENTS
+          && query.keys().size() == 1
+          && query.viewIds().isEmpty()
+          && query.events().startTime() >= timeMillis - MAX_NEWEST_EVENT_AGE_MILLIS;
+    } catch (MalformedDataException _) {
+      // The first page reports it.
+      return false;
+    }
+  }
+
   private final class OpenScan {
     private final Request.Scan request;
+    private final boolean needsSlack;
     private final long openNanos = host.getNowNanos();
     private long pollNanos;
     private long lastSlackNanos = openNanos;
@@ -183,11 +204,12 @@ public final class ScanService {
 
     OpenScan(Request.Scan request) {
       this.request = request;
+      needsSlack = !readsNewestEventsOfKey(request.query(), host.getTrustedTimeMillis());
     }
 
     Response takePage(Request.Scan poll, PartitionLog log) {
       pollNanos = host.getNowNanos();
-      lastSlackNanos = host.getLimits().hasSlack() ? pollNanos : lastSlackNanos;
+      lastSlackNanos = !needsSlack || host.getLimits().hasSlack() ? pollNanos : lastSlackNanos;
       if (task == null && request.partitionCount() < host.getPartitionCount()) {
         hasEnded = true;
         return createFailure(
@@ -251,7 +273,7 @@ public final class ScanService {
       handle =
           host.getScheduler()
               .submitTask(
-                  WorkClass.REPLAY,
+                  needsSlack ? WorkClass.REPLAY : WorkClass.STORE_REQUEST,
                   JOB_ID,
                   pageTask,
                   result -> page = result,

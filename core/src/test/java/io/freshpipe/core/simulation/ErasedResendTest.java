@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import java.util.stream.IntStream;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,8 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A resend of an erased event stays erased, even if its event time is after the erasure. */
 class ErasedResendTest {
@@ -161,29 +160,27 @@ class ErasedResendTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a batch stores the ids of future-dated events",
-      withExceptions = AssertionFailedError.class)
-  void restoreBeforeTheBatchSuppressesTheResendOfALostEvent() throws IOException {
-    SlowStore store = new SlowStore(storage.store(), () -> {});
-    String backupId;
-    Map<String, Object> futureEvent;
-    try (ErasureFixture original = new ErasureFixture(1, 0, storage, null)) {
-      original.postponeBatches();
-      backupId = store.tryBackup(original.test.cluster, List.of(), 8);
-      futureEvent = createEvent(original, "future", CLOCK_LEAD_MILLIS);
-      writeEvent(original, futureEvent);
-      original.eraseKey("card", CARD, false);
-      for (Erasure erasure : original.getErasures().entries()) {
-        StoredErasures.writeErasure(store, erasure);
+  void batchKeepsTheIdsOfAllFutureDatedEvents() {
+    try (ErasureFixture cluster =
+        new ErasureFixture(0, 0, new ObjectStorage(storage.store(), 172_800_000, false), null)) {
+      int eventCount = 101_000;
+      int batchSize = 1000;
+      long eventTime = cluster.test.timeline.getWallMillis() + 290_000;
+      for (int start = 0; start < eventCount; start += batchSize) {
+        List<Map<String, Object>> events =
+            IntStream.range(start, start + batchSize)
+                .mapToObj(
+                    id ->
+                        Map.<String, Object>of(
+                            "event_id", "e" + id, "event_time", eventTime, "card", CARD))
+                .toList();
+        assertThat(cluster.test.writeEvents(cluster.client, "payments", events))
+            .allMatch(WriteResult::isAcknowledged);
       }
-    }
-    try (ErasureFixture copy =
-        new ErasureFixture(2, 0, storage, store.openRepository().readRestorePoint(backupId))) {
-      copy.waitUntilComplete();
-      copy.runSeconds(120);
-      writeEvent(copy, futureEvent);
-      assertThat(copy.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      cluster.eraseKey("card", CARD, true);
+      cluster.waitUntilComplete();
+      assertThat(cluster.getErasures().getResendFilter().entries().getFirst().idHashes().size())
+          .isEqualTo(eventCount);
     }
   }
 

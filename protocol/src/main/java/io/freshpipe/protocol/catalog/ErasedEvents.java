@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.catalog;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,10 +16,26 @@ public record ErasedEvents(long erasureId, long maxTimeMillis, List<Long> idHash
     return Collections.binarySearch(idHashes, idHash) >= 0;
   }
 
+  /** Returns those of the ascending {@code otherHashes} that are not among these. */
+  List<Long> selectMissingIds(List<Long> otherHashes) {
+    List<Long> missing = new ArrayList<>();
+    int index = 0;
+    for (Long hash : otherHashes) {
+      while (index < idHashes.size() && idHashes.get(index) < hash) {
+        index++;
+      }
+      if (index == idHashes.size() || !idHashes.get(index).equals(hash)) {
+        missing.add(hash);
+      }
+    }
+    return missing;
+  }
+
   ErasedEvents mergeEvents(ErasedEvents other) {
+    // Sorting two ascending runs takes linear time.
     return new ErasedEvents(
         erasureId,
         Math.max(maxTimeMillis, other.maxTimeMillis),
-        Stream.concat(idHashes.stream(), other.idHashes.stream()).distinct().sorted().toList());
+        Stream.concat(idHashes.stream(), selectMissingIds(other.idHashes).stream()).sorted().toList());
   }
 }

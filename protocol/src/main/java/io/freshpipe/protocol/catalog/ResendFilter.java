@@ -1,11 +1,11 @@
 package io.freshpipe.protocol.catalog;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,12 +56,36 @@ public record ResendFilter(
         List.copyOf(eventsByErasureId.values()));
   }
 
+  /** A cheap test of whether {@code events} have yet to be added. */
+  public boolean lacksFirstId(ErasedEvents events) {
+    ErasedEvents known = findEvents(events.erasureId());
+    return !events.idHashes().isEmpty()
+        && (known == null || !known.containsId(events.idHashes().get(0)));
+  }
+
+  /** Returns what {@code events} would add to this filter. */
+  public List<ErasedEvents> selectMissingEvents(List<ErasedEvents> events) {
+    List<ErasedEvents> missing = new ArrayList<>();
+    for (ErasedEvents erased : events) {
+      ErasedEvents known = findEvents(erased.erasureId());
+      if (known == null) {
+        missing.add(erased);
+      } else if (!known.equals(erased)) {
+        List<Long> idHashes = known.selectMissingIds(erased.idHashes());
+        if (!idHashes.isEmpty() || erased.maxTimeMillis() > known.maxTimeMillis()) {
+          missing.add(new ErasedEvents(erased.erasureId(), erased.maxTimeMillis(), idHashes));
+        }
+      }
+    }
+    return missing;
+  }
+
   ResendFilter removeThrough(long erasureId) {
-    return filterEntries(events -> events.erasureId() > erasureId);
+    return new ResendFilter(requestedId, collectedId, maxTimeMillis, entries.stream().filter(events -> events.erasureId() > erasureId).toList());
   }
 
   ResendFilter createDelta(ResendFilter base) {
-    return filterEntries(events -> !events.equals(base.findEvents(events.erasureId())));
+    return new ResendFilter(requestedId, collectedId, maxTimeMillis, base.selectMissingEvents(entries));
   }
 
   ResendFilter applyDelta(ResendFilter delta) {
@@ -70,8 +94,4 @@ public record ResendFilter(
     return delta.entries.isEmpty() ? updated : updated.addEvents(delta.entries);
   }
 
-  private ResendFilter filterEntries(Predicate<ErasedEvents> isKept) {
-    return new ResendFilter(
-        requestedId, collectedId, maxTimeMillis, entries.stream().filter(isKept).toList());
-  }
 }

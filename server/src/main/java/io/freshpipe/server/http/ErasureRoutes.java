@@ -60,7 +60,7 @@ final class ErasureRoutes {
         .thenCompose(
             result ->
                 result.status() == AdminResult.Status.OK
-                    ? confirmErasure(findErasure(command))
+                    ? confirmErasure(command)
                     : CompletableFuture.completedFuture(AdminRoutes.createResponse(result)));
   }
 
@@ -74,14 +74,15 @@ final class ErasureRoutes {
                     "the erasure is committed, but this node has not received it; erase the key again"));
   }
 
-  private CompletableFuture<ApiResponse> confirmErasure(Erasure erasure) {
+  private CompletableFuture<ApiResponse> confirmErasure(AdminCommand.Erase command) {
+    Erasure erasure = findErasure(command);
     CompletableFuture<Void> stored =
-        backups == null ? CompletableFuture.allOf() : backups.storeErasure(erasure);
+        backups == null ? CompletableFuture.allOf() : backups.storeErasure(erasure, ErasureCommand.findStoredKey(command, erasure));
     return stored.handleAsync(
         (_, failure) -> {
           if (failure != null) {
             throw ApiException.unavailable(
-                "the key is erased, but a restore could undo that; erase it again once the object store answers: "
+                "the key is erased, but a restore could undo that; erase it again once the object store and the key's partition answer: "
                     + failure.getMessage());
           }
           return describeErasure(erasure.id());

@@ -1,5 +1,8 @@
 package io.freshpipe.server.objects;
 
+import io.freshpipe.client.HistoryScan;
+import io.freshpipe.protocol.catalog.ErasedEvents;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.BackupWriter;
@@ -157,19 +160,58 @@ public final class BackupService {
         });
   }
 
-  /** Stores an erasure outside the backups. It does not wait for a running command. */
-  public CompletableFuture<Void> storeErasure(Erasure erasure) {
-    return CompletableFuture.runAsync(
-        () -> {
-          try {
-            ErasureOwners.writeOwner(
-                store, erasure, Objects.requireNonNull(metadataSource.get()).history());
-            StoredErasures.writeErasure(store, erasure);
-          } catch (IOException e) {
-            throw new CompletionException(e);
-          }
-        },
-        Thread::startVirtualThread);
+  /**
+   * Stores an erasure of {@code key} outside the backups, with the ids of its future-dated events.
+   * It does not wait for a running command.
+   */
+  public CompletableFuture<Void> storeErasure(Erasure erasure, String key) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    Thread thread =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                ErasureOwners.writeOwner(
+                    store, erasure, Objects.requireNonNull(metadataSource.get()).history());
+                StoredErasures.writeErasure(store, erasure);
+                storeFutureEvents(erasure, key);
+                result.complete(null);
+              } catch (IOException | InterruptedException | RuntimeException e) {
+                result.completeExceptionally(e);
+              }
+            });
+    CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .execute(
+            () -> {
+              if (result.completeExceptionally(
+                  new IOException("no answer within " + TIMEOUT_SECONDS + " s"))) {
+                thread.interrupt();
+              }
+            });
+    return result;
+  }
+
+  private void storeFutureEvents(Erasure erasure, String key)
+      throws IOException, InterruptedException {
+    while (true) {
+      ClusterMetadata metadata = Objects.requireNonNull(metadataSource.get());
+      Erasures erasures = metadata.catalog().getErasures();
+      if (erasures.getResendFilter().collectedId() >= erasure.id()) {
+        // The leaders have stored the ids for the batch.
+        return;
+      }
+      try {
+        ErasedEvents events =
+            new FutureEventReader(client, erasure, key)
+                .readEvents(metadata.catalog(), metadata.getPartitionCount());
+        if (!events.idHashes().isEmpty()) {
+          StoredErasures.writeEvents(store, erasure, events);
+        }
+        return;
+      } catch (HistoryScan.ScanException e) {
+        LOGGER.debug("The scan for erasure {} failed: {}", erasure.id(), e.toString());
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
   }
 
   private interface Operation<T> {

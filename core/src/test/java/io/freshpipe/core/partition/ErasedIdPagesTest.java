@@ -1,0 +1,41 @@
+package io.freshpipe.core.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.protocol.catalog.ErasedEvents;
+import io.freshpipe.protocol.catalog.ResendFilter;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+class ErasedIdPagesTest {
+  private static final List<ErasedEvents> EVENTS =
+      List.of(
+          new ErasedEvents(2, 9, LongStream.range(0, 250_000).boxed().toList()),
+          new ErasedEvents(3, 9, List.of(7L)));
+
+  @Test
+  void pagesAddUpToAllIds() {
+    ResendFilter filter = new ResendFilter(3, 1, 0, List.of());
+    for (int index = 0; index < 3; index++) {
+      ErasedIdPages.Page page = ErasedIdPages.selectPage(EVENTS, filter);
+      assertThat(page.isLast()).isEqualTo(index == 2);
+      filter = filter.addEvents(page.events());
+    }
+    assertThat(filter.entries().equals(EVENTS)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The metadata holds at most 4,000,000 ids of erased events",
+      withExceptions = AssertionFailedError.class)
+  void fullFilterOmitsNoId() {
+    ErasedEvents earlier =
+        new ErasedEvents(1, 9, Collections.nCopies(ErasedIdPages.MAX_FILTER_ID_COUNT, 0L));
+    ResendFilter filter = new ResendFilter(3, 1, 9, List.of(earlier));
+    assertThat(ErasedIdPages.selectPage(EVENTS, filter).omittedCount()).isEqualTo(0L);
+  }
+}

@@ -1,0 +1,77 @@
+package io.freshpipe.server.objects;
+
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.HistoryScan;
+import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ErasedEvents;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordTimes;
+import io.freshpipe.protocol.scan.EventSelection;
+import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Reads the ids of an erased key's future-dated events. A cluster that is restored from before such
+ * an event has no other way to tell its resend from a later event.
+ */
+final class FutureEventReader {
+  private final FreshpipeClient client;
+  private final Erasure erasure;
+  private final ScanQuery.Key key;
+  private final SortedSet<Long> idHashes = new TreeSet<>();
+  private long maxTimeMillis;
+
+  FutureEventReader(FreshpipeClient client, Erasure erasure, String key) {
+    this.client = client;
+    this.erasure = erasure;
+    this.key = new ScanQuery.Key(key);
+  }
+
+  /** Throws {@link HistoryScan.ScanException} if a batch or a split has followed {@code catalog}. */
+  ErasedEvents readEvents(Catalog catalog, int partitionCount) throws InterruptedException {
+    for (StreamSchema stream : catalog.streams()) {
+      for (StreamSchema.KeyBinding binding : stream.keys()) {
+        if (binding.entity().equals(erasure.entity())) {
+          int partition =
+              Partitioner.computePartition(binding.entityId(), key.toBytes(), partitionCount);
+          long startTime = RecordTimes.computeMinCopyTime(erasure.timeMillis());
+          ScanQuery query =
+              new ScanQuery(
+                      ScanQuery.Kind.EVENTS,
+                      binding.entityId(),
+                      List.of(),
+                      new EventSelection(stream.id(), startTime, Long.MAX_VALUE),
+                      List.of(key))
+                  // A repeated command must also get the events of the key's pending erasures.
+                  .withErasureId(catalog.getErasureProgress().batchId());
+          client
+              .openScan(new PartitionKeys(partition, partitionCount), query, new byte[0])
+              .forEachRow(row -> addEvent(stream, row));
+        }
+      }
+    }
+    return new ErasedEvents(erasure.id(), maxTimeMillis, List.copyOf(idHashes));
+  }
+
+  private void addEvent(StreamSchema stream, ScanRow row) {
+    RecordCursor record = RecordCursor.openRecord(row.record());
+    long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
+    if (Math.min(record.getTimeMillis(), row.time()) <= erasure.timeMillis()
+        && maxCopyTime > erasure.timeMillis()) {
+      maxTimeMillis = Math.max(maxTimeMillis, maxCopyTime);
+      idHashes.add(
+          erasure.hashEventId(
+              stream.name(),
+              record.getArray(),
+              record.getEventIdStart(),
+              record.getEventIdLength()));
+    }
+  }
+}
