@@ -9,7 +9,7 @@ After erasures of 20 key lengths, invalid records made seals fall behind, and li
 For Avro, Protobuf and values of several chunks, the decoding node appends the properties to the stored reason (`DecodedProperties`). The listing removes them, and masks key fields at once.
 Only bytes of no known field are searched (`KeySearch`), and only in rewrites. A seal that meets a record from before the batch leaves its segment marked as not erased.
 
-**What remains.** No search of undecodable bytes is both complete and exact: `1250` in such text can be a key or an amount. A key across two chunks of such a value is missed, which could be fixed.
+**What remains.** No search of undecodable bytes is both complete and exact: `1250` in such text can be a key or an amount.
 Keys in event ids and other fields stay, as in valid events.
 
 **Costs.** An invalid Avro, Protobuf or large record is decoded twice, stores up to 32 KiB more in each chunk, and is overwritten whole if it has the key.

@@ -14,7 +14,7 @@
 
 | limit | verdict |
 | --- | --- |
-| A batch keeps 100,000 ids for each partition, and stores them only when it starts. | Both reproduced, and open. The ids are in the catalog, so removing the limit needs another place for them. Storing them at acceptance needs a scan for each erasure. |
+| A batch keeps 100,000 ids for each partition, and stores them only when it starts. | Both reproduced; see [their fix](bug-erased-event-ids-omitted.md). |
 | An export that started before an erasure has the key. | It is concurrent with the erasure, and ordered before it. Rows that it has already received cannot be recalled. An open scan could return the key from its log entries even after `COMPLETE`; it now ends when a batch starts (`ErasureTest.openScanReturnsNoPageOnceABatchHasStarted`). |
 | A reader of the store can test a guessed key. | A restore gets only the store, and must decide for any key whether it is erased. A reader can do the same. A secret outside the store would prevent that, and losing it would prevent every restore. It was not attempted. |
 | Without a store, a restore or `recover metadata` undoes an erasure. | If every disk that knew it is lost, the remaining state equals one in which it never happened. If such a disk survives, its erasures could be carried over; that was not attempted. |

@@ -7,9 +7,19 @@
 **Fix.** Leaders store the surrogate only once its batch is requested. `ErasedValueMasker` replaces the key in answers, before derived features are computed.
 At first it masked a `long` key only as a plain field, and a tester found it in `coalesce(account_id, 0)`. `ReturnedVariables` now follows selections and casts.
 
-**What remains.** A row does not tell whether a value is from before the erasure, so a later event's key is replaced too, and the feature is named as incomplete. Derived features get that surrogate too. This is a regression from 0.3.0, which was kept since the alternative shows an erased key for up to a day. Computed values and groups are not masked.
-A covered event that arrives during the batch still counts as another value. An exact answer needs a fold of the row's whole history for each read, which was not attempted.
+That left three errors, which a second fix removed:
 
-**Costs.** One SHA-256 for each returned key while an erasure is pending. Until the batch, late events put the key into other entities' files.
+| error | fix |
+| --- | --- |
+| A later event's key was replaced too, a regression from 0.3.0. | `first`, `last` and `last_n` store each value's order time, which bounds its record's event time and log append time. The masker reads it once it has found an erased key. |
+| A `group_by` of the key kept its counts. | Such a read folds the row from the later records, as a read of the key itself does (`ErasedGroups`). |
+| A covered event during the batch added one to `count_distinct`. | The masker subtracts a surrogate whose key is in the same row. A long is its own fingerprint. For a string, the erasure records a keyed hash of the fingerprint; without one, the feature is named as incomplete. |
 
-**Tests.** `ErasureTest.otherEntitiesShowOneSurrogateBeforeTheBatch`, `selectedLongKeyIsMaskedBeforeTheBatch`, `ReturnedVariablesTest`; expected failures in `ErasureLimitsTest`.
+Storing the key until the rebuild would also correct the count, but not for a replica that restarts and folds rewritten segments into its old rows.
+
+**What remains.** `min`, `max` and `top_k` merge the occurrences of a value, so they have the surrogate for later events too, and are named as incomplete. The exact answer needs a fold of the row's whole history, mostly from the object store, for each such read.
+A computed value has no trace of its key. Hashing the expression's result at acceptance would also mask every other key with the same prefix, and no expression with a second field. Rows would have to store the key's hash beside each such value, which changes their format and size. That was not built.
+
+**Costs.** One SHA-256 for each returned key, and for each group that is a key, while an erasure is pending. During a batch, a read opens its row once more for each `count_distinct` of a key field. 8 bytes more in each erasure, from feature level 4. Until the batch, late events put the key into other entities' files.
+
+**Tests.** `PendingErasureTest`, `ErasureTest.otherEntitiesShowOneSurrogateBeforeTheBatch`, `selectedLongKeyIsMaskedBeforeTheBatch`, `ReturnedVariablesTest`; expected failures in `ErasureLimitsTest`.

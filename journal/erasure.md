@@ -36,7 +36,7 @@ An erasure covered records by time alone, and the batch deleted the records that
 
 Until the batch, the records themselves catch resends. Before it starts, each leader scans for the erased events that are future-dated, were retried with a new time, or are still in their resend window (`ErasedIdSelector`).
 The ids also go to the object store, for a restore from a backup that lacks the events. A daily batch adds almost none. An urgent one adds the key's last 130 s,
-and for 7 minutes each live record costs a SHA-256 for each key. Above 100,000 ids in a partition, it waits for the windows to end, and then omits the excess.
+and for 7 minutes each live record costs a SHA-256 for each key. Above 100,000 ids in a partition, it waits for the windows to end, and then reports them in pages.
 
 An independent tester (a model) found two gaps:
 

@@ -1,0 +1,16 @@
+# The resend of a future-dated event stored an erased key again
+
+**Found by** a review, and reproduced in the simulator, in two cases.
+
+| case | cause | fix |
+| --- | --- | --- |
+| A partition had over 100,000 such events in a batch. | One report and one metadata delta had to hold all ids. | The leader reports the ids that the catalog lacks in pages (`ErasedIdPages`), and a delta has only the added ids. |
+| A cluster was restored from before the event, and the batch had not started. | Only a batch stored the ids. | The node that takes the command scans the key's future-dated events, and stores their ids before it answers (`FutureEventReader`). |
+
+Letting the leaders store the ids would need a scan in every partition, since they know only the key's hash, and the answer could not wait for them without more metadata writes.
+
+**What remains.** The whole metadata must fit in one peer frame, so paging stops at 4,000,000 ids in the cluster. Removing that limit needs masked aliases in history for those events.
+
+**Costs.** With an object store, an erasure takes one scan for each stream of its entity, which needs no slack. While the key's partition is down, the key is erased but the command fails after 20 s. A batch with several pages waits while the metadata leader runs 0.3.0.
+
+**Tests.** `ErasedResendTest#batchKeepsTheIdsOfAllFutureDatedEvents`, `ErasureIntegrationTest#restoreBeforeTheBatchSuppressesTheResendOfALostEvent`, and `ErasedIdPagesTest`, whose `fullFilterOmitsNoId` is expected to fail.
