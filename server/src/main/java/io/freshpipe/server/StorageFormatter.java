@@ -1,6 +1,5 @@
 package io.freshpipe.server;
 
-import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.backup.RestoreAttempt;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -9,6 +8,7 @@ import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.FoundingStorage;
+import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.server.config.ConfigException;
 import io.freshpipe.server.config.NodeConfig;
@@ -62,13 +62,16 @@ public final class StorageFormatter {
   }
 
   /** Founds a cluster that continues from a backup. */
-  public StorageFormatter(NodeConfig config, RestorePoint point, RoleRecord role) throws IOException {
+  public StorageFormatter(NodeConfig config, RestorePoint point, RoleRecord role)
+      throws IOException {
     this(
         config,
-        new Restore(RestoreAttempt.selectAttempt(
-            point,
-            createMetadata(config, point.logs().size(), Catalog.EMPTY, _ -> 1),
-            config.getNodeId()), role));
+        new Restore(
+            RestoreAttempt.selectAttempt(
+                point,
+                createMetadata(config, point.logs().size(), Catalog.EMPTY, _ -> 1),
+                config.getNodeId()),
+            role));
   }
 
   private StorageFormatter(NodeConfig config, Restore restore) {

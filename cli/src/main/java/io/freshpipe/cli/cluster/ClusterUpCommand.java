@@ -1,10 +1,10 @@
 package io.freshpipe.cli.cluster;
 
-import io.freshpipe.cli.node.RoleOption;
-import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.node.RestoreCommand;
+import io.freshpipe.cli.node.RoleOption;
 import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.DataSizes;
 import io.freshpipe.server.config.NodeConfig;

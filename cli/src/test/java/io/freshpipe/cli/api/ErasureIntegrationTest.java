@@ -1,15 +1,15 @@
 package io.freshpipe.cli.api;
 
-import io.freshpipe.cli.cluster.ClusterOptions;
-import io.freshpipe.cli.cluster.LocalNode;
-import io.freshpipe.cli.cluster.LocalCluster;
-import io.freshpipe.cli.Main;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.cli.Main;
+import io.freshpipe.cli.cluster.ClusterOptions;
+import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.cluster.LocalNode;
 import java.io.File;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -1,16 +1,16 @@
 package io.freshpipe.core.backup;
 
-import io.freshpipe.core.objects.ErasureOwners;
-import io.freshpipe.core.objects.RestoreRole;
-import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.expression.Suggestions;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.Envelope;
+import io.freshpipe.core.objects.ErasureOwners;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.ReleasedPartitions;
 import io.freshpipe.core.objects.RestoreRecord;
+import io.freshpipe.core.objects.RestoreRole;
+import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.objects.TailPins;
 import io.freshpipe.core.runtime.ObjectStore;

@@ -1,24 +1,24 @@
 package io.freshpipe.core.backup;
 
-import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.core.objects.RestoreRecord;
 import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.objects.RoleRecord;
-import java.util.Set;
-import io.freshpipe.core.objects.RestoreRecord;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Finds the catalogs with the changes that a restore would otherwise discard. */
 final class LaterCatalogs {
   private LaterCatalogs() {}
 
   /**
-   * Returns the newest catalogs of the cluster that had {@code sourceId}, and of its replacements. A
-   * descendant without a {@link RoleRecord} is one if it started after the source's end.
+   * Returns the newest catalogs of the cluster that had {@code sourceId}, and of its replacements.
+   * A descendant without a {@link RoleRecord} is one if it started after the source's end.
    */
   static List<Catalog> listCatalogs(ObjectStore store, HistoryId sourceId) throws IOException {
     List<UploadHistory> histories = UploadHistory.listHistories(store).intact();

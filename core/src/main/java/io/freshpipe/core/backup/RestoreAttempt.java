@@ -1,17 +1,16 @@
 package io.freshpipe.core.backup;
 
-import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.RestoreRecord;
+import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -118,8 +118,7 @@ record CommandEffect(
       case AdminCommand.SplitPartitions split ->
           SplitPlanner.requestSplit(split.partitionCount(), metadata);
       case AdminCommand.CancelSplit _ -> SplitPlanner.cancelSplit(metadata);
-      case AdminCommand.Erase erase ->
-          ErasureCommand.computeEffect(erase, metadata, timeMillis);
+      case AdminCommand.Erase erase -> ErasureCommand.computeEffect(erase, metadata, timeMillis);
       case AdminCommand.EndTopicLoad end -> TopicLoads.endLoad(end, metadata.catalog());
       case Drain drain -> drainNode(drain.nodeId(), metadata);
     };

@@ -1,7 +1,7 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.core.feature.Fingerprints;
 import io.freshpipe.core.erasure.LongKeys;
+import io.freshpipe.core.feature.Fingerprints;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
@@ -29,7 +29,8 @@ public final class ErasureCommand {
 
   private ErasureCommand() {}
 
-  static CommandEffect computeEffect(AdminCommand.Erase command, ClusterMetadata metadata, long timeMillis) {
+  static CommandEffect computeEffect(
+      AdminCommand.Erase command, ClusterMetadata metadata, long timeMillis) {
     Catalog catalog = metadata.catalog();
     byte[] key;
     try {
@@ -117,7 +118,9 @@ public final class ErasureCommand {
     }
   }
 
-  /** Returns the key of the committed {@code command}, as the records of {@code erasure} have it. */
+  /**
+   * Returns the key of the committed {@code command}, as the records of {@code erasure} have it.
+   */
   public static String findStoredKey(AdminCommand.Erase command, Erasure erasure) {
     byte[] key = command.key().getBytes(StandardCharsets.UTF_8);
     return Erasure.hashKey(erasure.secret(), key, 0, key.length) == erasure.keyHash()

@@ -83,10 +83,13 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
         .filter(
             page ->
                 page.stream()
-                    .anyMatch(events -> events.erasureId() > batchId && filter.lacksFirstId(events)))
+                    .anyMatch(
+                        events -> events.erasureId() > batchId && filter.lacksFirstId(events)))
         .findFirst()
         .map(
-            page -> catalog.withErasures(catalog.getErasures().withResendFilter(filter.addEvents(page))))
+            page ->
+                catalog.withErasures(
+                    catalog.getErasures().withResendFilter(filter.addEvents(page))))
         .orElse(null);
   }
 

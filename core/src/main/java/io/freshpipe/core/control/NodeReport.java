@@ -33,7 +33,8 @@ public record NodeReport(
    *     0
    * @param purgedErasureId the same, once no file or object has its keys
    * @param collectedErasureId the last erasure of the next batch, once {@code erasedEvents} has the
-   *     partition's part of its resend filter that the catalog lacks; or 0, while it has no or an earlier page of it
+   *     partition's part of its resend filter that the catalog lacks; or 0, while it has no or an
+   *     earlier page of it
    */
   public record Replica(
       int partition,

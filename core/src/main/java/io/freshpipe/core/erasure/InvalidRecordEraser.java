@@ -1,9 +1,9 @@
 package io.freshpipe.core.erasure;
 
-import io.freshpipe.protocol.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshpipe.core.erasure.JsonScalars.Scalar;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -87,7 +87,8 @@ public final class InvalidRecordEraser {
 
   /**
    * A key can span two chunks of a value, so a search includes the edges of {@code next} and of the
-   * previous call's record. Where that is not the adjacent chunk, it overwrites the chunk's edge.
+   * previous call's record. Where that is not the adjacent chunk, it overwrites the edge of a value
+   * without decoded properties.
    */
   public FieldValues eraseRecord(FieldValues record, @Nullable FieldValues next) {
     if (erasures.entries().isEmpty() || RejectedFormat.isMarker(record)) {
@@ -306,7 +307,9 @@ public final class InvalidRecordEraser {
       int edgeLength = Math.min(recordSearch.getMaxEncodedBytes() + 1, RejectedFormat.CHUNK_BYTES);
       int searchStart = start;
       // The parser accepts a number that the next chunk continues.
-      while (start == chunk.length && searchStart > 0 && Character.isDigit(chunk[searchStart - 1])) {
+      while (start == chunk.length
+          && searchStart > 0
+          && Character.isDigit(chunk[searchStart - 1])) {
         searchStart--;
       }
       ByteWriter text = new ByteWriter(chunk.length + 2 * edgeLength);
@@ -324,10 +327,10 @@ public final class InvalidRecordEraser {
       if (!isFirstChunk || !isLastChunk || (start == 0 && JsonScalars.hasSchemaPrefix(chunk))) {
         matches.or(recordSearch.findInBinary(remainder, filter));
       }
-      if (!isFirstChunk && previous == null) {
+      if (properties == null && !isFirstChunk && previous == null) {
         matches.set(0, edgeLength);
       }
-      if (!isLastChunk && next == null) {
+      if (properties == null && !isLastChunk && next == null) {
         matches.set(remainder.length - edgeLength, remainder.length);
       }
       for (int index = searchStart; index < chunk.length; index++) {

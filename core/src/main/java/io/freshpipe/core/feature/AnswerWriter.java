@@ -1,7 +1,5 @@
 package io.freshpipe.core.feature;
 
-import java.util.stream.LongStream;
-import java.util.function.LongConsumer;
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.core.feature.FeaturePlan.ExtensionPlan;
 import io.freshpipe.core.feature.FeaturePlan.TotalPlan;
@@ -14,11 +12,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /** Evaluates a row's features, for {@link AnswerComposer}. */
 final class AnswerWriter {
-  private static final LongConsumer IGNORE_RANK = _ -> {};
-
   private final ViewProgram program;
   private final BucketPage[] totals;
   private final Value value = new Value();
@@ -27,7 +25,7 @@ final class AnswerWriter {
   private IntPredicate isFeatureUsed = _ -> true;
   // That of the current feature.
   private LegacyOrder legacyOrder = LegacyOrder.NONE;
-  private LongConsumer rankListener = IGNORE_RANK;
+  private LongConsumer rankListener = _ -> {};
 
   AnswerWriter(ViewProgram program) {
     this.program = program;
@@ -103,7 +101,7 @@ final class AnswerWriter {
     LongStream.Builder ranks = LongStream.builder();
     rankListener = ranks;
     writeAnswer(row, time, index -> index == featureIndex, new ByteWriter());
-    rankListener = IGNORE_RANK;
+    rankListener = _ -> {};
     return ranks.build();
   }
 

@@ -1,9 +1,9 @@
 package io.freshpipe.core.feature;
 
-import java.util.stream.IntStream;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package io.freshpipe.core.feature;
 
-import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.function.IntPredicate;

@@ -154,5 +154,4 @@ final class CopiedRecord implements SortedRecords {
   public int getStringLength(int fieldIndex) {
     return strings[fieldIndex].length;
   }
-
 }

@@ -74,7 +74,7 @@ final class SegmentWriter implements Closeable {
   }
 
   /** Applies the erasures to the records of one section, in their order. */
-  private interface SectionErasure {
+  interface SectionErasure {
     /** Returns null to omit {@code record}. */
     @Nullable FieldValues eraseRecord(SortedRecords record, @Nullable SortedRecords next);
 

@@ -1,7 +1,5 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.serving.EvaluatedRow;
-import io.freshpipe.core.serving.ErasedValueMasker;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.freshness.FreshnessBudget;
@@ -10,6 +8,8 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.core.serving.ErasedKeyRows;
 import io.freshpipe.core.serving.ErasedRowSource;
+import io.freshpipe.core.serving.ErasedValueMasker;
+import io.freshpipe.core.serving.EvaluatedRow;
 import io.freshpipe.core.serving.EventArguments;
 import io.freshpipe.core.serving.ReadHandler;
 import io.freshpipe.core.serving.ReadPlan;
@@ -493,7 +493,12 @@ final class ReadQueue implements ReadHandler {
   }
 
   private boolean tryEvaluateRows(
-      PendingRead read, ReadPlan plan, ReadArguments arguments, RowStore[] groups, Watermark watermark, long nowNanos) {
+      PendingRead read,
+      ReadPlan plan,
+      ReadArguments arguments,
+      RowStore[] groups,
+      Watermark watermark,
+      long nowNanos) {
     ViewDefinition view = plan.getView().definition();
     Runnable listener = read.position() == null ? new RowListener(this, read) : positionListener;
     byte[] key = RowKeys.encode(read.request().key(), arguments.group());

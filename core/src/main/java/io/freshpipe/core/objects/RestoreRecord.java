@@ -1,7 +1,5 @@
 package io.freshpipe.core.objects;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
@@ -10,7 +8,9 @@ import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

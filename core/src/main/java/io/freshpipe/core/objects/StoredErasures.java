@@ -38,7 +38,9 @@ public final class StoredErasures {
               writer.writeVarLong(erasure.keyLength());
               writer.writeVarLong(erasure.timeMillis());
               writer.writeLong(erasure.surrogate());
-              writer.writeLong(erasure.fingerprintHash());
+              if (erasure.fingerprintHash() != 0) {
+                writer.writeLong(erasure.fingerprintHash());
+              }
             }));
   }
 

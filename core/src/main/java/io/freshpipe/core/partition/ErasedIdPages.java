@@ -1,9 +1,9 @@
 package io.freshpipe.core.partition;
 
-import java.util.Comparator;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ResendFilter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Divides a partition's erased ids into the parts that one report and one metadata delta take. */
@@ -22,8 +22,8 @@ final class ErasedIdPages {
   private ErasedIdPages() {}
 
   /**
-   * Returns the first of {@code events} that {@code filter} lacks. Short lists come first, so that a
-   * busy key costs no other key its ids.
+   * Returns the first of {@code events} that {@code filter} lacks. Short lists come first, so that
+   * a busy key costs no other key its ids.
    */
   static Page selectPage(List<ErasedEvents> events, ResendFilter filter) {
     List<ErasedEvents> missing = new ArrayList<>(filter.selectMissingEvents(events));

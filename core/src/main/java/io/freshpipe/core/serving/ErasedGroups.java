@@ -2,10 +2,10 @@ package io.freshpipe.core.serving;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
-import io.freshpipe.core.rowstore.RowStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

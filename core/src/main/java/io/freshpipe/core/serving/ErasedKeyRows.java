@@ -43,8 +43,7 @@ public final class ErasedKeyRows {
    * Returns the time of the key's last erasure if a group lacks any of its erasures, and otherwise
    * {@link #NOT_ERASED}.
    */
-  static long findErasureTime(
-      Erasures erasures, String entity, byte[] key, RowStore[] groups) {
+  static long findErasureTime(Erasures erasures, String entity, byte[] key, RowStore[] groups) {
     // The first group is the oldest.
     long appliedId = erasures.progress().getAppliedId(groups[0].getProgram().getDefinition().id());
     if (appliedId == erasures.lastId()) {

@@ -1,8 +1,5 @@
 package io.freshpipe.core.serving;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshpipe.core.expression.ReturnedVariables;
@@ -17,9 +14,12 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.ValueTag;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -80,7 +80,9 @@ public final class ErasedValueMasker {
     return masker.entitiesByFeature.stream().allMatch(Set::isEmpty) ? null : masker;
   }
 
-  /** Rewrites the features of {@code row}, which are those in {@code features} from {@code start}. */
+  /**
+   * Rewrites the features of {@code row}, which are those in {@code features} from {@code start}.
+   */
   public void maskFeatures(EvaluatedRow row, ByteWriter features, int start) {
     Masking masking =
         new Masking(row, new ByteReader(features.getArray(), start, features.getSize() - start));

@@ -10,12 +10,14 @@ import java.util.function.BiFunction;
 public record EvaluatedRow(RowStore rows, byte[] key, long offset, long evaluatedAt) {
   /** See {@link RowWorkspace#listMinRecordTimes}. */
   long[] listMinRecordTimes(int featureIndex) {
-    return inspectRow((workspace, row) -> workspace.listMinRecordTimes(row, evaluatedAt, featureIndex));
+    return inspectRow(
+        (workspace, row) -> workspace.listMinRecordTimes(row, evaluatedAt, featureIndex));
   }
 
   /** See {@link RowWorkspace#listFingerprints}. */
   long[] listFingerprints(int featureIndex) {
-    return inspectRow((workspace, row) -> workspace.listFingerprints(row, evaluatedAt, featureIndex));
+    return inspectRow(
+        (workspace, row) -> workspace.listFingerprints(row, evaluatedAt, featureIndex));
   }
 
   private long[] inspectRow(BiFunction<RowWorkspace, RowState, long[]> inspection) {

@@ -1,12 +1,12 @@
 package io.freshpipe.core.serving;
 
-import java.util.List;
 import io.freshpipe.core.control.MinEventTimeRepair;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ViewFingerprint;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What all reads of one view version have in common, until the catalog changes. */

@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import java.util.stream.IntStream;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,10 +10,10 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.protocol.catalog.Erasure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

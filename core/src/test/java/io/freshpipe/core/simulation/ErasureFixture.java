@@ -73,6 +73,17 @@ final class ErasureFixture implements AutoCloseable {
       long replacementDelayMillis,
       ObjectStorage storage,
       RestorePoint point) {
+    this(seed, nodeCount, indexNodeCount, replacementDelayMillis, 1000, storage, point);
+  }
+
+  ErasureFixture(
+      long seed,
+      int nodeCount,
+      int indexNodeCount,
+      long replacementDelayMillis,
+      long sealBytes,
+      ObjectStorage storage,
+      RestorePoint point) {
     random = new SplittableRandom(seed);
     SimulatedCluster.Shape shape =
         new SimulatedCluster.Shape(
@@ -83,7 +94,7 @@ final class ErasureFixture implements AutoCloseable {
             1L << 30,
             1L << 30,
             replacementDelayMillis,
-            new LogTuning(1000, 30 * SECOND, 5));
+            new LogTuning(sealBytes, 30 * SECOND, 5));
     test =
         new DirectedCluster(
             new SimulatedCluster(

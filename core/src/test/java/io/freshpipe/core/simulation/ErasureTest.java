@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.protocol.rejected.RejectedFormat;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -22,6 +21,7 @@ import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.rejected.RejectedFormat;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
@@ -130,17 +130,24 @@ class ErasureTest {
     }
   }
 
-  @Test
-  void keyAcrossTwoChunksOfAnUndecodableValueIsMasked() throws IOException {
-    try (ErasureFixture cluster = new ErasureFixture(1, 0, storage, null)) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyAcrossTwoChunksOfAnUndecodableValueIsMasked(boolean isOneSegment) throws IOException {
+    long sealBytes = isOneSegment ? 1 << 30 : 1000;
+    ObjectStorage localHistory = new ObjectStorage(storage.store(), 172_800_000, false);
+    try (ErasureFixture cluster =
+        new ErasureFixture(1, 3, 0, 3_600_000, sealBytes, localHistory, null)) {
       String padding = " ".repeat(RejectedFormat.CHUNK_BYTES - "4111-forgotten".length());
       cluster.writeInvalidRecords(padding + CARD + " tail", padding + "4111-unrelated-text");
       cluster.eraseKey("card", CARD, true);
       cluster.waitUntilComplete();
+      assertThat(cluster.findCopies(" ".repeat(1000) + "*")).isNotEmpty();
       assertThat(cluster.findCopies("4111-forgotten")).isEmpty();
       assertThat(cluster.findCopies("-card tail")).isEmpty();
-      assertThat(cluster.findCopies("***** tail")).isNotEmpty();
-      assertThat(cluster.findCopies("4111-unrelated")).isNotEmpty();
+      if (isOneSegment) {
+        assertThat(cluster.findCopies("***** tail")).isNotEmpty();
+        assertThat(cluster.findCopies("4111-unrelated")).isNotEmpty();
+      }
     }
   }
 

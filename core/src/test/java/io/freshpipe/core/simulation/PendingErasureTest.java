@@ -114,7 +114,15 @@ class PendingErasureTest {
     long eventTime = cluster.test.timeline.getWallMillis() + leadMillis;
     Map<String, Object> event =
         Map.of(
-            "event_id", id, "event_time", eventTime, "card", card, "merchant", merchant, "amount",
+            "event_id",
+            id,
+            "event_time",
+            eventTime,
+            "card",
+            card,
+            "merchant",
+            merchant,
+            "amount",
             amount);
     assertThat(cluster.test.writeEvents(cluster.client, "payments", List.of(event)))
         .allMatch(WriteResult::isAcknowledged);

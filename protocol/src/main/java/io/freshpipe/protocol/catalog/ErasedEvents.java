@@ -36,6 +36,8 @@ public record ErasedEvents(long erasureId, long maxTimeMillis, List<Long> idHash
     return new ErasedEvents(
         erasureId,
         Math.max(maxTimeMillis, other.maxTimeMillis),
-        Stream.concat(idHashes.stream(), selectMissingIds(other.idHashes).stream()).sorted().toList());
+        Stream.concat(idHashes.stream(), selectMissingIds(other.idHashes).stream())
+            .sorted()
+            .toList());
   }
 }

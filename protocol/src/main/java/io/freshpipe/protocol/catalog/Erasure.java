@@ -64,7 +64,8 @@ public record Erasure(
   }
 
   Erasure withId(long newId) {
-    return new Erasure(newId, entity, secret, keyHash, keyLength, timeMillis, surrogate, fingerprintHash);
+    return new Erasure(
+        newId, entity, secret, keyHash, keyLength, timeMillis, surrogate, fingerprintHash);
   }
 
   private static MessageDigest createDigest() {

@@ -81,11 +81,16 @@ public record ResendFilter(
   }
 
   ResendFilter removeThrough(long erasureId) {
-    return new ResendFilter(requestedId, collectedId, maxTimeMillis, entries.stream().filter(events -> events.erasureId() > erasureId).toList());
+    return new ResendFilter(
+        requestedId,
+        collectedId,
+        maxTimeMillis,
+        entries.stream().filter(events -> events.erasureId() > erasureId).toList());
   }
 
   ResendFilter createDelta(ResendFilter base) {
-    return new ResendFilter(requestedId, collectedId, maxTimeMillis, base.selectMissingEvents(entries));
+    return new ResendFilter(
+        requestedId, collectedId, maxTimeMillis, base.selectMissingEvents(entries));
   }
 
   ResendFilter applyDelta(ResendFilter delta) {
@@ -93,5 +98,4 @@ public record ResendFilter(
         new ResendFilter(delta.requestedId, delta.collectedId, delta.maxTimeMillis, entries);
     return delta.entries.isEmpty() ? updated : updated.addEvents(delta.entries);
   }
-
 }

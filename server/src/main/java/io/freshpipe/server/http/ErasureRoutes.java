@@ -77,7 +77,9 @@ final class ErasureRoutes {
   private CompletableFuture<ApiResponse> confirmErasure(AdminCommand.Erase command) {
     Erasure erasure = findErasure(command);
     CompletableFuture<Void> stored =
-        backups == null ? CompletableFuture.allOf() : backups.storeErasure(erasure, ErasureCommand.findStoredKey(command, erasure));
+        backups == null
+            ? CompletableFuture.allOf()
+            : backups.storeErasure(erasure, ErasureCommand.findStoredKey(command, erasure));
     return stored.handleAsync(
         (_, failure) -> {
           if (failure != null) {

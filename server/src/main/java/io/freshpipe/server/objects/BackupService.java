@@ -1,9 +1,7 @@
 package io.freshpipe.server.objects;
 
-import io.freshpipe.client.HistoryScan;
-import io.freshpipe.protocol.catalog.ErasedEvents;
-import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.HistoryScan;
 import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.BackupWriter;
 import io.freshpipe.core.backup.RequestRunner;
@@ -19,7 +17,9 @@ import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.Response;

@@ -34,7 +34,9 @@ final class FutureEventReader {
     this.key = new ScanQuery.Key(key);
   }
 
-  /** Throws {@link HistoryScan.ScanException} if a batch or a split has followed {@code catalog}. */
+  /**
+   * Throws {@link HistoryScan.ScanException} if a batch or a split has followed {@code catalog}.
+   */
   ErasedEvents readEvents(Catalog catalog, int partitionCount) throws InterruptedException {
     for (StreamSchema stream : catalog.streams()) {
       for (StreamSchema.KeyBinding binding : stream.keys()) {
