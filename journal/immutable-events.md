@@ -13,8 +13,7 @@ values that such a *correction* might uncover. And the order of a future-dated e
 | An entry has the true source time and an order cap. A segment has the cap in the high bits of its source time column. | A backdated source time, and one for each record in acknowledgments. |
 | A new leader reads its keys' caps from the last 100 ms of its log. | One cap for the partition after each election. |
 
-A client can now recompute the order from its acknowledgments, as `OrderTimeTest` does. The exception is a new leader's first 100 ms after a sealed record,
-whose keys it cannot read: it orders a future-dated event up to 100 ms later.
+A client can now recompute the order from its acknowledgments, as `OrderTimeTest` does. A new leader [waits](bug-new-leader-orders-event-late.md) for the caps of sealed records.
 
 | option | why not |
 | --- | --- |

@@ -273,6 +273,8 @@ class Checker:
                     if right.origin == "backfill":
                         return any(live is left or is_before(left, live)
                                    for live in live_events if live.event_time < right.event_time)
+                    if left_max == right_min and left.offset is not None and right.offset is not None:
+                        return left.offset < right.offset
                     return left_max < right_min
                 left_rank, right_rank = ((e.event_time, e.origin != "backfill") for e in (left, right))
                 if left_rank != right_rank:
@@ -292,7 +294,7 @@ class Checker:
             self.require(is_valid, "WRONG_ORDERED_VALUE", stream, answer)
 
     def assign_capped_order_ranges(self, key: Key) -> None:
-        """Orders each future-dated event at its source time, or just after the key's earlier events that are not future-dated.
+        """Orders each future-dated event at its source time, or at the latest time of the key's earlier events that are not future-dated.
 
         The range is a single time unless the record lacks the offset or the source time of such an event.
         """
@@ -306,10 +308,10 @@ class Checker:
                 is_later = other.earlier_mask & event.bit or (other.offset is not None and other.offset > offset)
                 if is_later or not other.valid or other.origin == "backfill" or other.event_time >= source_time + MAX_ORDER_LEAD_MS:
                     continue
-                max_time = max(max_time, other.event_time + 1)
+                max_time = max(max_time, other.event_time)
                 is_earlier = event.earlier_mask & other.bit or other.offset_limit < offset
                 if is_earlier and self.get_order_range(other)[0] == other.event_time:
-                    min_time = max(min_time, other.event_time + 1)
+                    min_time = max(min_time, other.event_time)
             event.capped_order_range = min_time, max_time
             self.counts[f"future-dated events with {'an exact' if min_time == max_time else 'a bounded'} order time"] += 1
 

@@ -147,6 +147,12 @@ final class BucketSeries extends RowSection {
     }
   }
 
+  /** Copies {@code bucket} to {@code emptyPage}. Its counts are 0 if the series lacks it. */
+  void loadBucket(long bucket, BucketPage emptyPage) {
+    emptyPage.insertBucket(0, bucket);
+    buckets.mergeRange(bucket, bucket + 1, emptyPage);
+  }
+
   /** Makes the first bucket of {@code total} the merge of all buckets from {@code fromBucket}. */
   void computeTotal(long fromBucket, BucketPage total) {
     total.limit = 0;

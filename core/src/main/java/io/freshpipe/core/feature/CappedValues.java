@@ -13,8 +13,9 @@ import java.util.PriorityQueue;
  * log append time. An answer merges them with the feature's main section.
  *
  * <p>Capped values arrive in their order, except for a rekey's copies, and precede any other value
- * of the same rank. They leave the window by event time, so a value is removed only when {@code
- * limit} preferred ones stay in the window at least as long.
+ * of the same rank, so {@link OrderTies} adds the earlier ones of that rank here. They leave the
+ * window by event time, so a value is removed only when {@code limit} preferred ones stay in the
+ * window at least as long.
  *
  * <p>The section also keeps the rank of the newest live value that was displaced from the main
  * section. Otherwise the backfill row that displaced it could rank below an older capped value. In
@@ -82,6 +83,27 @@ final class CappedValues extends RowSection {
     displacedLiveRank = Math.max(displacedLiveRank, rank);
   }
 
+  /**
+   * Replaces a displaced live rank that equals {@code rank} by an entry, so that later values of
+   * that rank follow it. No answer has the entry's null, since the values that displaced it are
+   * newer and stay in the window as long.
+   */
+  void convertDisplacedRank(long rank) {
+    if (displacedLiveRank == rank) {
+      displacedLiveRank = RecentValues.NO_RANK;
+      Value value = new Value();
+      value.setNull();
+      addValue(rank, Updates.extractEventTime(rank), value);
+    }
+  }
+
+  /** Adds a value after all others of its rank. */
+  void addValue(long rank, long eventTime, Value value) {
+    ByteWriter tagged = new ByteWriter(Long.BYTES + 1);
+    ValueCodec.writeTagged(input.type(), value, tagged);
+    addEntry(new Entry(rank, eventTime, tagged.toByteArray()));
+  }
+
   boolean isEmpty() {
     return entries.isEmpty() && !hasSeparateRank();
   }
@@ -112,11 +134,7 @@ final class CappedValues extends RowSection {
 
         Value value = new Value();
         updates.loadValue(input, i, value);
-        ByteWriter tagged = new ByteWriter(Long.BYTES + 1);
-        ValueCodec.writeTagged(input.type(), value, tagged);
-        long eventTime = Updates.extractEventTime(updates.ranks[i]);
-        long rank = Updates.computeRank(eventTime - extension.skewMillis, false);
-        addEntry(new Entry(rank, eventTime, tagged.toByteArray()));
+        addValue(updates.computeOrderRank(i), Updates.extractEventTime(updates.ranks[i]), value);
         if (entries.size() > 2 * Math.max(limit, prunedCount)) {
           removeExpired(scratch);
         }

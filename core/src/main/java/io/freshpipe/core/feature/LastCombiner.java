@@ -34,6 +34,27 @@ final class LastCombiner implements SectionCombiner {
       cells = Arrays.copyOf(cells, (keyId + keyId / 2 + 1) * STRIDE);
     }
     boolean hasExtension = updates.hasExtension(start, end);
+    int rangeStart = start;
+    for (int i = start; hasExtension && i < end; i++) {
+      if (updates.followsEqualTimes(i) && updates.hasValueOrNull(input, i)) {
+        addRange(base, updates, rangeStart, i, true);
+        removeRank(base, updates.computeOrderRank(i));
+        rangeStart = i + 1;
+      }
+    }
+    addRange(base, updates, rangeStart, end, hasExtension);
+  }
+
+  /** A capped value is newer than the earlier ones of its rank, and stays in the window as long. */
+  private void removeRank(int base, long rank) {
+    if (cells[base + RANK] == rank) {
+      cells[base + STATE] = EMPTY;
+    } else if (cells[base + LIVE_RANK] == rank) {
+      cells[base + LIVE_RANK] = RecentValues.NO_RANK;
+    }
+  }
+
+  private void addRange(int base, Updates updates, int start, int end, boolean hasExtension) {
     long[] ranks = updates.ranks;
     int newest = -1;
     // Of equal ranks the later update wins, so the stored one loses a tie.

@@ -120,6 +120,29 @@ final class RecentValues extends RowSection {
     }
   }
 
+  /** Moves the values with the live {@code rank} to {@code capped}, a displaced one included. */
+  void moveValues(long rank, CappedValues capped) {
+    if (displacedLiveRank == rank) {
+      capped.recordDisplacedLiveRank(rank);
+      displacedLiveRank = NO_RANK;
+    }
+    capped.convertDisplacedRank(rank);
+    int firstIndex = findHigherRank(ranks, start, end, rank - 1);
+    int endIndex = findHigherRank(ranks, firstIndex, end, rank);
+    Value value = new Value();
+    for (int i = firstIndex; i < endIndex; i++) {
+      loadValue(end - 1 - i, value);
+      capped.addValue(rank, Updates.extractEventTime(rank), value);
+    }
+    int newEnd = end - (endIndex - firstIndex);
+    System.arraycopy(ranks, endIndex, ranks, firstIndex, end - endIndex);
+    System.arraycopy(values, endIndex, values, firstIndex, end - endIndex);
+    System.arraycopy(strings, endIndex, strings, firstIndex, end - endIndex);
+    // An insertion would overwrite an array that an unused element shares with a value.
+    Arrays.fill(strings, newEnd, end, NO_BYTES);
+    end = newEnd;
+  }
+
   /** Records that {@code limit} values are newer than one with {@code rank}. */
   void recordDisplacedRank(long rank) {
     if (!Updates.isBackfill(rank)) {

@@ -41,6 +41,7 @@ public final class RowState {
   private static final byte OUTDATED = 1;
   private static final byte CURRENT = 2;
 
+  private final ViewProgram program;
   private final List<ViewProgram.SectionPlan> plans;
   private final RowSection[] sections;
   private final int featureCount;
@@ -61,6 +62,7 @@ public final class RowState {
   private long peakBytes;
 
   RowState(ViewProgram program) {
+    this.program = program;
     plans = program.sections;
     sections =
         program.sections.stream().map(plan -> plan.factory().get()).toArray(RowSection[]::new);
@@ -163,7 +165,11 @@ public final class RowState {
       addUpdates(updates, middle, end, scratch);
       return;
     }
-    addToSections(updates, start, end, scratch);
+    for (int runStart = start; runStart < end; ) {
+      int runEnd = OrderTies.findNextTie(updates, runStart, end);
+      addToSections(updates, runStart, runEnd, scratch);
+      runStart = runEnd;
+    }
     growthAllowanceBytes -= maxGrowthBytes;
     if (growthAllowanceBytes < 0) {
       enforceSizeLimit(scratch);
@@ -241,6 +247,9 @@ public final class RowState {
       UpdateExtension extension = updates.extensions[i];
       if (extension != null && extension.droppedValueMaxAge > 0) {
         markOversized(extension.droppedValueMaxAge);
+      }
+      if (updates.followsEqualTimes(i)) {
+        OrderTies.moveTiedValues(program, this, updates, i);
       }
     }
     for (int index : updates.stream.extensionSectionIndexes) {

@@ -83,7 +83,10 @@ final class StreamProjector {
     eventLogAppendTime = event.getLogAppendTimeMillis();
     isBlockProjected = false;
     updates.clearExtensions();
-    setTimes(0, eventTime, event.getOrderCapMillis(), backfill);
+    updates.ranks[0] = Updates.computeRank(eventTime, backfill);
+    if (event.isCapped()) {
+      setOrderCap(0, event);
+    }
     if (!stream.legacyOrder.isEvent(event.getKind(), eventTime)) {
       clearUpdate(0);
       return;
@@ -135,7 +138,10 @@ final class StreamProjector {
     aliases.clear();
     if (newBlock.hasLogAppendTimes()) {
       for (int i = 0; i < count; i++) {
-        setTimes(i, times[i], newBlock.getOrderCap(i), (positions[i] & 1) != 0);
+        updates.ranks[i] = Updates.computeRank(times[i], (positions[i] & 1) != 0);
+        if (times[i] >= newBlock.getOrderCap(i)) {
+          setOrderCap(i, newBlock.selectRecord(i));
+        }
         if (!stream.legacyOrder.isEvent(newBlock.getKind(i), times[i])) {
           aliases.set(i);
         }
@@ -200,14 +206,11 @@ final class StreamProjector {
     return Math.min(end, projectedEnd);
   }
 
-  private void setTimes(int update, long eventTime, long maxOrderTime, boolean backfill) {
-    updates.ranks[update] = Updates.computeRank(eventTime, backfill);
-
-    if (eventTime >= maxOrderTime) {
-      UpdateExtension extension = updates.openExtension(update);
-      extension.isOrderTimeCapped = true;
-      extension.skewMillis = eventTime - maxOrderTime;
-    }
+  private void setOrderCap(int update, FieldValues cappedRecord) {
+    UpdateExtension extension = updates.openExtension(update);
+    extension.isOrderTimeCapped = true;
+    extension.followsEqualTimes = cappedRecord.followsEqualTimes();
+    extension.skewMillis = cappedRecord.getTimeMillis() - cappedRecord.getOrderCapMillis();
   }
 
   /** Makes an update affect no feature. */

@@ -13,9 +13,14 @@ final class UpdateExtension {
   // Only 0.2.0 wrote these two.
   private static final int CORRECTION_FLAG = 4;
   private static final int REPLACEABLE_ROW_FLAG = 8;
+  // Release 0.3.0 ignores this one, and no record before feature level 4 has a tie that it affects.
+  private static final int FOLLOWS_EQUAL_TIMES_FLAG = 16;
 
   /** Whether the order time is the record's order cap. */
   boolean isOrderTimeCapped;
+
+  /** Whether a capped update follows the earlier live ones whose event time is its order time. */
+  boolean followsEqualTimes;
 
   /** The event time minus the order time. */
   long skewMillis;
@@ -31,7 +36,7 @@ final class UpdateExtension {
 
   void writeTo(ByteWriter output) {
     output.writeByte(
-        (isOrderTimeCapped ? CAPPED_FLAG : 0) | (droppedValueMaxAge > 0 ? DROPPED_VALUE_FLAG : 0));
+        (isOrderTimeCapped ? CAPPED_FLAG : 0) | (followsEqualTimes ? FOLLOWS_EQUAL_TIMES_FLAG : 0) | (droppedValueMaxAge > 0 ? DROPPED_VALUE_FLAG : 0));
     output.writeVarLong(skewMillis);
     output.writeBytes(failedInputs.toByteArray());
     output.writeBytes(nullInputs.toByteArray());
@@ -47,6 +52,7 @@ final class UpdateExtension {
       throw new MalformedDataException("the update is a correction, so its row must be refolded");
     }
     extension.isOrderTimeCapped = (flags & CAPPED_FLAG) != 0;
+    extension.followsEqualTimes = (flags & FOLLOWS_EQUAL_TIMES_FLAG) != 0;
 
     extension.skewMillis = input.readVarLong();
     extension.failedInputs.or(BitSet.valueOf(input.readBytes()));

@@ -82,6 +82,19 @@ final class Updates {
     return (rank & 1) == 0;
   }
 
+  /** Returns the rank of the order time of a live update. */
+  long computeOrderRank(int index) {
+    UpdateExtension extension = extensions[index];
+    return computeRank(
+        extractEventTime(ranks[index]) - (extension == null ? 0 : extension.skewMillis), false);
+  }
+
+  /** See {@link UpdateExtension#followsEqualTimes}. */
+  boolean followsEqualTimes(int index) {
+    UpdateExtension extension = extensions[index];
+    return extension != null && extension.followsEqualTimes;
+  }
+
   static long packString(int start, int length) {
     return (long) start << Integer.SIZE | length;
   }

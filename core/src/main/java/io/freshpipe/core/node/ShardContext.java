@@ -248,6 +248,11 @@ final class ShardContext implements PartitionHost, ServingHost {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return metadata == null ? 0 : metadata.featureLevel();
+  }
+
+  @Override
   public long getViewRemovalVersion() {
     return viewRemovalVersion;
   }

@@ -126,15 +126,16 @@ final class CopyAppender {
   }
 
   private void addEvent(RecordCursor copy, RecordOrigin origin, boolean isErased) {
+    long leadMillis = entry.selectCopyLead(origin.isCapped() && !isErased);
     long logAppendTime =
-        origin.isBackfill() ? entry.logAppendTime : selectLogAppendTime(origin, isErased);
+        origin.isBackfill() ? entry.logAppendTime : selectLogAppendTime(origin, isErased, leadMillis);
     if (logAppendTime < entry.logAppendTime) {
       recentIds.addLaggedRecord(record.getTimeMillis(), logAppendTime, entry.logAppendTime);
     } else {
       recentIds.addRecord(
           record.getTimeMillis(), !origin.isBackfill(), logAppendTime, RecordBatch.NO_BATCH_ID);
     }
-    entry.addCopy(copy, origin.isBackfill(), logAppendTime);
+    entry.addCopy(copy, origin.isBackfill(), logAppendTime, leadMillis);
   }
 
   /**
@@ -142,7 +143,7 @@ final class CopyAppender {
    * rounded up, so that many copies share an entry. An erased copy keeps the time by which its
    * erasure covers it.
    */
-  private long selectLogAppendTime(RecordOrigin origin, boolean isErased) {
+  private long selectLogAppendTime(RecordOrigin origin, boolean isErased, long leadMillis) {
     if (isErased) {
       return Math.clamp(origin.logAppendTime(), 1, entry.logAppendTime);
     }
@@ -151,7 +152,7 @@ final class CopyAppender {
             ? computeMaxExpiredTime()
             : origin.logAppendTime() / 1000 * 1000 + 999;
     long minOrderCap = origin.isCapped() ? origin.orderCap() : record.getTimeMillis() + 1;
-    long time = minOrderCap - MAX_ORDER_LEAD_MILLIS;
+    long time = minOrderCap - leadMillis;
     return Math.clamp(
         origin.isCapped() ? time : Math.max(time, roundedTime), 1, entry.logAppendTime);
   }

@@ -46,7 +46,7 @@ final class OpenEntry {
         Math.max(
             Math.max(log.getLastLogAppendTime(), host.getClusterClock().getTimeMillis()),
             maxPlausibleTime + 1 - MAX_ORDER_LEAD_MILLIS);
-    orderCaps.startEntry(log, logAppendTime);
+    orderCaps.startEntry(log, logAppendTime, host.getFeatureLevel());
     // Later heartbeats prove nothing until this entry commits.
     log.getGroup().applyHeartbeats(host.getNowNanos());
     records = new ByteWriter((int) Math.min(expectedBytes, 1 << 16));
@@ -72,17 +72,21 @@ final class OpenEntry {
     writeRecord(record);
   }
 
+  /** Returns the lead of the order cap of a rekey's copy. See {@link RecordCursor#followsEqualTimes}. */
+  long selectCopyLead(boolean isCapped) {
+    return MAX_ORDER_LEAD_MILLIS - (isCapped && orderCaps.allowsTies() ? 1 : 0);
+  }
+
   /** Adds a rekey's copy of an event. Other attributes than the last one's start a new entry. */
-  void addCopy(RecordCursor record, boolean isBackfillRow, long recordLogAppendTime) {
-    if (isBackfillRow != isBackfill || logAppendTime - recordLogAppendTime != options.lagMillis) {
+  void addCopy(RecordCursor record, boolean isBackfillRow, long recordLogAppendTime, long orderLeadMillis) {
+    if (isBackfillRow != isBackfill || logAppendTime - recordLogAppendTime != options.lagMillis || orderLeadMillis != options.orderLeadMillis) {
       appendToLog();
       isBackfill = isBackfillRow;
       options.lagMillis = logAppendTime - recordLogAppendTime;
+      options.orderLeadMillis = orderLeadMillis;
     }
     if (!isBackfill) {
-      orderCaps.raiseKeyCap(
-          record,
-          Math.min(record.getTimeMillis() + 1, recordLogAppendTime + MAX_ORDER_LEAD_MILLIS));
+      orderCaps.addRecord(record, recordLogAppendTime + orderLeadMillis);
     }
     writeRecord(record);
   }
@@ -128,7 +132,7 @@ final class OpenEntry {
       // Cluster time may have decreased since a step that stored no record.
       leadMillis = Math.min(orderCaps.selectCap(record) - logAppendTime, MAX_ORDER_LEAD_MILLIS);
     } else {
-      orderCaps.raiseKeyCap(record, eventTime + 1);
+      orderCaps.addRecord(record, logAppendTime + MAX_ORDER_LEAD_MILLIS);
       leadMillis = eventTime < logAppendTime + leadMillis ? leadMillis : MAX_ORDER_LEAD_MILLIS;
     }
     if (leadMillis != options.orderLeadMillis) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.control.FeatureLevels;
 import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -12,7 +13,8 @@ import java.util.Map;
 
 /**
  * A leader's order times for future-dated records. Such a record is ordered at its log append time,
- * or just after its key's earlier live records if that is later. No order time exceeds its log
+ * or at the highest order time of its key's earlier live records if that is later. Before feature
+ * level 4, rows cannot order such a tie, so 1 ms is added. No order time exceeds its log
  * append time by more than {@code MAX_ORDER_LEAD_MILLIS}. See
  * journal/bug-other-keys-clock-hides-events.md.
  */
@@ -22,6 +24,9 @@ final class OrderCaps {
   private long minCap;
   private long prunedCap;
   private long term = -1;
+  // The highest cap that the records which were sealed before this term can need.
+  private long sealedCap;
+  private boolean allowsTies;
 
   /** Returns the highest event time of an arriving live write that is not future-dated, or 0. */
   static long findMaxPlausibleTime(RecordCursor records, ClusterClock clock) {
@@ -37,7 +42,8 @@ final class OrderCaps {
   }
 
   /** Must precede each entry. */
-  void startEntry(PartitionLog log, long logAppendTime) {
+  void startEntry(PartitionLog log, long logAppendTime, int featureLevel) {
+    allowsTies = featureLevel >= FeatureLevels.FOURTH;
     if (log.getGroup().getTerm() != term) {
       term = log.getGroup().getTerm();
       loadKeyCaps(log, logAppendTime);
@@ -51,6 +57,24 @@ final class OrderCaps {
       capsByKeyHash.values().removeIf(cap -> cap <= minCap);
       prunedCap = minCap;
     }
+  }
+
+  /** Returns whether a cap may equal the event time of an earlier record of its key. */
+  boolean allowsTies() {
+    return allowsTies;
+  }
+
+  /**
+   * Returns whether caps at {@code timeMillis} depend on sealed records, whose keys are unknown, and
+   * soon will not. The wait would be unlimited if cluster time were far behind the log's.
+   */
+  boolean awaitsSealedCap(long timeMillis) {
+    return timeMillis < sealedCap && sealedCap - timeMillis <= 2 * MAX_ORDER_LEAD_MILLIS;
+  }
+
+  /** Orders the later future-dated records of its key after a live record with {@code orderCap}. */
+  void addRecord(RecordCursor record, long orderCap) {
+    raiseKeyCap(record, Math.min(record.getTimeMillis() + (allowsTies ? 0 : 1), orderCap));
   }
 
   /** Orders the later future-dated records of {@code record}'s key at {@code cap} or above. */
@@ -69,7 +93,8 @@ final class OrderCaps {
   private void loadKeyCaps(PartitionLog log, long logAppendTime) {
     IndexedWatermark sealed = log.getSealedMark();
     capsByKeyHash.clear();
-    minCap = Math.max(logAppendTime, sealed.getLogAppendTime() + MAX_ORDER_LEAD_MILLIS);
+    sealedCap = sealed.getLogAppendTime() + MAX_ORDER_LEAD_MILLIS;
+    minCap = Math.max(logAppendTime, sealedCap);
     RecordCursor record = new RecordCursor();
     for (long index = log.getGroup().getLastIndex(); index > sealed.index(); index--) {
       RecordBatch batch = log.getBatch(index);
@@ -80,7 +105,7 @@ final class OrderCaps {
         return;
       }
       for (batch.resetCursor(record); record.next(); ) {
-        raiseKeyCap(record, Math.min(record.getTimeMillis() + 1, batch.orderCap()));
+        addRecord(record, batch.orderCap());
       }
     }
   }

@@ -33,6 +33,9 @@ public interface PartitionHost extends StageHost {
 
   long getMetadataVersion();
 
+  /** Returns the cluster's feature level, or 0 without metadata. */
+  int getFeatureLevel();
+
   /** Returns a metadata version since which no view version was dropped or deactivated. */
   long getViewRemovalVersion();
 

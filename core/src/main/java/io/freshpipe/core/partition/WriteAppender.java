@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
@@ -43,6 +44,25 @@ final class WriteAppender {
       addRecords(write, entry);
       entry.close(commitQueue);
     }
+  }
+
+  /**
+   * Returns whether live {@code writes} must wait, because the order cap of one of their records is
+   * not yet known. See {@link OrderCaps#awaitsSealedCap}.
+   */
+  boolean awaitsOrderCap(WriteDeque writes) {
+    long timeMillis = host.getClusterClock().getTimeMillis();
+    orderCaps.startEntry(log, Math.max(log.getLastLogAppendTime(), timeMillis), host.getFeatureLevel());
+    if (orderCaps.awaitsSealedCap(timeMillis)) {
+      for (PendingWrite write : writes.getWrites()) {
+        for (write.resetCursor(cursor); cursor.next(); ) {
+          if (cursor.getTimeMillis() >= timeMillis + RecordTimes.MAX_ORDER_LEAD_MILLIS) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /**

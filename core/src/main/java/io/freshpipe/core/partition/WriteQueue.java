@@ -38,6 +38,8 @@ final class WriteQueue {
   // Every waiting write is in one of these, or has a lookup.
   private final List<WriteDeque> allWrites;
   private final Runnable appendTask = this::appendStagedWrites;
+  // Whether the staged writes have missed their flush, so that a tick must schedule another.
+  private boolean awaitsOrderCap;
 
   WriteQueue(PartitionLog log, PartitionHost host) {
     this.log = log;
@@ -98,7 +100,7 @@ final class WriteQueue {
         && validator.getHeldWrites().isEmpty()
         && liveAdmission.getWaitingWrites().isEmpty()
         && backfill.getWaitingWrites().isEmpty()
-        && lookups.getLookupCount() == 0);
+        && lookups.getLookupCount() == 0 && !awaitsOrderCap);
   }
 
   void onTick() {
@@ -106,6 +108,10 @@ final class WriteQueue {
     liveAdmission.admitWrites();
     backfill.admitWrites();
     lookups.onTick();
+    if (awaitsOrderCap) {
+      awaitsOrderCap = false;
+      host.scheduleAppend(appendTask);
+    }
   }
 
   DuplicateLookups getLookups() {
@@ -151,7 +157,10 @@ final class WriteQueue {
   }
 
   private void appendStagedWrites() {
-    if (!stagedWrites.isEmpty()) {
+    awaitsOrderCap = !stagedWrites.isEmpty() && appender.awaitsOrderCap(stagedWrites);
+    if (awaitsOrderCap) {
+      log.requestTicks();
+    } else if (!stagedWrites.isEmpty()) {
       appender.appendLiveWrites(
           stagedWrites, write -> !lookups.tryStartLookup(write, this::appendLateWrite));
     }

@@ -18,8 +18,13 @@ record TestEvent(
     boolean backfill,
     List<Object> fields,
     long logAppendTime,
-    RecordKind kind)
+    RecordKind kind,
+    long orderLeadMillis)
     implements FieldValues {
+  TestEvent(int streamId, String key, long eventTime, boolean backfill, List<Object> fields, long logAppendTime, RecordKind kind) {
+    this(streamId, key, eventTime, backfill, fields, logAppendTime, kind, RecordTimes.MAX_ORDER_LEAD_MILLIS);
+  }
+
   TestEvent(
       int streamId,
       String key,
@@ -43,6 +48,10 @@ record TestEvent(
     return new TestEvent(1, key, eventTime, true, Arrays.asList(fields));
   }
 
+  TestEvent withOrderLead(long leadMillis) {
+    return new TestEvent(streamId, key, eventTime, backfill, fields, logAppendTime, kind, leadMillis);
+  }
+
   @Override
   public RecordKind getKind() {
     return kind;
@@ -52,12 +61,13 @@ record TestEvent(
   public long getOrderCapMillis() {
     return backfill || logAppendTime == RecordTimes.UNKNOWN_LOG_APPEND_TIME
         ? RecordTimes.NO_ORDER_CAP
-        : logAppendTime + RecordTimes.MAX_ORDER_LEAD_MILLIS;
+        : logAppendTime + orderLeadMillis;
   }
 
   RecordBatch createBatch(long offset) {
     RecordBatch.Options options = new RecordBatch.Options();
     options.kind = kind;
+    options.orderLeadMillis = orderLeadMillis;
     return RecordBatch.create(offset, 1, logAppendTime, backfill, options, encodeRecord());
   }
 

@@ -153,10 +153,10 @@ class EventOrderTest {
             result ->
                 assertThat(result.sourceTime())
                     .isBetween(nowMillis, nodes.timeline.getWallMillis()));
-    writeEvent("tied", nowMillis + 40);
+    writeEvent("delayed", nowMillis + 39);
     assertThat(readStatus()).isEqualTo("capped");
-    writeEvent("later", nowMillis + 41);
-    assertThat(readStatus()).isEqualTo("later");
+    writeEvent("tied", nowMillis + 40);
+    assertThat(readStatus()).isEqualTo("tied");
   }
 
   @Test
@@ -178,9 +178,6 @@ class EventOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A row has no offsets, so it cannot put a capped value between two of equal time",
-      withExceptions = InconsistentOrderError.class)
   void futureDatedEventKeepsItsOffsetOrderBetweenEqualTimes() {
     startCluster(
         PIPELINE.replace(
@@ -197,9 +194,7 @@ class EventOrderTest {
             createEvent("b", nowMillis + 90)));
 
     Object statuses = nodes.readKey(client, new KeyRead("account", "c")).features().getValue("all");
-    if (!List.of("b", "future", "a").equals(statuses)) {
-      throw new InconsistentOrderError();
-    }
+    assertThat(statuses).isEqualTo(List.of("b", "future", "a"));
   }
 
   @Test

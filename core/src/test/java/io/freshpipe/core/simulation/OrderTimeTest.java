@@ -1,5 +1,9 @@
 package io.freshpipe.core.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.control.FeatureLevels;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Recomputes the order of live events from their acknowledgments, by the rule of the manual. */
@@ -34,27 +37,31 @@ class OrderTimeTest {
             oldest: {stream: accounts, function: first, window: 1h, value: step}
       """;
 
-  @AutoClose
-  private final DirectedCluster nodes =
-      new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
-
+  @AutoClose private DirectedCluster nodes;
   private final List<AcceptedEvent> acceptedEvents = new ArrayList<>();
   private final Map<String, Long> capsByKey = new HashMap<>();
   private SimulatedClient client;
+  private long capMarginMillis;
 
   private record PlannedEvent(String key, long leadMillis) {}
 
   private record AcceptedEvent(String key, long step, long orderTime) {}
 
-  @BeforeEach
-  void applyPipeline() {
+  private void startCluster(int featureLevel, LogTuning tuning) {
+    var shape = new SimulatedCluster.Shape(3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, tuning);
+    nodes = new DirectedCluster(SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), shape, featureLevel));
+    // The rows of release 0.3.0 order a future-dated event before all others of its order time.
+    capMarginMillis = featureLevel < FeatureLevels.FOURTH ? 1 : 0;
     nodes.applyPipeline(1, PIPELINE.formatted(1));
     nodes.waitUntilReady("account", 1);
     client = nodes.connectClient();
   }
 
-  @Test
-  void rowsRestartsAndRebuildsFollowTheAcknowledgedLogAppendTimes() {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.FOURTH - 1, FeatureLevels.FOURTH})
+  void rowsRestartsAndRebuildsFollowTheAcknowledgedLogAppendTimes(int featureLevel) {
+    startCluster(featureLevel, LogTuning.DEFAULT);
+    writeTies();
     SplittableRandom random = new SplittableRandom(1);
     for (int write = 0; write < 300; write++) {
       List<PlannedEvent> events = new ArrayList<>();
@@ -80,9 +87,63 @@ class OrderTimeTest {
 
   @Test
   void newLeaderKeepsEachKeysCap() {
+    startCluster(FeatureLevels.FOURTH, LogTuning.DEFAULT);
     writeEvents(List.of(new PlannedEvent("routed", 0)));
     writeEvents(List.of(new PlannedEvent("fast", 95)));
     long startMillis = nodes.timeline.getWallMillis();
+    transferLeadership();
+
+    writeEvents(List.of(new PlannedEvent("fast", 60_000), new PlannedEvent("other", 60_000)));
+    writeEvents(List.of(new PlannedEvent("other", 0)));
+
+    assertThat(nodes.timeline.getWallMillis()).isLessThan(startMillis + 90);
+    assertOrder(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 25, 50, 75})
+  void newLeaderOrdersAFutureDatedEventJustAfterASeal(long phaseMillis) {
+    startCluster(FeatureLevels.FOURTH, new LogTuning(1, SECOND, 1));
+    writeEvents(List.of(new PlannedEvent("routed", 0)));
+    nodes.timeline.runFor(phaseMillis * MILLISECOND);
+    // Each replica seals at least once in this time.
+    for (long endMillis = nodes.timeline.getWallMillis() + 500; nodes.timeline.getWallMillis() < endMillis; ) {
+      writeEvents(List.of(new PlannedEvent("fast", 95)));
+    }
+    transferLeadership();
+
+    writeEvents(List.of(new PlannedEvent("fast", 60_000), new PlannedEvent("other", 60_000)));
+    writeEvents(List.of(new PlannedEvent("other", 0)));
+
+    assertOrder(1);
+  }
+
+  @Test
+  void addedKeyKeepsTheOrderOfTies() {
+    nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
+    RekeyFixture rekey = new RekeyFixture(nodes, 1000);
+    client = nodes.connectClient();
+    long nowMillis = nodes.timeline.getWallMillis();
+    long[] leadsMillis = {90, 60_000, 90};
+    List<Map<String, Object>> events = new ArrayList<>();
+    for (int i = 0; i < leadsMillis.length; i++) {
+      events.add(Map.of("event_id", "e-" + i, "event_time", nowMillis + leadsMillis[i], "card", "c", "ip", "i", "amount", i));
+    }
+    nodes.writeEvents(client, "payments", events);
+
+    nodes.applyPipeline(1, RekeyFixture.NEW_KEY);
+    nodes.waitUntil(rekey::isViewReady);
+    nodes.waitUntilReady("ips", 1);
+
+    assertThat(nodes.readKey(client, new KeyRead("ips", "i")).features().getValues())
+        .containsEntry("amounts", List.of(2L, 1L, 0L));
+  }
+
+  private void writeTies() {
+    writeEvents(List.of(new PlannedEvent("tied", 90), new PlannedEvent("tied", 60_000), new PlannedEvent("tied", 90)));
+  }
+
+  private void transferLeadership() {
     SimulatedMachine leader =
         nodes.cluster.getMachines().stream()
             .filter(OrderTimeTest::isLeader)
@@ -90,12 +151,6 @@ class OrderTimeTest {
             .orElseThrow();
     leader.getProcess().getNode().beginShutdown();
     nodes.waitUntil(() -> !isLeader(leader));
-
-    writeEvents(List.of(new PlannedEvent("fast", 60_000), new PlannedEvent("other", 60_000)));
-    writeEvents(List.of(new PlannedEvent("other", 0)));
-
-    assertThat(nodes.timeline.getWallMillis()).isLessThan(startMillis + 90);
-    assertOrder(1);
   }
 
   private static boolean isLeader(SimulatedMachine machine) {
@@ -128,7 +183,7 @@ class OrderTimeTest {
       boolean isFutureDated = eventTime >= logAppendTime + 100;
       long orderTime =
           isFutureDated ? Math.max(logAppendTime, capsByKey.getOrDefault(key, 0L)) : eventTime;
-      capsByKey.merge(key, isFutureDated ? orderTime : eventTime + 1, Math::max);
+      capsByKey.merge(key, orderTime + (isFutureDated ? 0 : capMarginMillis), Math::max);
       acceptedEvents.add(new AcceptedEvent(key, acceptedEvents.size(), orderTime));
     }
   }

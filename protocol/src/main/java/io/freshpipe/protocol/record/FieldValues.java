@@ -29,6 +29,15 @@ public interface FieldValues {
     return getTimeMillis() >= getOrderCapMillis();
   }
 
+  /**
+   * Returns whether a capped record follows the live records at lower offsets whose event time is
+   * its order cap. With the highest cap, it precedes them: a rekey's copies had that one before
+   * feature level 4, and stored rows have that order.
+   */
+  default boolean followsEqualTimes() {
+    return getOrderCapMillis() < getLogAppendTimeMillis() + RecordTimes.MAX_ORDER_LEAD_MILLIS;
+  }
+
   default RecordKind getKind() {
     return RecordKind.EVENT;
   }

@@ -47,17 +47,19 @@ public record RecordBatch(
   private static final int BATCH_ID_FLAG = 8;
   private static final int BATCH_TAGS_FLAG = 16;
   private static final int KIND_SHIFT = Byte.SIZE - RecordKind.CODE_BITS;
+  private static final int LEAD_BITS = 7;
 
   /** The optional fields of a batch's header. */
   public static final class Options {
     public RecordKind kind = RecordKind.EVENT;
     public int batchId = NO_BATCH_ID;
 
-    /** The order cap minus the log append time. */
+    /** The order cap minus the records' log append time. */
     public long orderLeadMillis = MAX_ORDER_LEAD_MILLIS;
 
     /**
-     * The log append time minus that of the records. If it is positive, the lead is the maximum.
+     * The log append time minus that of the records. If it is positive, a lead below the maximum
+     * needs feature level 4.
      */
     public long lagMillis;
 
@@ -117,11 +119,11 @@ public record RecordBatch(
     if (options.batchId != NO_BATCH_ID) {
       writer.writeVarLong(options.batchId);
     }
-    if (options.lagMillis > 0) {
-      writer.writeVarLong(options.lagMillis);
-    } else if (hasOrderCap) {
+    if (options.orderLeadMillis != MAX_ORDER_LEAD_MILLIS) {
       writer.writeVarLong(0);
-      writer.writeVarLong(options.orderLeadMillis);
+      writer.writeVarLong(options.lagMillis << LEAD_BITS | options.orderLeadMillis);
+    } else if (hasOrderCap) {
+      writer.writeVarLong(options.lagMillis);
     }
     writer.writeRaw(tags.getArray(), 0, tags.getSize());
     writer.writeRaw(records.getArray(), 0, records.getSize());
@@ -137,7 +139,12 @@ public record RecordBatch(
     int batchId = (flags & BATCH_ID_FLAG) == 0 ? NO_BATCH_ID : reader.readVarInt();
     boolean hasOrderCap = (flags & ORDER_CAP_FLAG) != 0;
     long lagMillis = hasOrderCap ? reader.readVarLong() : 0;
-    long leadMillis = hasOrderCap && lagMillis == 0 ? reader.readVarLong() : MAX_ORDER_LEAD_MILLIS;
+    long leadMillis = MAX_ORDER_LEAD_MILLIS;
+    if (hasOrderCap && lagMillis == 0) {
+      long lagAndLead = reader.readVarLong();
+      lagMillis = lagAndLead >>> LEAD_BITS;
+      leadMillis = lagAndLead & ((1 << LEAD_BITS) - 1);
+    }
     boolean hasBatchTags = (flags & BATCH_TAGS_FLAG) != 0;
     if (hasBatchTags) {
       reader.skipBytes(recordCount * Character.BYTES);
