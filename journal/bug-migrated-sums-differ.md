@@ -6,8 +6,8 @@
 
 **Fix.** The migration refolds each key that has records for a `sum`, `avg` or `stddev` of doubles. If those rows exceed its heap limit, the group is rebuilt from history, as for any other refold.
 
-**Not covered.** A base that 0.3.0 has migrated has no trace of its origin. Its rounded buckets stay until they leave their windows, or until `apply --rebuild`.
+A base that 0.3.0 has migrated has no trace of its origin. So from feature level 4, the metadata leader replaces every earlier group with such a feature, which [exact sums](bug-sum-drops-small-terms.md) need anyway.
 
 **Cost.** The first start after 0.2.0 reads such a group's history twice, and serves it only afterwards. This was not measured.
 
-**Test.** `BaseMigrationTest#refoldsEveryRowWithASumOfDoubles`.
+**Tests.** `BaseMigrationTest#refoldsEveryRowWithASumOfDoubles` and `EvaluationRulesUpgradeTest`.

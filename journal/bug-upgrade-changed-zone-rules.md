@@ -7,6 +7,6 @@ A view with a `SystemV/` zone kept an upgraded node unready.
 
 **Fix.** Expressions use the JDK's rules again. A switch at `finalize-upgrade` would still leave each replica's base with other values.
 
-**Cost.** All nodes need one JDK, as in 0.3.0.
+**Cost.** Before `finalize-upgrade`, all nodes need one JDK, as in 0.3.0. [The catalog](bug-jdk-zone-rules-split-replicas.md) then has a copy of its rules.
 
 **Test.** `TimeZoneRulesTest#everyZoneHasTheOffsetsOfTheJdk`.

@@ -2,6 +2,7 @@ package io.freshpipe.cli.pipelinetest;
 
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.TextFormats;
+import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
@@ -49,7 +50,9 @@ public final class TestCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     CaseRunner runner =
         new CaseRunner(
-            PipelineCompiler.apply(Catalog.EMPTY, Files.readString(pipelineFile), 0).catalog());
+            EvaluationRulesPlanner.updateRules(
+                PipelineCompiler.apply(Catalog.EMPTY, Files.readString(pipelineFile), 0).catalog(),
+                Catalog.EMPTY.nextViewId()));
     List<CaseFile.Case> cases = CaseFile.readFile(caseFile).cases();
     if (cases.isEmpty()) {
       throw new CommandException(caseFile + " has no case");

@@ -8,6 +8,7 @@ import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.pipeline.ApplyOptions;
+import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -24,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record SeedTemplate(
     Path directory, WorkloadFile file, SeededHistory history, long recordCount) {
   public static final int PARTITION = 0;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final String MANIFEST_NAME = "template.json";
 
   private record Manifest(
@@ -69,7 +70,8 @@ public record SeedTemplate(
   }
 
   public Catalog compileCatalog() {
-    return applyVersion(Catalog.EMPTY, SeededKeys.SEEDED_VERSION);
+    return EvaluationRulesPlanner.updateRules(
+        applyVersion(Catalog.EMPTY, SeededKeys.SEEDED_VERSION), Catalog.EMPTY.nextViewId());
   }
 
   /** Returns {@link #compileCatalog} with a paused rebuild of each view. */

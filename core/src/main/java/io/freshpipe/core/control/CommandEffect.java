@@ -15,6 +15,7 @@ import io.freshpipe.core.control.AdminResult.ViewVersion;
 import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.core.pipeline.ApplyResult;
 import io.freshpipe.core.pipeline.DefinitionHashes;
+import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.core.pipeline.PromotionCheck;
@@ -174,8 +175,10 @@ record CommandEffect(
             ? applied.catalog()
             : TopicLoads.updateLoads(
                 catalog,
-                RetentionHorizons.recordNewStreams(
-                    metadata, RekeyCoordinator.keepEmptyValues(applied.catalog()), timeMillis),
+                EvaluationRulesPlanner.updateRules(
+                    RetentionHorizons.recordNewStreams(
+                        metadata, RekeyCoordinator.keepEmptyValues(applied.catalog()), timeMillis),
+                    catalog.nextViewId()),
                 timeMillis);
     List<ViewVersion> views = new ArrayList<>();
     for (int viewId : applied.viewIds()) {

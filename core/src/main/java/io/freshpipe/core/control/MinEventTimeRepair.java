@@ -92,7 +92,8 @@ public final class MinEventTimeRepair {
         groups,
         catalog.droppedVersions(),
         catalog.regrouping(),
-        catalog.erasures());
+        catalog.erasures(),
+        catalog.evaluationRules());
   }
 
   private static ViewDefinition lowerTimes(

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
 import io.freshpipe.core.pipeline.RegroupingPlanner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
@@ -15,8 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the groups that have unused features, one at a time, on the metadata leader. A {@link
- * Regrouping} takes the steps of a version: a replay, {@code READY} and a promotion.
+ * Replaces the groups that have unused features or outdated evaluation rules, one at a time, on the
+ * metadata leader. A {@link Regrouping} takes the steps of a version: a replay, {@code READY} and a
+ * promotion.
  */
 final class Regrouper {
   private static final Logger LOGGER = LoggerFactory.getLogger(Regrouper.class);
@@ -29,6 +31,9 @@ final class Regrouper {
   private long plannedVersion;
   // The catalog with the planned times, which the next leader needs, or null if they are stored.
   private @Nullable Catalog timedCatalog;
+  private long checkedRulesVersion;
+  // The next step toward the newest evaluation rules, or null if all groups have them.
+  private @Nullable Catalog updatedCatalog;
   // The first round whose reports were made after the new group became READY, or 0.
   private long builtRound;
 
@@ -47,7 +52,15 @@ final class Regrouper {
     Regrouping regrouping = catalog.regrouping();
     if (regrouping == null) {
       builtRound = 0;
-      return timeMillis == 0 ? null : startRegrouping(metadata, timeMillis);
+      if (checkedRulesVersion != metadata.version()) {
+        checkedRulesVersion = metadata.version();
+        updatedCatalog =
+            metadata.featureLevel() < FeatureLevels.FOURTH ? null : updateRules(catalog);
+      }
+      if (timeMillis == 0) {
+        return null;
+      }
+      return updatedCatalog == null ? startRegrouping(metadata, timeMillis) : updatedCatalog;
     }
     int groupId = regrouping.group().id();
     if (!regrouping.built()) {
@@ -60,6 +73,20 @@ final class Regrouper {
     }
     LOGGER.info("view {}: regrouping has finished", regrouping.group().name());
     return catalog.withViews(catalog.views().stream().map(regrouping::relocateFeatures).toList());
+  }
+
+  /** Returns the catalog with the newest rules and the first replacement, or null for no change. */
+  private static @Nullable Catalog updateRules(Catalog catalog) {
+    Catalog updated = EvaluationRulesPlanner.updateRules(catalog, catalog.nextViewId());
+    FeatureGroup group = EvaluationRulesPlanner.findOutdatedGroup(updated);
+    if (group == null) {
+      return updated.getEvaluationRules().equals(catalog.getEvaluationRules()) ? null : updated;
+    }
+    LOGGER.info(
+        "view {}: replaying group {} into a new one, for exact sums and the cluster's time zone rules",
+        group.definition().name(),
+        group.definition().id());
+    return updated.withRegrouping(RegroupingPlanner.planReplacement(updated, group));
   }
 
   private @Nullable Catalog startRegrouping(ClusterMetadata metadata, long timeMillis) {

@@ -60,7 +60,7 @@ final class Binder {
   private final SqlSyntax syntax;
   private final Scope scope;
   private final Terms terms = new Terms();
-  private final ScalarFunctions functions = new ScalarFunctions(terms);
+  private final ScalarFunctions functions;
   private final BitSet inputIndexes = new BitSet();
   private final List<InputUse> inputUses = new ArrayList<>();
   private int computedPatternCount;
@@ -68,6 +68,11 @@ final class Binder {
   Binder(SqlSyntax syntax, Scope scope) {
     this.syntax = syntax;
     this.scope = scope;
+    functions = new ScalarFunctions(terms, scope.timeZones());
+  }
+
+  List<String> getTimeZoneNames() {
+    return functions.getTimeZoneNames();
   }
 
   int[] getInputIndexes() {

@@ -1,9 +1,11 @@
 package io.freshpipe.core.expression;
 
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.TimeZoneRules;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles a view's derived features in order, one in each step. */
 public final class DerivedCompiler {
@@ -12,9 +14,12 @@ public final class DerivedCompiler {
   private Scope scope;
 
   /** {@code resultTypes} has each feature's {@link ViewScopes#getResultType}. */
-  public DerivedCompiler(ViewDefinition view, List<FieldType> resultTypes) {
+  public DerivedCompiler(
+      ViewDefinition view, List<FieldType> resultTypes, @Nullable TimeZoneRules timeZones) {
     this.view = view;
-    scope = ViewScopes.createDerivedScope(view.features(), resultTypes, view.request());
+    scope =
+        ViewScopes.createDerivedScope(view.features(), resultTypes, view.request())
+            .withTimeZones(timeZones);
   }
 
   /** Compiles one derived feature, or returns false if none is left. */

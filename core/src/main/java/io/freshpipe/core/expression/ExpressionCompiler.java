@@ -16,8 +16,13 @@ public final class ExpressionCompiler {
    * The static properties of a valid expression.
    *
    * @param plainInputIndex as {@link CompiledExpression#getPlainInputIndex}
+   * @param timeZoneNames the literal ones, which are not checked, since JDKs know different names
    */
-  public record Analysis(FieldType type, int plainInputIndex, List<Integer> inputIndexes) {}
+  public record Analysis(
+      FieldType type,
+      int plainInputIndex,
+      List<Integer> inputIndexes,
+      List<String> timeZoneNames) {}
 
   private record Translation(Analysis analysis, Binder binder, CodeGenerator code) {}
 
@@ -93,7 +98,8 @@ public final class ExpressionCompiler {
           new Analysis(
               root.type(),
               plainInputIndex,
-              Arrays.stream(binder.getInputIndexes()).boxed().toList()),
+              Arrays.stream(binder.getInputIndexes()).boxed().toList(),
+              binder.getTimeZoneNames()),
           binder,
           new CodeGenerator(root));
     } catch (ExpressionException e) {

@@ -10,12 +10,14 @@ import static io.freshpipe.protocol.catalog.FieldType.LONG;
 import static io.freshpipe.protocol.catalog.FieldType.STRING;
 
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.TimeZoneRules;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The scalar functions. They use {@link StrictMath}, so that all replicas compute equal bits. */
 final class ScalarFunctions {
@@ -27,21 +29,20 @@ final class ScalarFunctions {
 
   private final Map<String, Definition> definitions = new TreeMap<>();
   private final Terms terms;
+  private final SqlTimes times;
 
-  ScalarFunctions(Terms terms) {
+  ScalarFunctions(Terms terms, @Nullable TimeZoneRules timeZones) {
     this.terms = terms;
+    times = new SqlTimes(timeZones);
     defineNumericFunctions();
     defineStringFunctions();
     defineFunction(
-        "date_part",
-        3,
-        3,
-        arguments -> SqlTimes.createCall("date_part", SqlTimes.PARTS, arguments));
+        "date_part", 3, 3, arguments -> times.createCall("date_part", SqlTimes.PARTS, arguments));
     defineFunction(
         "date_trunc",
         3,
         3,
-        arguments -> SqlTimes.createCall("date_trunc", SqlTimes.TRUNCATIONS, arguments));
+        arguments -> times.createCall("date_trunc", SqlTimes.TRUNCATIONS, arguments));
     defineFunction("coalesce", 1, MAX_ARGUMENTS, Terms::createCoalesce);
     defineFunction("ifnull", 2, 2, Terms::createCoalesce);
     defineFunction(
@@ -60,6 +61,10 @@ final class ScalarFunctions {
     defineFunction("least", 1, MAX_ARGUMENTS, arguments -> createExtreme("least", "<=", arguments));
     defineFunction(
         "greatest", 1, MAX_ARGUMENTS, arguments -> createExtreme("greatest", ">=", arguments));
+  }
+
+  List<String> getTimeZoneNames() {
+    return times.getZoneNames();
   }
 
   Term createFunctionCall(String name, List<Term> arguments) {

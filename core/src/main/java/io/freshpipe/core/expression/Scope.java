@@ -1,18 +1,26 @@
 package io.freshpipe.core.expression;
 
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.TimeZoneRules;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names that an expression may use.
  *
  * @param variables the inputs, by their {@link FieldValues} index
  * @param timeVariable the name of {@link FieldValues#getTimeMillis}
+ * @param timeZones null for the rules of this JDK
  */
-public record Scope(List<Variable> variables, String timeVariable) {
+public record Scope(
+    List<Variable> variables, String timeVariable, @Nullable TimeZoneRules timeZones) {
   public Scope {
     variables = List.copyOf(variables);
+  }
+
+  public Scope(List<Variable> variables, String timeVariable) {
+    this(variables, timeVariable, null);
   }
 
   /** A named input. For a list, {@code type} is that of its elements. */
@@ -26,6 +34,10 @@ public record Scope(List<Variable> variables, String timeVariable) {
   public Scope addVariable(String name, FieldType type) {
     List<Variable> extended = new ArrayList<>(variables);
     extended.add(new Variable(name, type));
-    return new Scope(extended, timeVariable);
+    return new Scope(extended, timeVariable, timeZones);
+  }
+
+  public Scope withTimeZones(@Nullable TimeZoneRules newTimeZones) {
+    return new Scope(variables, timeVariable, newTimeZones);
   }
 }

@@ -62,13 +62,13 @@ public final class ViewScopes {
   }
 
   /**
-   * Compiles a view's derived features, in order.
+   * Compiles a view's derived features, in order, with the time zone rules of this JDK.
    *
    * @param resultTypes each feature's {@link #getResultType}
    */
   public static List<CompiledExpression> compileDerived(
       ViewDefinition view, List<FieldType> resultTypes) {
-    DerivedCompiler compiler = new DerivedCompiler(view, resultTypes);
+    DerivedCompiler compiler = new DerivedCompiler(view, resultTypes, null);
     while (compiler.compileNext()) {}
     return compiler.getExpressions();
   }

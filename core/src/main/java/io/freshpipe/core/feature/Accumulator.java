@@ -16,7 +16,7 @@ abstract class Accumulator {
   /** An accumulator that does not depend on order, and can add a run of updates in registers. */
   interface RunAdder {
     /** Adds the updates from {@code start} to {@code end - 1} in which the input is present. */
-    void addRun(long[] cells, int base, Updates updates, int start, int end);
+    void addRun(BucketPage page, int base, Updates updates, int start, int end);
   }
 
   final Input input;

@@ -70,6 +70,43 @@ final class BinnedSum {
     }
   }
 
+  /** Returns true only if {@link #addValue} drops no bit. */
+  static boolean canAddExactly(long[] cells, int index, double value) {
+    return value == 0
+        || !Double.isFinite(value)
+        || keepsBins(
+            cells,
+            index,
+            Math.floorDiv(Math.getExponent(value) - ORIGIN_EXPONENT, BIN_WIDTH),
+            Math.floorDiv(getUnitExponent(value) - ORIGIN_EXPONENT, BIN_WIDTH));
+  }
+
+  /** Returns true only if {@link #addSum} drops no bit, or its result is not finite. */
+  static boolean canAddExactly(long[] cells, int index, long[] source, int sourceIndex) {
+    return (source[sourceIndex] & HAS_BINS) == 0
+        || !isFinite(source, sourceIndex)
+        || keepsBins(
+            cells, index, source[sourceIndex] >> FLAG_COUNT, findLowestBin(source, sourceIndex));
+  }
+
+  /** Returns whether the sum can have the bins from {@code lowestBin} to {@code highestBin} too. */
+  private static boolean keepsBins(long[] cells, int index, long highestBin, long lowestBin) {
+    long ownHighestBin = cells[index] >> FLAG_COUNT;
+    return (cells[index] & HAS_BINS) == 0
+        || (ownHighestBin - lowestBin < BIN_COUNT
+            && (highestBin <= ownHighestBin
+                || highestBin - findLowestBin(cells, index) < BIN_COUNT));
+  }
+
+  /** Returns the number of the lowest bin that is not 0, or else of the highest. */
+  private static long findLowestBin(long[] cells, int index) {
+    int bin = BIN_COUNT - 1;
+    while (bin > 0 && (cells[index + 1 + 2 * bin] | cells[index + 2 + 2 * bin]) == 0) {
+      bin--;
+    }
+    return (cells[index] >> FLAG_COUNT) - bin;
+  }
+
   static boolean isFinite(long[] cells, int index) {
     return (cells[index] & NAN) == 0;
   }

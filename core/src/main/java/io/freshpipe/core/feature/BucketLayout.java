@@ -29,6 +29,7 @@ final class BucketLayout {
     }
   }
 
+  private final boolean hasExactSums;
   private Group[] groups = {};
   private int stride = 1;
   private int[] similarColumns = new int[1];
@@ -38,6 +39,10 @@ final class BucketLayout {
   private boolean dependsOnOrder;
   private boolean hasBinnedSums;
   private @Nullable DecayedSum decayedSum;
+
+  BucketLayout(boolean hasExactSums) {
+    this.hasExactSums = hasExactSums;
+  }
 
   /** Returns the group of {@code input}, and adds it if it is new. */
   Group addGroup(Input input) {
@@ -77,6 +82,7 @@ final class BucketLayout {
     hasStrings |= group.input.type() == FieldType.STRING;
     hasBinnedSums |=
         accumulator instanceof DoubleSum
+            || accumulator instanceof ExactSum
             || accumulator instanceof DoubleMoments
             || accumulator instanceof DecayedSum;
     hasOnlyIntegers &= group.input.type() == FieldType.LONG && !hasBinnedSums;
@@ -145,7 +151,7 @@ final class BucketLayout {
     for (Group group : groups) {
       page.cells[base + group.countColumn] += updates.countPresent(group.input, start, end);
       for (Accumulator accumulator : group.accumulators) {
-        ((Accumulator.RunAdder) accumulator).addRun(page.cells, base, updates, start, end);
+        ((Accumulator.RunAdder) accumulator).addRun(page, base, updates, start, end);
       }
     }
   }
@@ -238,7 +244,10 @@ final class BucketLayout {
     Input input = group.input;
     boolean isLong = input.type() == FieldType.LONG;
     if (function == FeatureFunction.SUM) {
-      return isLong ? new LongSum(input, stride) : new DoubleSum(input, stride);
+      if (isLong) {
+        return new LongSum(input, stride);
+      }
+      return hasExactSums ? new ExactSum(input, stride) : new DoubleSum(input, stride);
     }
     if (function != FeatureFunction.STDDEV) {
       return new Selection(input, stride, function, resolutionMillis);

@@ -14,7 +14,10 @@ final class BucketPage {
 
   long[] cells;
 
-  /** Parallel to {@link #cells} if any cell stands for a string, and otherwise empty. */
+  /**
+   * Parallel to {@link #cells} if any cell stands for a string or an {@link ExactSum}'s remainder,
+   * and otherwise empty.
+   */
   byte[][] strings;
 
   /** The number of cells in use. */
@@ -102,6 +105,20 @@ final class BucketPage {
     strings = new byte[0][];
   }
 
+  void allocateStrings() {
+    if (strings.length == 0) {
+      strings = new byte[cells.length][];
+    }
+  }
+
+  /** Overwrites the bucket at {@code base}. */
+  void copyBucket(BucketPage source, int sourceBase, int base) {
+    if (source.strings.length > 0) {
+      allocateStrings();
+    }
+    copyCells(source, sourceBase, base, stride);
+  }
+
   void ensureCapacity(int cellCount) {
     if (cellCount > cells.length) {
       cells = Arrays.copyOf(cells, Math.max(cellCount, cells.length + cells.length / 4));
@@ -113,7 +130,7 @@ final class BucketPage {
 
   private void copyCells(BucketPage source, int sourceBase, int targetBase, int cellCount) {
     System.arraycopy(source.cells, sourceBase, cells, targetBase, cellCount);
-    if (strings.length > 0) {
+    if (source.strings.length > 0) {
       System.arraycopy(source.strings, sourceBase, strings, targetBase, cellCount);
     }
   }

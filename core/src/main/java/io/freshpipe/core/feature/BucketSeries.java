@@ -127,12 +127,11 @@ final class BucketSeries extends RowSection {
 
   private void addToBucket(
       BucketList level, long bucket, BucketPage source, int sourceBase, BucketPage total) {
-    long[] cells = level.openBucket(bucket).cells;
+    BucketPage page = level.openBucket(bucket);
     int base = level.getOpenedSnapshot();
-    int stride = layout.getStride();
-    System.arraycopy(cells, base, total.cells, 0, stride);
-    layout.mergeBuckets(total, source, sourceBase, sourceBase + stride);
-    System.arraycopy(total.cells, 0, cells, base, stride);
+    total.copyBucket(page, base, 0);
+    layout.mergeBuckets(total, source, sourceBase, sourceBase + layout.getStride());
+    page.copyBucket(total, 0, base);
   }
 
   /** Adds {@code delta} to a count cell of {@code bucket}, unless that bucket has expired. */

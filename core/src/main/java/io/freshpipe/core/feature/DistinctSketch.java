@@ -33,7 +33,7 @@ final class DistinctSketch implements BucketMap.RaiseListener {
 
   private static final int MAX_NEWTON_ITERATIONS = 64;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
-  private static final BucketLayout COUNT_LAYOUT = new BucketLayout();
+  private static final BucketLayout COUNT_LAYOUT = new BucketLayout(/* hasExactSums= */ false);
   private static final int COUNT_COLUMN =
       COUNT_LAYOUT.addGroup(
               new Input(

@@ -7,7 +7,10 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 
-/** A {@link BinnedSum} of doubles. That of one value is stored as the value. */
+/**
+ * A {@link BinnedSum} of doubles, in a group from before {@link ExactSum}. That of one value is
+ * stored as the value.
+ */
 final class DoubleSum extends Accumulator implements Accumulator.RunAdder {
   DoubleSum(Input input, int column) {
     super(input, column);
@@ -28,7 +31,8 @@ final class DoubleSum extends Accumulator implements Accumulator.RunAdder {
   }
 
   @Override
-  public void addRun(long[] cells, int base, Updates updates, int start, int end) {
+  public void addRun(BucketPage page, int base, Updates updates, int start, int end) {
+    long[] cells = page.cells;
     byte[] presence = updates.presence[input.index()];
     long[] values = updates.values[input.valueIndex()];
     for (int i = start; i < end; i++) {
@@ -72,7 +76,11 @@ final class DoubleSum extends Accumulator implements Accumulator.RunAdder {
   @Override
   void evaluateTotal(
       FeatureFunction function, BucketPage total, long count, long evaluatedAt, Value result) {
-    double sum = BinnedSum.computeValue(total.cells, column);
+    evaluateSum(function, BinnedSum.computeValue(total.cells, column), count, result);
+  }
+
+  /** Evaluates a {@code sum} or an {@code avg}. */
+  static void evaluateSum(FeatureFunction function, double sum, long count, Value result) {
     if (function == FeatureFunction.SUM) {
       result.setDouble(sum);
     } else if (count == 0) {

@@ -36,7 +36,8 @@ final class LongSquareSum extends Accumulator implements Accumulator.RunAdder {
   }
 
   @Override
-  public void addRun(long[] cells, int base, Updates updates, int start, int end) {
+  public void addRun(BucketPage page, int base, Updates updates, int start, int end) {
+    long[] cells = page.cells;
     byte[] presence = updates.presence[input.index()];
     long[] values = updates.values[input.valueIndex()];
     long squareSum = 0;

@@ -33,7 +33,9 @@ final class OrderTies {
     return end;
   }
 
-  /** Must precede the addition of update {@code index}, and follow that of all values it ties with. */
+  /**
+   * Must precede the addition of update {@code index}, and follow that of all values it ties with.
+   */
   static void moveTiedValues(ViewProgram program, RowState row, Updates updates, int index) {
     long rank = updates.computeOrderRank(index);
     for (int i = 0; i < program.features.size(); i++) {
@@ -54,7 +56,11 @@ final class OrderTies {
 
   /** Only a bucket's first value can be that of a {@code first}. */
   private static void copyFirstValue(
-      ViewProgram program, RowState row, FeaturePlan.Bucketed plan, long rank, CappedValues capped) {
+      ViewProgram program,
+      RowState row,
+      FeaturePlan.Bucketed plan,
+      long rank,
+      CappedValues capped) {
     TotalPlan totalPlan = program.totals.get(plan.totalIndex());
     BucketPage total = totalPlan.layout().createPage();
     ((BucketSeries) row.openSection(totalPlan.sectionIndex()))

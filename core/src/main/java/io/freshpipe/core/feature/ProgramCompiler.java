@@ -61,13 +61,21 @@ public final class ProgramCompiler {
   CompiledExpression compileExpression(int streamId, String sql) {
     return expressions.computeIfAbsent(
         new Source(streamId, sql),
-        _ -> ExpressionCompiler.compile(sql, ViewScopes.createStreamScope(getStream(streamId))));
+        _ ->
+            ExpressionCompiler.compile(
+                sql,
+                ViewScopes.createStreamScope(getStream(streamId))
+                    .withTimeZones(catalog.getEvaluationRules().findTimeZones(definition.id()))));
   }
 
   List<CompiledExpression> compileGroupBy(int streamId) {
     return definition.groupBy().stream()
         .map(part -> compileExpression(streamId, part.expression()))
         .toList();
+  }
+
+  boolean hasExactSums() {
+    return catalog.getEvaluationRules().hasExactSums(definition.id());
   }
 
   StreamSchema getStream(int streamId) {

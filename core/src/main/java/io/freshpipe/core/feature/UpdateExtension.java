@@ -36,7 +36,9 @@ final class UpdateExtension {
 
   void writeTo(ByteWriter output) {
     output.writeByte(
-        (isOrderTimeCapped ? CAPPED_FLAG : 0) | (followsEqualTimes ? FOLLOWS_EQUAL_TIMES_FLAG : 0) | (droppedValueMaxAge > 0 ? DROPPED_VALUE_FLAG : 0));
+        (isOrderTimeCapped ? CAPPED_FLAG : 0)
+            | (followsEqualTimes ? FOLLOWS_EQUAL_TIMES_FLAG : 0)
+            | (droppedValueMaxAge > 0 ? DROPPED_VALUE_FLAG : 0));
     output.writeVarLong(skewMillis);
     output.writeBytes(failedInputs.toByteArray());
     output.writeBytes(nullInputs.toByteArray());

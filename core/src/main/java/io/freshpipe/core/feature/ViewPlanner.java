@@ -277,7 +277,7 @@ final class ViewPlanner {
   }
 
   private int addSeries(StreamPlanner stream, Window window) {
-    BucketLayout layout = new BucketLayout();
+    BucketLayout layout = new BucketLayout(compiler.hasExactSums());
     int index = addSection(stream, window, () -> new BucketSeries(layout, window));
     layoutsBySection.put(index, layout);
     return index;

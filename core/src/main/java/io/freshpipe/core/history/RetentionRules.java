@@ -6,6 +6,7 @@ import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TimeZoneRules;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.rejected.RejectedFormat;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,14 +132,23 @@ final class RetentionRules {
     return new RetentionRule(
         stream.retentionHorizon(),
         featuresBySelection.entrySet().stream()
-            .map(features -> collectValues(stream, features.getKey(), features.getValue()))
+            .map(
+                features ->
+                    collectValues(
+                        stream,
+                        features.getKey(),
+                        features.getValue(),
+                        catalog.getEvaluationRules().findNewestTimeZones()))
             .filter(values -> !values.isEmpty())
             .toList(),
         stream.retentionMillis());
   }
 
   private static RetainedValues collectValues(
-      StreamSchema stream, RowSelection selection, List<ViewDefinition.Feature> features) {
+      StreamSchema stream,
+      RowSelection selection,
+      List<ViewDefinition.Feature> features,
+      @Nullable TimeZoneRules timeZones) {
     BitSet retainedFields = new BitSet();
     boolean keepsNewestRecord = false;
     for (ViewDefinition.Feature feature : features) {
@@ -151,7 +162,7 @@ final class RetentionRules {
     }
     return new RetainedValues(
         selection.groupBy(),
-        ViewScopes.createStreamScope(stream),
+        ViewScopes.createStreamScope(stream).withTimeZones(timeZones),
         retainedFields,
         keepsNewestRecord,
         Objects.requireNonNull(stream.legacyOrder()),

@@ -1,6 +1,5 @@
 package io.freshpipe.core.partition;
 
-import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
 import static io.freshpipe.protocol.record.RecordTimes.RESEND_WINDOW_MILLIS;
 
 import io.freshpipe.core.erasure.ErasedFields;
@@ -128,7 +127,9 @@ final class CopyAppender {
   private void addEvent(RecordCursor copy, RecordOrigin origin, boolean isErased) {
     long leadMillis = entry.selectCopyLead(origin.isCapped() && !isErased);
     long logAppendTime =
-        origin.isBackfill() ? entry.logAppendTime : selectLogAppendTime(origin, isErased, leadMillis);
+        origin.isBackfill()
+            ? entry.logAppendTime
+            : selectLogAppendTime(origin, isErased, leadMillis);
     if (logAppendTime < entry.logAppendTime) {
       recentIds.addLaggedRecord(record.getTimeMillis(), logAppendTime, entry.logAppendTime);
     } else {

@@ -72,14 +72,20 @@ final class OpenEntry {
     writeRecord(record);
   }
 
-  /** Returns the lead of the order cap of a rekey's copy. See {@link RecordCursor#followsEqualTimes}. */
+  /**
+   * Returns the lead of the order cap of a rekey's copy. See {@link
+   * RecordCursor#followsEqualTimes}.
+   */
   long selectCopyLead(boolean isCapped) {
     return MAX_ORDER_LEAD_MILLIS - (isCapped && orderCaps.allowsTies() ? 1 : 0);
   }
 
   /** Adds a rekey's copy of an event. Other attributes than the last one's start a new entry. */
-  void addCopy(RecordCursor record, boolean isBackfillRow, long recordLogAppendTime, long orderLeadMillis) {
-    if (isBackfillRow != isBackfill || logAppendTime - recordLogAppendTime != options.lagMillis || orderLeadMillis != options.orderLeadMillis) {
+  void addCopy(
+      RecordCursor record, boolean isBackfillRow, long recordLogAppendTime, long orderLeadMillis) {
+    if (isBackfillRow != isBackfill
+        || logAppendTime - recordLogAppendTime != options.lagMillis
+        || orderLeadMillis != options.orderLeadMillis) {
       appendToLog();
       isBackfill = isBackfillRow;
       options.lagMillis = logAppendTime - recordLogAppendTime;

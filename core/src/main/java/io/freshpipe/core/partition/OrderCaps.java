@@ -1,9 +1,9 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.control.FeatureLevels;
 import static io.freshpipe.protocol.record.RecordTimes.MAX_ORDER_LEAD_MILLIS;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -14,8 +14,8 @@ import java.util.Map;
 /**
  * A leader's order times for future-dated records. Such a record is ordered at its log append time,
  * or at the highest order time of its key's earlier live records if that is later. Before feature
- * level 4, rows cannot order such a tie, so 1 ms is added. No order time exceeds its log
- * append time by more than {@code MAX_ORDER_LEAD_MILLIS}. See
+ * level 4, rows cannot order such a tie, so 1 ms is added. No order time exceeds its log append
+ * time by more than {@code MAX_ORDER_LEAD_MILLIS}. See
  * journal/bug-other-keys-clock-hides-events.md.
  */
 final class OrderCaps {
@@ -65,8 +65,8 @@ final class OrderCaps {
   }
 
   /**
-   * Returns whether caps at {@code timeMillis} depend on sealed records, whose keys are unknown, and
-   * soon will not. The wait would be unlimited if cluster time were far behind the log's.
+   * Returns whether caps at {@code timeMillis} depend on sealed records, whose keys are unknown,
+   * and soon will not. The wait would be unlimited if cluster time were far behind the log's.
    */
   boolean awaitsSealedCap(long timeMillis) {
     return timeMillis < sealedCap && sealedCap - timeMillis <= 2 * MAX_ORDER_LEAD_MILLIS;

@@ -1,6 +1,5 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
@@ -8,6 +7,7 @@ import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -52,7 +52,8 @@ final class WriteAppender {
    */
   boolean awaitsOrderCap(WriteDeque writes) {
     long timeMillis = host.getClusterClock().getTimeMillis();
-    orderCaps.startEntry(log, Math.max(log.getLastLogAppendTime(), timeMillis), host.getFeatureLevel());
+    orderCaps.startEntry(
+        log, Math.max(log.getLastLogAppendTime(), timeMillis), host.getFeatureLevel());
     if (orderCaps.awaitsSealedCap(timeMillis)) {
       for (PendingWrite write : writes.getWrites()) {
         for (write.resetCursor(cursor); cursor.next(); ) {

@@ -100,7 +100,8 @@ final class WriteQueue {
         && validator.getHeldWrites().isEmpty()
         && liveAdmission.getWaitingWrites().isEmpty()
         && backfill.getWaitingWrites().isEmpty()
-        && lookups.getLookupCount() == 0 && !awaitsOrderCap);
+        && lookups.getLookupCount() == 0
+        && !awaitsOrderCap);
   }
 
   void onTick() {

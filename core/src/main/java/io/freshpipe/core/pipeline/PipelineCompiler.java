@@ -108,7 +108,8 @@ public final class PipelineCompiler {
         groups,
         original.droppedVersions(),
         original.regrouping(),
-        original.erasures());
+        original.erasures(),
+        original.evaluationRules());
   }
 
   private void applyStream(YamlValue value) {

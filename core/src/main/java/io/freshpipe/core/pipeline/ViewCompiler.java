@@ -9,6 +9,7 @@ import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.ExpressionCompiler.Analysis;
 import io.freshpipe.core.expression.ExpressionException;
 import io.freshpipe.core.expression.Scope;
+import io.freshpipe.core.expression.TimeZoneDatabase;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
@@ -397,9 +398,18 @@ final class ViewCompiler {
     return name;
   }
 
-  private static Analysis analyzeExpression(YamlValue value, Scope scope) {
+  private Analysis analyzeExpression(YamlValue value, Scope scope) {
     String sql = value.readText();
     Analysis analysis = locateErrors(value, () -> ExpressionCompiler.analyze(sql, scope));
+    for (String name : analysis.timeZoneNames()) {
+      if (TimeZoneDatabase.load(null).findRules(name) == null
+          && TimeZoneDatabase.load(catalog.getEvaluationRules().findNewestTimeZones())
+                  .findRules(name)
+              == null) {
+        throw value.createError(
+            quoteText(name) + " is not an IANA time zone, such as 'Europe/Berlin' or 'UTC'");
+      }
+    }
     for (String comment : ExpressionCompiler.listComments(sql)) {
       if (value.isFolded(comment.strip())) {
         throw value.createError(

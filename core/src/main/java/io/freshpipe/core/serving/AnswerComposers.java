@@ -1,11 +1,13 @@
 package io.freshpipe.core.serving;
 
+import io.freshpipe.core.expression.SqlTimes;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Regrouping;
+import io.freshpipe.protocol.catalog.TimeZoneRules;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,9 +37,16 @@ public final class AnswerComposers {
 
   private record VersionName(String view, int version) {}
 
-  private record Layout(int viewId, List<ViewEntry.FeatureLocation> locations) {
-    Layout(ViewEntry view) {
-      this(view.definition().id(), view.locations());
+  private record Layout(
+      int viewId, List<ViewEntry.FeatureLocation> locations, @Nullable TimeZoneRules timeZones) {
+    Layout(ViewEntry view, Catalog catalog) {
+      this(
+          view.definition().id(),
+          view.locations(),
+          view.definition().derived().stream()
+                  .anyMatch(derived -> SqlTimes.mayUseTimeZone(derived.expression()))
+              ? catalog.getEvaluationRules().findNewestTimeZones()
+              : null);
     }
   }
 
@@ -76,9 +85,9 @@ public final class AnswerComposers {
     Regrouping regrouping = catalog.regrouping();
     for (ViewEntry view : catalog.views()) {
       ViewEntry relocated = regrouping == null ? view : regrouping.relocateFeatures(view);
-      layoutsByViewId.put(view.definition().id(), new Layout(view));
-      views.put(new Layout(view), view);
-      views.put(new Layout(relocated), relocated);
+      layoutsByViewId.put(view.definition().id(), new Layout(view, catalog));
+      views.put(new Layout(view, catalog), view);
+      views.put(new Layout(relocated, catalog), relocated);
     }
     failuresByViewId.keySet().retainAll(layoutsByViewId.keySet());
     submittedLayouts.retainAll(views.keySet());

@@ -45,7 +45,9 @@ public final class ComposerCompiler {
       return null;
     }
     if (derived == null) {
-      derived = new DerivedCompiler(definition, resultTypes);
+      derived =
+          new DerivedCompiler(
+              definition, resultTypes, catalog.getEvaluationRules().findNewestTimeZones());
     }
     return derived.compileNext()
         ? null

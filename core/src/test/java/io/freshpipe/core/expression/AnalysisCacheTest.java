@@ -22,7 +22,7 @@ class AnalysisCacheTest {
     for (int index = 0; index < 2; index++) {
       for (FieldType type : FieldType.values()) {
         assertThat(ExpressionCompiler.analyze("a", scope.addVariable("a", type)))
-            .isEqualTo(new ExpressionCompiler.Analysis(type, index, List.of(index)));
+            .isEqualTo(new ExpressionCompiler.Analysis(type, index, List.of(index), List.of()));
       }
       scope = scope.addVariable("b", FieldType.LONG);
     }

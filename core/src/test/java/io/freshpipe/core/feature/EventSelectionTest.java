@@ -415,7 +415,9 @@ final class EventSelectionTest {
   private static List<TestEvent> sortEvents(List<TestEvent> events) {
     List<TestEvent> sorted = new ArrayList<>(events);
     sorted.removeIf(TestEvent::backfill);
-    sorted.sort(Comparator.comparingLong(event -> Math.min(event.eventTime(), event.logAppendTime() + event.orderLeadMillis())));
+    sorted.sort(
+        Comparator.comparingLong(
+            event -> Math.min(event.eventTime(), event.logAppendTime() + event.orderLeadMillis())));
     for (TestEvent row : events.stream().filter(TestEvent::backfill).toList()) {
       int index = 0;
       for (int i = 0; i < sorted.size(); i++) {

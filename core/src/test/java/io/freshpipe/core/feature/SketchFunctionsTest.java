@@ -169,7 +169,6 @@ class SketchFunctionsTest {
       textBlock =
           """
       date_part('fortnight', 0, 'UTC') | must be one of
-      date_trunc('day', 0, 'Berlin') | not an IANA time zone
       list_contains(last, 'a') | last_n or top_k
       list_contains(top_k, 5) | cannot combine
       """)

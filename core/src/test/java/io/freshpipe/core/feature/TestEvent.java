@@ -21,8 +21,23 @@ record TestEvent(
     RecordKind kind,
     long orderLeadMillis)
     implements FieldValues {
-  TestEvent(int streamId, String key, long eventTime, boolean backfill, List<Object> fields, long logAppendTime, RecordKind kind) {
-    this(streamId, key, eventTime, backfill, fields, logAppendTime, kind, RecordTimes.MAX_ORDER_LEAD_MILLIS);
+  TestEvent(
+      int streamId,
+      String key,
+      long eventTime,
+      boolean backfill,
+      List<Object> fields,
+      long logAppendTime,
+      RecordKind kind) {
+    this(
+        streamId,
+        key,
+        eventTime,
+        backfill,
+        fields,
+        logAppendTime,
+        kind,
+        RecordTimes.MAX_ORDER_LEAD_MILLIS);
   }
 
   TestEvent(
@@ -49,7 +64,8 @@ record TestEvent(
   }
 
   TestEvent withOrderLead(long leadMillis) {
-    return new TestEvent(streamId, key, eventTime, backfill, fields, logAppendTime, kind, leadMillis);
+    return new TestEvent(
+        streamId, key, eventTime, backfill, fields, logAppendTime, kind, leadMillis);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.EvaluationRules;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -77,6 +78,12 @@ final class TestView implements AutoCloseable {
   static ViewProgram compileView(List<Feature> features, List<Derived> derived) {
     return ViewProgram.compile(
         new ViewDefinition(1, "view", 1, 1, "card", features, derived), CATALOG);
+  }
+
+  static ViewProgram compileViewWithExactSums(List<Feature> features) {
+    return ViewProgram.compile(
+        new ViewDefinition(1, "view", 1, 1, "card", features, List.of()),
+        CATALOG.withEvaluationRules(new EvaluationRules(1, List.of())));
   }
 
   /** Compiles features of stream 1 as if it had gained their key later. */

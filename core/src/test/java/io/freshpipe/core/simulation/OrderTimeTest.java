@@ -1,9 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.control.FeatureLevels;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +8,9 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.partition.LogTuning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,6 +19,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recomputes the order of live events from their acknowledgments, by the rule of the manual. */
 class OrderTimeTest {
@@ -48,8 +48,11 @@ class OrderTimeTest {
   private record AcceptedEvent(String key, long step, long orderTime) {}
 
   private void startCluster(int featureLevel, LogTuning tuning) {
-    var shape = new SimulatedCluster.Shape(3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, tuning);
-    nodes = new DirectedCluster(SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), shape, featureLevel));
+    var shape =
+        new SimulatedCluster.Shape(3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, tuning);
+    nodes =
+        new DirectedCluster(
+            SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), shape, featureLevel));
     // The rows of release 0.3.0 order a future-dated event before all others of its order time.
     capMarginMillis = featureLevel < FeatureLevels.FOURTH ? 1 : 0;
     nodes.applyPipeline(1, PIPELINE.formatted(1));
@@ -107,7 +110,8 @@ class OrderTimeTest {
     writeEvents(List.of(new PlannedEvent("routed", 0)));
     nodes.timeline.runFor(phaseMillis * MILLISECOND);
     // Each replica seals at least once in this time.
-    for (long endMillis = nodes.timeline.getWallMillis() + 500; nodes.timeline.getWallMillis() < endMillis; ) {
+    for (long endMillis = nodes.timeline.getWallMillis() + 500;
+        nodes.timeline.getWallMillis() < endMillis; ) {
       writeEvents(List.of(new PlannedEvent("fast", 95)));
     }
     transferLeadership();
@@ -127,7 +131,18 @@ class OrderTimeTest {
     long[] leadsMillis = {90, 60_000, 90};
     List<Map<String, Object>> events = new ArrayList<>();
     for (int i = 0; i < leadsMillis.length; i++) {
-      events.add(Map.of("event_id", "e-" + i, "event_time", nowMillis + leadsMillis[i], "card", "c", "ip", "i", "amount", i));
+      events.add(
+          Map.of(
+              "event_id",
+              "e-" + i,
+              "event_time",
+              nowMillis + leadsMillis[i],
+              "card",
+              "c",
+              "ip",
+              "i",
+              "amount",
+              i));
     }
     nodes.writeEvents(client, "payments", events);
 
@@ -140,7 +155,11 @@ class OrderTimeTest {
   }
 
   private void writeTies() {
-    writeEvents(List.of(new PlannedEvent("tied", 90), new PlannedEvent("tied", 60_000), new PlannedEvent("tied", 90)));
+    writeEvents(
+        List.of(
+            new PlannedEvent("tied", 90),
+            new PlannedEvent("tied", 60_000),
+            new PlannedEvent("tied", 90)));
   }
 
   private void transferLeadership() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param regrouping the constructor removes one that has finished, or that {@code views} have made
  *     useless
  * @param erasures null if there never was one, and in a client's catalog
+ * @param evaluationRules null until a view needs them, and in a client's catalog
  */
 public record Catalog(
     List<StreamSchema> streams,
@@ -23,7 +24,8 @@ public record Catalog(
     List<FeatureGroup> groups,
     List<DroppedVersion> droppedVersions,
     @Nullable Regrouping regrouping,
-    @Nullable Erasures erasures) {
+    @Nullable Erasures erasures,
+    @Nullable EvaluationRules evaluationRules) {
   public static final Catalog EMPTY = new Catalog(List.of(), List.of(), 1);
 
   /** The version number that selects a view's active version. */
@@ -60,7 +62,7 @@ public record Catalog(
 
   /** Creates a catalog in which nothing is shared, and from which nothing was dropped. */
   public Catalog(List<StreamSchema> streams, List<ViewEntry> views, int nextViewId) {
-    this(streams, views, nextViewId, 1, List.of(), List.of(), null, null);
+    this(streams, views, nextViewId, 1, List.of(), List.of(), null, null, null);
   }
 
   public Catalog withStreams(List<StreamSchema> newStreams) {
@@ -72,12 +74,21 @@ public record Catalog(
         groups,
         droppedVersions,
         regrouping,
-        erasures);
+        erasures,
+        evaluationRules);
   }
 
   public Catalog withDroppedVersions(List<DroppedVersion> newVersions) {
     return new Catalog(
-        streams, views, nextViewId, nextStreamId, groups, newVersions, regrouping, erasures);
+        streams,
+        views,
+        nextViewId,
+        nextStreamId,
+        groups,
+        newVersions,
+        regrouping,
+        erasures,
+        evaluationRules);
   }
 
   public Catalog withViews(List<ViewEntry> newViews) {
@@ -89,23 +100,65 @@ public record Catalog(
         groups,
         droppedVersions,
         regrouping,
-        erasures);
+        erasures,
+        evaluationRules);
   }
 
   public Catalog withGroups(List<FeatureGroup> newGroups) {
     return new Catalog(
-        streams, views, nextViewId, nextStreamId, newGroups, droppedVersions, regrouping, erasures);
+        streams,
+        views,
+        nextViewId,
+        nextStreamId,
+        newGroups,
+        droppedVersions,
+        regrouping,
+        erasures,
+        evaluationRules);
   }
 
   public Catalog withRegrouping(Regrouping newRegrouping) {
     int nextId = Math.max(nextViewId, newRegrouping.group().id() + 1);
     return new Catalog(
-        streams, views, nextId, nextStreamId, groups, droppedVersions, newRegrouping, erasures);
+        streams,
+        views,
+        nextId,
+        nextStreamId,
+        groups,
+        droppedVersions,
+        newRegrouping,
+        erasures,
+        evaluationRules);
   }
 
   public Catalog withErasures(Erasures newErasures) {
     return new Catalog(
-        streams, views, nextViewId, nextStreamId, groups, droppedVersions, regrouping, newErasures);
+        streams,
+        views,
+        nextViewId,
+        nextStreamId,
+        groups,
+        droppedVersions,
+        regrouping,
+        newErasures,
+        evaluationRules);
+  }
+
+  public Catalog withEvaluationRules(EvaluationRules newRules) {
+    return new Catalog(
+        streams,
+        views,
+        nextViewId,
+        nextStreamId,
+        groups,
+        droppedVersions,
+        regrouping,
+        erasures,
+        newRules);
+  }
+
+  public EvaluationRules getEvaluationRules() {
+    return evaluationRules == null ? EvaluationRules.NONE : evaluationRules;
   }
 
   public Catalog withErasureProgress(ErasureProgress progress) {

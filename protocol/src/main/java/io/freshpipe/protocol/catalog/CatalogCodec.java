@@ -79,6 +79,7 @@ public final class CatalogCodec {
         input.readVarInt(),
         input.readVarInt(),
         null,
+        null,
         null);
   }
 

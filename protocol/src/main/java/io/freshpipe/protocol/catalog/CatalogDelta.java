@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param mergedVersionIndexes the indexes of the dropped versions that only the old catalog has
  * @param regrouping that of the new catalog
  * @param erasures with only the added entries; null if nothing has changed
+ * @param evaluationRules null if they have not changed
  */
 public record CatalogDelta(
     List<StreamSchema> streams,
@@ -28,7 +29,8 @@ public record CatalogDelta(
     int nextViewId,
     int nextStreamId,
     @Nullable Regrouping regrouping,
-    @Nullable Erasures erasures) {
+    @Nullable Erasures erasures,
+    @Nullable EvaluationRules evaluationRules) {
 
   public static CatalogDelta between(Catalog base, Catalog target) {
     Set<Catalog.DroppedVersion> keptVersions = new HashSet<>(target.droppedVersions());
@@ -49,7 +51,10 @@ public record CatalogDelta(
         target.regrouping(),
         base.getErasures().equals(target.getErasures())
             ? null
-            : target.getErasures().createDelta(base.getErasures()));
+            : target.getErasures().createDelta(base.getErasures()),
+        base.getEvaluationRules().equals(target.getEvaluationRules())
+            ? null
+            : target.getEvaluationRules());
   }
 
   public Catalog applyTo(Catalog base) {
@@ -69,7 +74,8 @@ public record CatalogDelta(
             .sorted(Comparator.comparing(dropped -> dropped.firstVersion() == null))
             .toList(),
         regrouping,
-        erasures == null ? base.erasures() : base.getErasures().applyDelta(erasures));
+        erasures == null ? base.erasures() : base.getErasures().applyDelta(erasures),
+        evaluationRules == null ? base.evaluationRules() : evaluationRules);
   }
 
   private static int getViewId(ViewEntry view) {
