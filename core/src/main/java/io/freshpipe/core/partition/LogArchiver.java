@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.raft.RaftGroup;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,7 @@ final class LogArchiver {
   private long sealedNanos;
   private long sealDeadlineNanos;
   private long retryNanos;
+  private long nextRequestNanos;
   // Identifies the seal in progress; 0 if there is none.
   private long sealingIndex;
   private boolean hasFailed;
@@ -50,7 +52,9 @@ final class LogArchiver {
 
   /** Starts a seal if enough entries up to {@code committedMark} have collected. */
   void sealIfDue(IndexedWatermark committedMark, long nowNanos) {
+    requestPeerSealsIfDue(nowNanos);
     LogTuning tuning = host.getLimits().getTuning();
+    long requestedOffset = log.getGroup().getRequestedSealOffset();
     long unsealedBytes = log.getGroup().getBytesBetween(sealedMark.index(), committedMark.index());
     if (committedMark.getOffset() == sealedMark.getOffset() || sealDeadlineNanos == 0) {
       // The random part keeps the partitions of a node from sealing together.
@@ -64,6 +68,8 @@ final class LogArchiver {
         unsealedBytes >= tuning.sealBytes() - firstSealDiscountBytes
             || nowNanos >= sealDeadlineNanos
             || isEarly
+            || (sealedMark.getOffset() < requestedOffset
+                && requestedOffset <= committedMark.getOffset())
             || log.getWalPurger().isSealDue();
     if (sealingIndex != 0 || nowNanos < retryNanos || committedMark.index() <= sealedMark.index()) {
       return;
@@ -130,6 +136,16 @@ final class LogArchiver {
     if (sealingIndex != 0) {
       sealingIndex = 0;
       host.getLimits().addActiveSeals(-1);
+    }
+  }
+
+  /** Replicas seal at different times, so no peer may have a file for a damaged segment yet. */
+  private void requestPeerSealsIfDue(long nowNanos) {
+    if (nowNanos >= nextRequestNanos
+        && host.getFeatureLevel() >= FeatureLevels.FOURTH
+        && log.getHistory().isUrgentCopyBlocked(0)) {
+      nextRequestNanos = nowNanos + RETRY_NANOS;
+      log.getGroup().requestPeerSeals(sealedMark.getOffset());
     }
   }
 

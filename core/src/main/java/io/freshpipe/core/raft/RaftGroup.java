@@ -66,6 +66,7 @@ public final class RaftGroup {
   private boolean isFlushScheduled;
   private long previousTickIndex;
   private long followersReachedNanos;
+  private long requestedSealOffset;
   private boolean needsNextTick;
   private boolean isIdle;
 
@@ -311,6 +312,16 @@ public final class RaftGroup {
     }
   }
 
+  /** Asks the peers to seal their logs through {@code offset}. It needs feature level 4. */
+  public void requestPeerSeals(long offset) {
+    hostPeerIds.forEach(peerId -> sendMessage(peerId, new RaftMessage.SealRequest(offset)));
+  }
+
+  /** Returns the highest offset through which a peer has asked this replica to seal, or 0. */
+  public long getRequestedSealOffset() {
+    return requestedSealOffset;
+  }
+
   /** Asks for a proof instant later than now, without waiting for the next heartbeat. */
   public void requestProof() {
     if (leadership != null) {
@@ -399,6 +410,8 @@ public final class RaftGroup {
         election.onVoteRequest(request, stamp);
       }
       case VoteReply reply -> election.onVoteReply(reply, stamp);
+      case RaftMessage.SealRequest request ->
+          requestedSealOffset = Math.max(requestedSealOffset, request.offset());
       case TimeoutNow timeout -> election.onTimeoutNow(timeout.term());
       case ReportRequest request -> {
         // The peer's replica may have been deleted and created again within one incarnation.

@@ -84,6 +84,9 @@ public sealed interface RaftMessage {
   /** Withdraws the sender's last append or reply, which a {@link Heartbeat} would repeat. */
   record Detach() implements RaftMessage {}
 
+  /** Asks a peer to seal its log through {@code offset}, so that the sender can copy it. */
+  record SealRequest(long offset) implements RaftMessage {}
+
   /** Tells a caught-up follower to take over the leadership. */
   record TimeoutNow(long term) implements RaftMessage {}
 

@@ -26,6 +26,7 @@ public final class RaftMessageCodec {
   private static final int REPORT_REQUEST = 7;
   private static final int REPORT = 8;
   private static final int DETACH = 9;
+  private static final int SEAL_REQUEST = 10;
   private static final int REMOVED_VOTER_TAG = 1;
   private static final int REACHES_ALL_FOLLOWERS_TAG = 1;
   private static final int RECENT_PRE_VOTE_TAG = 1;
@@ -37,6 +38,10 @@ public final class RaftMessageCodec {
   public static void writeMessage(RaftMessage message, ByteWriter writer) {
     switch (message) {
       case RaftMessage.Detach _ -> writer.writeByte(DETACH);
+      case RaftMessage.SealRequest request -> {
+        writer.writeByte(SEAL_REQUEST);
+        writer.writeVarLong(request.offset());
+      }
       case Append append -> writeAppend(append, writer);
       case AppendReply reply -> writeAppendReply(reply, writer);
       case InstallSnapshot install -> {
@@ -124,6 +129,7 @@ public final class RaftMessageCodec {
       case VOTE_REPLY ->
           new VoteReply(reader.readVarLong(), reader.readBoolean(), reader.readBoolean());
       case DETACH -> new RaftMessage.Detach();
+      case SEAL_REQUEST -> new RaftMessage.SealRequest(reader.readVarLong());
       case TIMEOUT_NOW -> new TimeoutNow(reader.readVarLong());
       case REPORT_REQUEST -> new ReportRequest(reader.readLong(), StartIds.readFrom(reader));
       case REPORT ->
