@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.cli.Main;
 import io.freshpipe.server.disk.DataDirectory;
+import io.freshpipe.server.disk.DiskFileStore;
+import io.freshpipe.server.security.RevokedNodes;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -102,6 +104,19 @@ class MergedBackupTest {
 
     Files.delete(data.resolve(discardedMarker));
     assertThat(runCommand(restore)).isZero();
+  }
+
+  @Test
+  void restoreRecordsTheNodesThatAreRevokedByThen(@TempDir Path root) throws IOException {
+    String[] restore = formatNode(root);
+    assertThat(runCommand("init", "revoke-node", "3", "--output-dir", root.toString())).isZero();
+
+    assertThat(runCommand(restore)).isZero();
+
+    try (DataDirectory data = DataDirectory.openDirectory(root.resolve("node-1/data"), "test", 1)) {
+      assertThat(RevokedNodes.readRevokedAtRestore(new DiskFileStore(data, 0))).containsExactly(3);
+      assertThat(data.getFilesDirectory().resolve("revoked-nodes/3")).exists();
+    }
   }
 
   /** Returns the arguments that restore the node. */

@@ -1,11 +1,11 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.MemoryFileStore;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.Session;
+import io.freshpipe.core.runtime.MemoryFileStore;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
