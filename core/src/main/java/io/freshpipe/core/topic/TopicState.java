@@ -82,7 +82,10 @@ public record TopicState(
     Map<Integer, TopicPosition> merged = new HashMap<>(positions);
     newPositions.forEach(
         (partition, position) ->
-            merged.put(partition, Collections.max(List.of(getPosition(partition), position))));
+            merged.put(
+                partition,
+                Collections.max(List.of(getPosition(partition), position))
+                    .raiseMinSendTime(position.minSendTime())));
     return new TopicState(key, topicId, loadRanges, merged, loss, acceptedSchemaIds, loadEndTime);
   }
 

@@ -41,9 +41,6 @@ final class NodeReaderHost implements ReaderHost {
 
   private static final long DECODING_NANOS_PER_BYTE = 30;
 
-  /** The resend window's margin covers a delay of this size, so live records need no send time. */
-  private static final long MAX_IGNORED_DELAY_MILLIS = 3000;
-
   private final StreamSchema stream;
   private final TopicReaders.Services services;
   private final FreshpipeClient client;
@@ -127,7 +124,7 @@ final class NodeReaderHost implements ReaderHost {
     // One task starts all writes, so that they share frames.
     CompletableFuture<Boolean> start = new CompletableFuture<>();
     List<CompletableFuture<List<WriteResult>>> results = new ArrayList<>();
-    long nowMillis = System.currentTimeMillis();
+    long nowMillis = client.getClusterTimeMillis();
     for (List<QueuedRecord> records : batches) {
       List<EncodedEvent> events = records.stream().map(QueuedRecord::event).toList();
       unpaidNanos += events.size() * RECORD_COST_NANOS;
@@ -136,7 +133,7 @@ final class NodeReaderHost implements ReaderHost {
       WriteOptions options =
           WRITE_OPTIONS
               .withProducer(this)
-              .withSendTimes(index -> selectSendTime(records.get(index), nowMillis))
+              .withSendTimes(index -> records.get(index).computeSendTime(nowMillis))
               .withKeyListener((_, _) -> progressingPartitions.add(partition));
       results.add(start.thenCompose(_ -> client.write(events, options)));
     }
@@ -214,13 +211,6 @@ final class NodeReaderHost implements ReaderHost {
   @Override
   public boolean takeProgressFlag(int partition) {
     return progressingPartitions.remove(partition);
-  }
-
-  private static long selectSendTime(QueuedRecord record, long nowMillis) {
-    return record.timestamp() <= 0
-            || Math.abs(nowMillis - record.timestamp()) <= MAX_IGNORED_DELAY_MILLIS
-        ? 0
-        : record.timestamp();
   }
 
   @Override

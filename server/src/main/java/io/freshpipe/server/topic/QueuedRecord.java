@@ -22,6 +22,19 @@ record QueuedRecord(
     EncodedEvent event) {
   private static final int OVERHEAD_BYTES = 128;
 
+  /** The resend window's margin covers a delay of this size, so live records need no send time. */
+  private static final long MAX_IGNORED_DELAY_MILLIS = 3000;
+
+  /**
+   * Returns when the record was sent, or 0 if that was about {@code nowMillis} or is unknown. A
+   * producer sets the timestamp, so it counts only within the times that the barriers allow.
+   */
+  long computeSendTime(long nowMillis) {
+    long sendTime =
+        Math.max(timestamp, Math.max(barrier.barrier().clusterMillis(), position.minSendTime()));
+    return timestamp <= 0 || nowMillis - sendTime <= MAX_IGNORED_DELAY_MILLIS ? 0 : sendTime;
+  }
+
   long estimateHeapBytes() {
     return OVERHEAD_BYTES + value.length + event.estimateHeapBytes();
   }

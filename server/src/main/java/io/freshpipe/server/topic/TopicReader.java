@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicReader {
   private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Bounds the error of an idle partition's {@link TopicPosition#minSendTime}. */
+  private static final long IDLE_STORE_INTERVAL_MILLIS = TimeUnit.SECONDS.toMillis(30);
+
   private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final Duration FETCH_TIMEOUT = Duration.ofMillis(10);
   private static final long BUSY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -60,6 +64,7 @@ final class TopicReader {
   private long pollNanos;
   private long reportNanos;
   private long storeNanos;
+  private long storedSendTime;
   private boolean hasSpace = true;
   private boolean hasUnacknowledgedLoad;
   private long loadEndTime;
@@ -265,7 +270,11 @@ final class TopicReader {
         cursorPositions.put(
             entry.partition(),
             new TopicPosition(
-                entry.nextOffset(), entry.leaderEpoch(), position.resetCount(), expiredCount));
+                entry.nextOffset(),
+                entry.leaderEpoch(),
+                position.resetCount(),
+                expiredCount,
+                position.minSendTime()));
       }
       return !entries.isEmpty();
     } catch (SchemaPendingException e) {
@@ -338,18 +347,26 @@ final class TopicReader {
     recordLoadEnd(nowNanos);
     Map<Integer, TopicPosition> newPositions = writer.computeStoredPositions(positions);
     storeNanos = nowNanos;
-    if (loss != null || findUnusableSchemaId() != null || !newPositions.equals(storedPositions)) {
+    long minSendTime =
+        writer.computeBarriers(barriers.getReadBarrier()).getMinimum().barrier().clusterMillis();
+    if (loss != null
+        || findUnusableSchemaId() != null
+        || !newPositions.equals(storedPositions)
+        || minSendTime - storedSendTime > IDLE_STORE_INTERVAL_MILLIS) {
+      Map<Integer, TopicPosition> sentPositions = new HashMap<>(newPositions);
+      sentPositions.replaceAll((_, position) -> position.raiseMinSendTime(minSendTime));
       String sentLoss = unstoredLoss;
       positionUpdate =
           context
               .submitCommand(
                   new TopicCommand.Advance(
-                      context.key(), startState.topicId(), newPositions, sentLoss, loadEndTime))
+                      context.key(), startState.topicId(), sentPositions, sentLoss, loadEndTime))
               .thenAccept(
                   state ->
                       state.ifPresent(
                           stored -> {
                             storedPositions = newPositions;
+                            storedSendTime = minSendTime;
                             acceptedSchemaIds = stored.acceptedSchemaIds();
                             unstoredLoss =
                                 Objects.equals(unstoredLoss, sentLoss)

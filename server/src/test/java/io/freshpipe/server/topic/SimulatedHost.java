@@ -70,6 +70,10 @@ final class SimulatedHost implements ReaderHost {
   final long[] stallEndMillis = new long[PARTITION_COUNT + 2];
 
   final TopicStore store = new TopicStore(List.of());
+
+  /** For each record that is written, its commit time minus its send time. */
+  final Map<Integer, Long> sendTimeErrorsById = new HashMap<>();
+
   boolean hasSlack = true;
   Catalog catalog = TABLE.catalog();
 
@@ -214,6 +218,7 @@ final class SimulatedHost implements ReaderHost {
 
   @Override
   public List<CompletableFuture<List<WriteResult>>> writeEvents(List<List<QueuedRecord>> batches) {
+    batches.forEach(records -> records.forEach(this::recordSendTime));
     return batches.stream()
         .map(records -> writeBatch(records.stream().map(QueuedRecord::event).toList()))
         .toList();
@@ -273,6 +278,12 @@ final class SimulatedHost implements ReaderHost {
                           null))
               .toList();
         });
+  }
+
+  private void recordSendTime(QueuedRecord queued) {
+    LoggedRecord record = kafka.records.get(ByteBuffer.wrap(queued.value()).getInt());
+    sendTimeErrorsById.putIfAbsent(
+        record.id, record.commitMillis - queued.computeSendTime(Long.MAX_VALUE));
   }
 
   private void appendEvent(EncodedEvent event) {

@@ -25,6 +25,9 @@ final class SimulatedKafka implements Brokers {
   private static final int BROKER_COUNT = 3;
   private static final int NO_BROKER = -1;
 
+  /** That of every record, as from a producer whose clock is slow. */
+  static final long WRONG_TIMESTAMP = 1;
+
   /** A record. A marker or an aborted record never gets a commit time. */
   static final class LoggedRecord {
     final int id;
@@ -272,7 +275,9 @@ final class SimulatedKafka implements Brokers {
                 record.commitMillis == Long.MAX_VALUE || record.isCompacted
                     ? null
                     : ByteBuffer.allocate(4).putInt(record.id).array();
-            entries.add(new Entry(index, offset + 1L, 0, 0, value, false, record.isCompacted));
+            entries.add(
+                new Entry(
+                    index, offset + 1L, 0, WRONG_TIMESTAMP, value, false, record.isCompacted));
           }
         }
         return entries;

@@ -131,6 +131,29 @@ class TopicSimulationTest {
   }
 
   @Test
+  void barriersBoundTheSendTimeOfARecordWithAWrongTimestamp() {
+    startSimulation(1, true);
+    time.runFor(5000);
+    host.sendTimeErrorsById.replaceAll((_, _) -> 0L);
+    time.runFor(2000);
+    assertThat(host.sendTimeErrorsById.values()).allMatch(error -> error >= 0 && error < 500);
+
+    // A new reader has no barrier for the records that precede its first probe.
+    isProducing = false;
+    time.runFor(100_000);
+    processes.forEach(process -> process.isKilled = true);
+    isProducing = true;
+    time.runFor(1000);
+    int earlierCount = host.sendTimeErrorsById.size();
+    PARTS.forEach(part -> processes.set(part.index(), new ReaderProcess(part)));
+
+    assertRecovery();
+    assertThat(host.sendTimeErrorsById.values())
+        .hasSizeGreaterThan(earlierCount)
+        .allMatch(error -> error >= 0 && error < 35_000);
+  }
+
+  @Test
   void storesADroppedRecordThatHasBecomeInvalid() {
     startSimulation(1, true);
     time.runFor(1000);
