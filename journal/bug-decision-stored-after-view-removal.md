@@ -4,11 +4,13 @@
 
 **Cause.** Only the client checked the names, against its cached catalog.
 
-**Fix.** A leader refuses a decision's write from before the last removal that it has seen. The client refreshes its catalog, and rejects the event if a name is gone and no key can have it.
-If one key may have it, the write is completed.
+**Fix.** A leader refuses a decision's write from before the last removal that it has seen. A command that removes a name succeeds only once each partition's leader has it, so no later write passes.
+The client refreshes its catalog, and holds the refused record if a name is gone. If another key acknowledges the event, which takes a removal that is still running, the write is completed. Otherwise it is `REJECTED`, or `UNKNOWN` after an attempt with no answer.
 
-**Limit.** A leader that has yet to learn of the removal stores the event. Waiting for a proof of its catalog would add a round trip to every decision. The event is also stored if the client first tries a former leader, whose redirect counts as a possible append.
+**First attempt.** The command did not wait for leaders, and the client completed the write after any attempt that it could not rule out, even a follower's redirect.
 
-**Cost.** One more round trip and 10 ms for a client's first decision after a removal, or after a leader's start.
+**Rejected.** A proof of the leader's catalog before each append would add a round trip to every decision.
 
-**Test.** `DecisionPositionTest.decisionOnANameThatWasJustRemovedStoresNothing`. `OutdatedCatalogTest.leaderThatLacksTheRemovalOfAViewStoresNoEventOfItsDecision` is expected to fail.
+**Cost.** One more round trip and 10 ms for a client's first decision after a removal, or after a leader's start. While a working leader is cut off from the metadata, such a command answers 503, although it is committed.
+
+**Tests.** `DecisionPositionTest.decisionOnANameThatWasJustRemovedStoresNothing`, `RemovedViewWriteTest`, and `OutdatedCatalogTest`'s two tests of a removal.

@@ -97,6 +97,7 @@ final class PartitionWriter {
     private int leaderId;
     // The follower through which the last batch was acknowledged.
     private int forwarderId = NodeAddress.NO_NODE;
+    private long acknowledgedAt = Scheduler.DISTANT_PAST;
 
     Route(int leaderId) {
       this.leaderId = leaderId;
@@ -120,13 +121,13 @@ final class PartitionWriter {
 
     // That of the last attempt. The ids of earlier attempts are valid wherever it is.
     HistoryId historyId;
+    // The relay of the first attempt, until it has passed on the leader's response.
+    int pendingRelayId = NodeAddress.NO_NODE;
     int abandonedPrefixLength;
     int attemptCount;
     int failureCount;
     // The attempts that are unanswered, or that failed in a way that allows a commit.
     int ambiguousAttemptCount;
-    // Those of them that a follower only redirected.
-    int redirectCount;
     // The last term in which each node named a leader. A restore lowers terms.
     final Map<Integer, Long> termsByNode = new HashMap<>();
 
@@ -242,6 +243,14 @@ final class PartitionWriter {
   /** Returns whether records have waited since {@code time}, and none was acknowledged. */
   boolean isStalledSince(long time) {
     return isActive && waitingSince <= time;
+  }
+
+  /**
+   * Returns since when records have waited while no writer of the partition got an acknowledgment,
+   * or {@link Long#MAX_VALUE}.
+   */
+  long getPartitionStallStart() {
+    return isActive ? Math.max(waitingSince, route.acknowledgedAt) : Long.MAX_VALUE;
   }
 
   long estimateQueueDelayNanos() {
@@ -375,6 +384,8 @@ final class PartitionWriter {
     long sentAt = context.scheduler().getNow();
     if (isDirect) {
       sentBatch.pendingNodes.add(nodeId);
+    } else {
+      sentBatch.pendingRelayId = nodeId;
     }
     if (profile.isDecision()) {
       sentBatch.records.forEach(record -> record.prepareSend(nodeId));
@@ -386,6 +397,9 @@ final class PartitionWriter {
         response -> {
           if (isDirect) {
             sentBatch.pendingNodes.remove(nodeId);
+          } else if (!(response instanceof Response.Failure failure
+              && failure.code() == ErrorCode.UNAVAILABLE)) {
+            sentBatch.pendingRelayId = NodeAddress.NO_NODE;
           }
           queue.releaseBytes(sentBatch.bytes.length);
           if (response instanceof Response.Written written) {
@@ -646,13 +660,14 @@ final class PartitionWriter {
     startNextBatch();
     router.recordAcknowledgment(context.scheduler().getNow() - sentBatch.formedAt, waitingSince);
     waitingSince = context.scheduler().getNow();
+    route.acknowledgedAt = waitingSince;
     drainRate.recordAcknowledgment(sentBatch.records.size(), waitingSince);
     long offset = written.computePreviousOffset(sentBatch.records.size());
     List<RecordOutcome> outcomes =
         RecordOutcome.classifyRecords(
             sentBatch.records,
             written,
-            sentBatch.ambiguousAttemptCount - sentBatch.redirectCount > 1,
+            sentBatch.ambiguousAttemptCount > 1,
             (context.scheduler().getNow() - sentBatch.originTime) / MILLISECOND + 1);
     for (int i = 0; i < sentBatch.records.size(); i++) {
       if (!written.deferred().get(i)) {
@@ -667,11 +682,9 @@ final class PartitionWriter {
   }
 
   private void deferRecords(Batch sentBatch, BitSet indexes) {
-    if (sentBatch.ambiguousAttemptCount - sentBatch.redirectCount > 1) {
-      sentBatch.recordOrigin();
-    }
     List<PendingRecord> records = indexes.stream().mapToObj(sentBatch.records::get).toList();
     if (sentBatch.ambiguousAttemptCount > 1) {
+      sentBatch.recordOrigin();
       records.forEach(PendingRecord::recordAmbiguousAttempt);
     }
     if (mainWriter == null) {
@@ -745,7 +758,7 @@ final class PartitionWriter {
           sentBatch.ambiguousAttemptCount--;
           context.routing().requestRefresh(nodeId);
         }
-        sentBatch.redirectCount += failure.code() == ErrorCode.REDIRECTED ? 1 : 0;
+        sentBatch.ambiguousAttemptCount -= failure.code() == ErrorCode.REDIRECTED ? 1 : 0;
         // After a few failures the probes set the pace, so that stale hints cannot form a loop.
         if (nodeId == leaderId && sentBatch.failureCount++ < MAX_UNPROBED_REDIRECTS) {
           if (failure.leaderId() != nodeId && context.pool().hasNode(failure.leaderId())) {
@@ -775,13 +788,10 @@ final class PartitionWriter {
   }
 
   private void requeueRecords(Batch refusedBatch) {
-    if (refusedBatch.ambiguousAttemptCount > refusedBatch.redirectCount) {
-      refusedBatch.recordOrigin();
-    }
     if (refusedBatch.ambiguousAttemptCount > 0) {
+      refusedBatch.recordOrigin();
       refusedBatch.records.forEach(PendingRecord::recordAmbiguousAttempt);
     }
-    refusedBatch.records.forEach(record -> record.isInBatch = false);
     prependRecords(refusedBatch.records);
     batch = null;
   }
@@ -807,6 +817,10 @@ final class PartitionWriter {
   private void probeReplicas() {
     Batch probedBatch = batch;
     long probedAt = context.scheduler().getNow();
+    if (probedBatch != null && probedBatch.pendingRelayId != NodeAddress.NO_NODE) {
+      router.recordRelayFailure(probedBatch.pendingRelayId, leaderId);
+      probedBatch.pendingRelayId = NodeAddress.NO_NODE;
+    }
     for (int nodeId : context.routing().getReplicas(partition)) {
       boolean awaitsWrite =
           probedBatch == null ? nodeId == leaderId : probedBatch.pendingNodes.contains(nodeId);

@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 interface RecordListener {
   RecordListener NONE = new RecordListener() {};
 
-  /** Returns why a newer catalog forbids the write, or null. It applies only if none is stored. */
+  /**
+   * Returns why a newer catalog forbids the write, or null. It applies until a key has stored it.
+   */
   default @Nullable String findCatalogError() {
     return null;
   }

@@ -19,12 +19,17 @@ final class RelayGroups {
   // With a producer for every 5 nodes, fewer nodes get under 1,500 direct frames a second.
   private static final int MIN_NODE_COUNT = 150;
 
+  private static final long FAILURE_RETENTION_NANOS = 30 * Scheduler.SECOND;
+
   private final CoreContext context;
   private final RandomGenerator random;
   private final Map<Integer, List<NodeAddress>> groupsByNode = new HashMap<>();
   private List<NodeAddress> groupedNodes = List.of();
   // Random, so that clients spread over the members of a group.
   private int memberOffset;
+  private final Map<Link, Long> failureTimes = new HashMap<>();
+
+  private record Link(int relayId, int leaderId) {}
 
   RelayGroups(CoreContext context, RandomGenerator random) {
     this.context = context;
@@ -35,13 +40,27 @@ final class RelayGroups {
     return routing.getTable().nodes().size() >= MIN_NODE_COUNT;
   }
 
-  /** Returns a responsive member of the group of {@code leaderId}, or else that node. */
+  /** Records that a responsive relay may be cut off from {@code leaderId}. */
+  void recordFailure(int relayId, int leaderId) {
+    long now = context.scheduler().getNow();
+    failureTimes.values().removeIf(failedAt -> now - failedAt > FAILURE_RETENTION_NANOS);
+    failureTimes.put(new Link(relayId, leaderId), now);
+  }
+
+  private boolean hasRecentFailure(int relayId, int leaderId, long now) {
+    Long failedAt = failureTimes.isEmpty() ? null : failureTimes.get(new Link(relayId, leaderId));
+    return failedAt != null && now - failedAt <= FAILURE_RETENTION_NANOS;
+  }
+
+  /** Returns a responsive member of the group that reaches {@code leaderId}, or else that node. */
   int selectRelay(int leaderId) {
     updateGroups();
+    long now = context.scheduler().getNow();
     List<NodeAddress> group = groupsByNode.getOrDefault(leaderId, List.of());
     for (int i = 0; i < group.size(); i++) {
       int nodeId = group.get((memberOffset + i) % group.size()).id();
-      if (context.pool().getEndpoint(nodeId).assessPenalty(context.scheduler().getNow()) == 0) {
+      if (context.pool().getEndpoint(nodeId).assessPenalty(now) == 0
+          && !hasRecentFailure(nodeId, leaderId, now)) {
         return nodeId;
       }
     }

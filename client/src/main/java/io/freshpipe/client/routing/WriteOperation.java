@@ -48,6 +48,7 @@ final class WriteOperation {
   private List<PendingRecord> records = new ArrayList<>();
   // By entity and key, the first record that the caller must resend. No later one may overtake it.
   private final Map<EntityKey, PendingRecord> firstFailedRecords = new HashMap<>();
+  private final List<PendingRecord> heldRecords = new ArrayList<>(0);
   private final RoutingCache routing;
   private final OffsetChecker offsetChecker;
   private @Nullable HistoryId lastAcknowledgedId;
@@ -67,8 +68,8 @@ final class WriteOperation {
     // When the first batch was formed that may have added the record without acknowledging it.
     long originTime = Scheduler.DISTANT_PAST;
     boolean isBacklog;
-    // Whether it is in a batch that no leader has refused.
-    boolean isInBatch;
+    // Why the listener forbids the write, while the record waits for the event's other keys.
+    private @Nullable String catalogError;
     private EncodedEvent.KeyRecord record;
     // The event that has the record, and the last metadata version that it was checked against.
     private EncodedEvent event;
@@ -119,7 +120,7 @@ final class WriteOperation {
 
     /**
      * Makes the record valid in the catalog of {@code table}, and returns whether it may be sent.
-     * Otherwise it has failed.
+     * Otherwise it has failed, or the operation holds it.
      */
     boolean prepareAttempt(RoutingTable table) {
       String orderError = findOrderError();
@@ -127,24 +128,22 @@ final class WriteOperation {
         fail(orderError, false);
       } else if (lastAcknowledgedId != null && !table.history().isValid(lastAcknowledgedId)) {
         fail(RESTORED_ERROR, false);
-      } else if (metadataVersion != table.metadataVersion() && !tryCancelWrite()) {
+      } else if (metadataVersion != table.metadataVersion() && !tryHoldRecord()) {
         // The caller is forming a batch, perhaps of an added record's partition.
-        updateEncoding(
-            table,
-            added -> scheduler.createTimer(() -> sink.accept(List.of(added))).scheduleAfter(0));
+        updateEncoding(table, WriteOperation.this::scheduleDispatch);
       }
-      isInBatch = error == null;
-      return isInBatch;
+      return error == null && catalogError == null;
     }
 
-    /** Fails the record if the listener forbids the write, and no key can have the event. */
-    private boolean tryCancelWrite() {
-      String reason = recordListener.findCatalogError();
-      if (reason == null
-          || records.stream().anyMatch(other -> other.isInBatch || other.hasAmbiguousAttempt)) {
+    /** Holds the record if the listener forbids the write, and no key has acknowledged it. */
+    private boolean tryHoldRecord() {
+      catalogError = lastAcknowledgedId == null ? recordListener.findCatalogError() : null;
+      if (catalogError == null) {
         return false;
       }
-      fail(reason, true);
+      writer = null;
+      heldRecords.add(this);
+      resolveHeldRecords();
       return true;
     }
 
@@ -458,7 +457,37 @@ final class WriteOperation {
   private void countResolvedRecord() {
     if (--unresolvedCount == 0 && !isComplete) {
       complete(collectResults());
+    } else if (!heldRecords.isEmpty()) {
+      resolveHeldRecords();
     }
+  }
+
+  /**
+   * Completes a forbidden write once one key has stored it, and fails it once all keys wait for
+   * that.
+   */
+  private void resolveHeldRecords() {
+    if (lastAcknowledgedId == null && heldRecords.size() < unresolvedCount) {
+      return;
+    }
+    List<PendingRecord> resolvedRecords = List.copyOf(heldRecords);
+    heldRecords.clear();
+    String prefix =
+        records.stream().anyMatch(record -> record.hasAmbiguousAttempt)
+            ? "an attempt got no answer, and the event was not sent again: "
+            : "the event was not stored: ";
+    for (PendingRecord record : resolvedRecords) {
+      if (lastAcknowledgedId == null) {
+        record.fail(prefix + record.catalogError, true);
+      } else {
+        record.catalogError = null;
+        scheduleDispatch(record);
+      }
+    }
+  }
+
+  private void scheduleDispatch(PendingRecord record) {
+    scheduler.createTimer(() -> sink.accept(List.of(record))).scheduleAfter(0);
   }
 
   private void complete(List<WriteResult> results) {
@@ -482,6 +511,7 @@ final class WriteOperation {
     events = List.of();
     records = List.of();
     firstFailedRecords.clear();
+    heldRecords.clear();
     sink = unsent -> {};
     options = WriteOptions.DEFAULT;
     recordListener = RecordListener.NONE;

@@ -214,6 +214,10 @@ final class WriteRouter {
     return usesRelays() ? Objects.requireNonNull(relayGroups).selectRelay(leaderId) : leaderId;
   }
 
+  void recordRelayFailure(int relayId, int leaderId) {
+    Objects.requireNonNull(relayGroups).recordFailure(relayId, leaderId);
+  }
+
   NodeQueues getNodeQueues() {
     return nodeQueues;
   }
@@ -364,6 +368,23 @@ final class WriteRouter {
                 + getWriter(record).getLastError(record));
     records.forEach(record -> getWriter(record).dropAbandonedRecords());
     dispatchQueuedOperations();
+  }
+
+  /**
+   * Returns since when a partition that {@code operation} awaits has acknowledged nothing, or
+   * {@link Long#MAX_VALUE}.
+   */
+  long findStallStart(WriteOperation operation) {
+    long stallStart = Long.MAX_VALUE;
+    for (PendingRecord record : operation.getRecords()) {
+      if (!record.isSettled()) {
+        for (PartitionWriter writer :
+            writersByPartition.getOrDefault(record.getPartition(), List.of())) {
+          stallStart = Math.min(stallStart, writer.getPartitionStallStart());
+        }
+      }
+    }
+    return stallStart;
   }
 
   private PartitionWriter getWriter(PendingRecord record) {

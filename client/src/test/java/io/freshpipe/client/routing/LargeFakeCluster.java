@@ -40,12 +40,15 @@ final class LargeFakeCluster {
   // By node id, the age of the proof in an answer.
   IntToLongFunction proofAgeNanos = nodeId -> 10 * MILLISECOND;
   int silentNodeId = NodeAddress.NO_NODE;
+  // Whether the first node that relays a write reaches no leader.
+  boolean cutsOffFirstRelay;
   long now;
 
   private final RoutingTable table;
   private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
   private final Map<Integer, Client> forwardersByNode = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
+  private int firstRelayId = NodeAddress.NO_NODE;
 
   final class Client implements ClientTransport {
     final RoutingCore core =
@@ -127,6 +130,10 @@ final class LargeFakeCluster {
       long id = write.requestId();
       int leaderId = getLeaderId(write.partition());
       if (write.targetNodeId() != NodeAddress.NO_NODE) {
+        firstRelayId = firstRelayId == NodeAddress.NO_NODE ? nodeId : firstRelayId;
+        if (cutsOffFirstRelay && nodeId == firstRelayId) {
+          return;
+        }
         Client forwarder = forwardersByNode.get(nodeId);
         forwarder.schedule(0, () -> forwarder.core.forwardWrite(write, this::addResponse));
       } else if (leaderId == nodeId) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -38,27 +40,32 @@ class WriteRelayTest {
         .isBetween(150 * MILLISECOND, 500 * MILLISECOND);
   }
 
+  @Test
+  void writesWithAShortTimeoutLeaveARelayThatIsCutOffFromTheLeader() {
+    cluster.cutsOffFirstRelay = true;
+    LargeFakeCluster.Client producer = cluster.addClient();
+    IntStream.rangeClosed(1, GROUP_SIZE).forEach(cluster::startForwarder);
+    cluster.runFor(200);
+    EncodedEvent event = encodeEventsOfGroup(producer).get(0);
+    WriteOptions options = WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(150));
+    List<WriteResult> results = new ArrayList<>();
+
+    for (int i = 0; i < 10; i++) {
+      producer.schedule(0, () -> producer.core.write(List.of(event), options, results::addAll));
+      cluster.runFor(1200);
+    }
+
+    assertThat(results.get(0).isAcknowledged()).isFalse();
+    assertThat(results.subList(1, 10)).allMatch(WriteResult::isAcknowledged);
+  }
+
   /** Writes to the group's responsive leaders, and returns each event's latency. */
   private List<Long> writeForASecond(int producerCount, int recordsPerNode) {
     List<LargeFakeCluster.Client> producers =
         Stream.generate(cluster::addClient).limit(producerCount).toList();
     IntStream.rangeClosed(1, GROUP_SIZE).forEach(cluster::startForwarder);
     cluster.runFor(200);
-    List<EncodedEvent> events =
-        IntStream.range(0, 100_000)
-            .mapToObj(
-                i ->
-                    producers
-                        .get(0)
-                        .core
-                        .getEncoder()
-                        .encode("payments", Fixtures.createEvent("e", "card_id", "c-" + i)))
-            .filter(
-                event -> {
-                  int leaderId = cluster.getLeaderId(event.getRecords().get(0).partition());
-                  return leaderId <= GROUP_SIZE && leaderId != cluster.silentNodeId;
-                })
-            .toList();
+    List<EncodedEvent> events = encodeEventsOfGroup(producers.get(0));
     List<Long> latencies = new ArrayList<>();
     for (int i = 0; i < recordsPerNode * GROUP_SIZE; i++) {
       LargeFakeCluster.Client producer = producers.get(random.nextInt(producerCount));
@@ -78,5 +85,17 @@ class WriteRelayTest {
     cluster.runFor(2000);
     assertThat(latencies).hasSize(recordsPerNode * GROUP_SIZE);
     return latencies;
+  }
+
+  private List<EncodedEvent> encodeEventsOfGroup(LargeFakeCluster.Client producer) {
+    return IntStream.range(0, 100_000)
+        .mapToObj(i -> Fixtures.createEvent("e", "card_id", "c-" + i))
+        .map(event -> producer.core.getEncoder().encode("payments", event))
+        .filter(
+            event -> {
+              int leaderId = cluster.getLeaderId(event.getRecords().get(0).partition());
+              return leaderId <= GROUP_SIZE && leaderId != cluster.silentNodeId;
+            })
+        .toList();
   }
 }

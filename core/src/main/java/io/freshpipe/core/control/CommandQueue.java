@@ -264,24 +264,42 @@ final class CommandQueue {
         : AdminResult.of(
             Status.UNAVAILABLE,
             ("the command is committed, but no leader of partition %d has confirmed it;"
-                    + " until then, it may store events in their former encoding")
+                    + " until then, it may store events under the former catalog")
                 .formatted(outdatedPartition.getAsInt()));
   }
 
   /**
-   * Only a leader's own catalog can refuse a write in a former encoding, since its client sees no
-   * unknown name.
+   * Only a leader's own catalog can refuse a write in a former encoding, or a decision's write for
+   * a removed view, since its client sees no unknown name.
    */
   private OptionalInt findPartitionWithOutdatedLeader(
       AdminCommand command, CommandOutcome outcome, ClusterMetadata metadata) {
-    return command instanceof AdminCommand.Apply apply
-            && !apply.dryRun()
-            && metadata.catalog().streams().stream().anyMatch(StreamSchema::hasChangedEncoding)
+    return needsCurrentLeaders(command, metadata.catalog())
         ? IntStream.range(0, metadata.getPartitionCount())
             .filter(
                 partition -> tracker.mayHaveOutdatedLeader(metadata, partition, outcome.version()))
             .findFirst()
         : OptionalInt.empty();
+  }
+
+  private static boolean needsCurrentLeaders(AdminCommand command, Catalog catalog) {
+    return switch (command) {
+      case AdminCommand.Apply apply ->
+          !apply.dryRun() && catalog.streams().stream().anyMatch(StreamSchema::hasChangedEncoding);
+      case AdminCommand.Promote promote -> mayRemoveFeature(promote, catalog);
+      case AdminCommand.Drop _, AdminCommand.Cancel _, AdminCommand.DropView _ -> true;
+      default -> false;
+    };
+  }
+
+  private static boolean mayRemoveFeature(AdminCommand.Promote promote, Catalog catalog) {
+    ViewEntry promoted = catalog.findView(promote.view(), promote.version());
+    List<String> names = promoted == null ? List.of() : promoted.definition().listAnswerNames();
+    return catalog.views().stream()
+        .map(ViewEntry::definition)
+        .anyMatch(
+            view ->
+                view.name().equals(promote.view()) && !names.containsAll(view.listAnswerNames()));
   }
 
   private static boolean changesCatalog(AdminCommand command) {

@@ -29,8 +29,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** An outdated catalog, in a client or a node, loses no field and denies no name. */
 class OutdatedCatalogTest {
@@ -122,9 +120,6 @@ class OutdatedCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The isolated leader may have appended the event, so the client completes the write",
-      withExceptions = AssertionFailedError.class)
   void leaderThatLacksTheRemovalOfAViewStoresNoEventOfItsDecision() {
     test.applyPipeline(1, NEW_FIELD);
     test.waitUntilReady("totals", 1);
@@ -152,6 +147,27 @@ class OutdatedCatalogTest {
     test.timeline.runFor(2 * SECOND);
 
     assertThat(decisions.getFirst().write().isAcknowledged()).as("%s", decisions).isFalse();
+    test.restoreLinks();
+    assertThat(test.writeEvents(client, "payments", List.of(createEvent("a", 500))))
+        .extracting(WriteResult::status)
+        .containsExactly(WriteStatus.ACCEPTED);
+  }
+
+  @Test
+  void removalOfAViewDoesNotSucceedWhileAWorkingLeaderLacksIt() {
+    test.applyPipeline(1, NEW_FIELD);
+    test.waitUntilReady("totals", 1);
+    int leaderId =
+        NodeInspector.findGroup(
+                test.cluster.findProcess(replicaIds.getFirst()).getNode(), partition)
+            .getLeaderId();
+    test.cutLinks(List.of(leaderId), test.listNodesExcept(replicaIds));
+
+    AdminResult result =
+        test.runCommand(metadataIds.getFirst(), new AdminCommand.DropView("totals"));
+
+    assertThat(result.status()).isEqualTo(AdminResult.Status.UNAVAILABLE);
+    assertThat(result.message()).contains("is committed", "no leader of partition");
   }
 
   @Test
