@@ -127,16 +127,25 @@ final class ReadinessTracker {
   }
 
   private boolean isServed(int viewId, int partition, ClusterMetadata metadata, long nowNanos) {
+    // Replicas answer decisions with a write. Beside index nodes, release 0.3.0 reports no views.
+    boolean needsReplicas =
+        !metadata.hasIndexNodes() || metadata.featureLevel() >= FeatureLevels.FOURTH;
+    return (!needsReplicas || isServedBy(NodeRole.REPLICA, viewId, partition, metadata, nowNanos))
+        && (!metadata.hasIndexNodes()
+            || isServedBy(NodeRole.INDEX, viewId, partition, metadata, nowNanos));
+  }
+
+  private boolean isServedBy(
+      NodeRole role, int viewId, int partition, ClusterMetadata metadata, long nowNanos) {
     Placement placement = metadata.getPlacement(partition);
+    boolean isIndex = role == NodeRole.INDEX;
     // A version without a group only compiles, which takes no replica that does not serve.
     boolean isReplayed = metadata.catalog().findGroup(viewId) != null;
     int servingCount = 0;
     int runningCount = 0;
     boolean isMoving =
-        metadata.hasIndexNodes()
-            ? !placement.indexCopies().leaving().isEmpty()
-            : placement.isMoving();
-    for (int nodeId : placement.getReadHosts()) {
+        isIndex ? !placement.indexCopies().leaving().isEmpty() : placement.isMoving();
+    for (int nodeId : isIndex ? placement.getReadHosts() : placement.hosts()) {
       IndexedReport report = tracker.getReports().get(nodeId);
       if (report == null) {
         if (tracker.isRunning(Objects.requireNonNull(metadata.findNode(nodeId)), nowNanos)) {
@@ -149,14 +158,14 @@ final class ReadinessTracker {
       boolean isReplicaServing = replica != null && replica.serving();
       if (report.isViewServed(viewId, partition)) {
         servingCount += isReplicaServing ? 1 : 0;
-      } else if (isReplicaServing || (isReplayed && !isMoving)) {
-        // Only a replica that is still being copied, or is already removed, is not waited for.
+      } else if (isIndex == metadata.hasIndexNodes()
+          && (isReplicaServing || (isReplayed && !isMoving))) {
+        // Of the read hosts, only one that is still being copied, or is removed, is not waited for.
         return false;
       }
     }
     // One failure leaves two of three replicas, but only one of two index copies.
-    int requiredCount =
-        metadata.hasIndexNodes() && runningCount == 1 ? 1 : MIN_SERVING_REPLICA_COUNT;
+    int requiredCount = isIndex && runningCount == 1 ? 1 : MIN_SERVING_REPLICA_COUNT;
     return !isReplayed || servingCount >= requiredCount;
   }
 }

@@ -346,8 +346,6 @@ final class NodeMonitor {
     if (self.role() == NodeRole.INDEX) {
       return indexes.createViewReports(admission.getThrottleReason());
     }
-    return context.hasIndexNodes()
-        ? List.of()
-        : views.createReports(isGroupSelected, admission.getThrottleReason());
+    return views.createReports(isGroupSelected, admission.getThrottleReason());
   }
 }

@@ -87,6 +87,20 @@ class IndexCopyAvailabilityTest {
   }
 
   @Test
+  void versionIsReadyOnlyOnceTwoReplicasCanAnswerItsDecisions() {
+    List<Integer> followerIds = Stream.of(1, 2, 3).filter(id -> id != getLeaderId()).toList();
+    followerIds.forEach(nodeId -> setCapacity(nodeId, CAPACITY_WITHOUT_REPLAYS_BYTES));
+
+    applyVersion(2);
+    fixture.timeline.runFor(20 * SECOND);
+
+    assertThat(fixture.cluster.getNewestMetadata().catalog().findView("card", 2).state())
+        .isEqualTo(ViewState.REPLAYING);
+    setCapacity(followerIds.getFirst(), 1L << 40);
+    fixture.waitUntilReady("card", 2);
+  }
+
+  @Test
   void replayEndsAlthoughTheLeaderLacksDiskSpace() {
     setCapacity(getLeaderId(), CAPACITY_WITHOUT_REPLAYS_BYTES);
 
