@@ -85,7 +85,8 @@ public record Explanation(
       long evaluatedAt,
       Map<String, @Nullable Object> request)
       throws InterruptedException {
-    RoutingTable table = client.awaitResult(client.refreshRouting());
+    RoutingTable table =
+        ViewLookup.fetchTable(client, List.of(new ViewLookup.Version(read.view(), read.version())));
     ViewDefinition view = table.catalog().requireReadyView(read.view(), read.version());
     String key =
         read.key() == null ? null : StoredKeys.findStoredKey(table.catalog(), view, read.key());

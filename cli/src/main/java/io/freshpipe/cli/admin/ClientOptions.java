@@ -2,7 +2,9 @@ package io.freshpipe.cli.admin;
 
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.ViewLookup;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,12 +42,21 @@ public final class ClientOptions {
     return new ApiClient(url, credentialOptions.readCredentials());
   }
 
-  public FreshpipeClient connectClient() {
+  public FreshpipeClient connectClient() throws InterruptedException {
     try (ApiClient api = createApiClient()) {
-      return FreshpipeClient.builder()
-          .credentials(api.getCredentials())
-          .bootstrap(api.getClientAddresses())
-          .connect();
+      FreshpipeClient client =
+          FreshpipeClient.builder()
+              .credentials(api.getCredentials())
+              .bootstrap(api.getClientAddresses())
+              .connect();
+      try {
+        // Only a client's first table can lack a command that has succeeded.
+        ViewLookup.fetchTable(client, List.of());
+        return client;
+      } catch (RuntimeException | InterruptedException e) {
+        client.close();
+        throw e;
+      }
     }
   }
 

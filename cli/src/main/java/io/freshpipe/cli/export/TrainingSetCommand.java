@@ -6,6 +6,7 @@ import io.freshpipe.cli.admin.ProgressLine;
 import io.freshpipe.cli.backfill.InputOptions;
 import io.freshpipe.cli.backfill.LabelReader;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.ViewLookup;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -113,7 +114,9 @@ public final class TrainingSetCommand implements Callable<Integer> {
     String labelVersion = labelReader == null ? "" : labelReader.describeInput();
     try (FreshpipeClient client = options.connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
-      Catalog catalog = client.getRoutingTable().catalog();
+      Catalog catalog =
+          ViewLookup.fetchTable(client, viewNames.stream().map(this::parseVersion).toList())
+              .catalog();
       StreamSchema stream = catalog.requireStream(streamName);
       List<ContextTable.View> views = selectViews(catalog, stream);
       String description =
@@ -144,16 +147,20 @@ public final class TrainingSetCommand implements Callable<Integer> {
         .toList();
   }
 
-  private ViewDefinition selectView(Catalog catalog, StreamSchema stream, String name) {
+  private ViewLookup.Version parseVersion(String name) {
     Matcher match = VIEW_PATTERN.matcher(name);
     if (!match.matches()) {
       throw new ParameterException(
           spec.commandLine(), "--view is '" + name + "'; expected VIEW or VIEW:VERSION");
     }
-    ViewDefinition view =
-        catalog.requireReadyView(
-            match.group(1),
-            match.group(2) == null ? Catalog.ACTIVE_VERSION : Integer.parseInt(match.group(2)));
+    return new ViewLookup.Version(
+        match.group(1),
+        match.group(2) == null ? Catalog.ACTIVE_VERSION : Integer.parseInt(match.group(2)));
+  }
+
+  private ViewDefinition selectView(Catalog catalog, StreamSchema stream, String name) {
+    ViewLookup.Version version = parseVersion(name);
+    ViewDefinition view = catalog.requireReadyView(version.view(), version.number());
     if (stream.keys().stream().noneMatch(key -> key.entityId() == view.entityId())) {
       throw new CommandException(
           "stream '%s' has no key for the entity '%s' of view '%s'"

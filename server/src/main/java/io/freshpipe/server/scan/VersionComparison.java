@@ -3,6 +3,7 @@ package io.freshpipe.server.scan;
 import io.freshpipe.client.Features;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
+import io.freshpipe.client.ViewLookup;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -48,7 +49,13 @@ public final class VersionComparison {
       FreshpipeClient client, String view, List<Integer> versionNumbers, int sampleSize)
       throws InterruptedException, ExecutionException {
     ObjectNode result = JsonMapper.shared().createObjectNode().put("view", view);
-    Catalog catalog = client.refreshRouting().get().catalog();
+    Catalog catalog =
+        ViewLookup.fetchTable(
+                client,
+                versionNumbers.stream()
+                    .map(number -> new ViewLookup.Version(view, number))
+                    .toList())
+            .catalog();
     List<ViewDefinition> versions =
         versionNumbers.stream().map(number -> catalog.requireReadyView(view, number)).toList();
     List<String> firstNames = versions.getFirst().listAnswerNames();
