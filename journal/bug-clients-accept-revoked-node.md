@@ -12,8 +12,8 @@ and the Python client fail the handshake with that subject. Clients get the file
 **Rejected.** An X.509 revocation list names serial numbers, and those of renewed certificates are not recorded. A list that clients fetch
 comes too late for one that dials the revoked node first.
 
-**Limit.** A client with the former `ca.pem` has no information that distinguishes the node. Kafka clients and curl skip the line,
-which is an expected failure of `RevokedCertificateTest`.
+**Limit.** A client with the former `ca.pem` has no information that distinguishes the node, also now that a revocation [replaces the authority](revocation.md). If it dials that node first, its files and the handshake
+equal those from before the revocation, when it had to accept. `RevokedCertificateTest.clientWithAnOldCaFileRefusesTheRevokedNode` is expected to fail.
 
 With BoringSSL, the refusal first read `General OpenSslEngine problem`, as an independent tester (a model) saw. It now has the cause's message.
 

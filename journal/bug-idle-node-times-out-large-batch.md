@@ -6,4 +6,6 @@ But a request's size is known only as it is decoded. One recent id put the secon
 Refusing always at the lower limit would discard ordinary batches during a burst, when ids leave 3% of a small heap. So the lower limit refuses
 only while it is at least half of the maximum. Below that, a request still times out until resident data shrinks, and status names the cause.
 
-Test: `ProduceHeapTest`.
+That case is open. The node cannot tell a request that never fits from one that fits later, unless it decodes it with memory that it lacks. A decoder that only counts would, and was not built.
+
+Test: `ProduceHeapTest`, whose `batchThatCanNeverFitAlsoFailsBesideManyRecentIds` is expected to fail.

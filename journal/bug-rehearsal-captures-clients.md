@@ -22,6 +22,7 @@ The client's rule was too strict, and [was relaxed](bug-former-nodes-block-clien
 mostly moved joins 3 s later.
 
 **Limit.** A client or empty node that reaches the copy and no node of the original cannot tell the copy from a restore: it receives the same
-messages in both cases.
+messages in both cases. A producer over HTTP or the Kafka port is such a client at each request, which names no history. The copy cannot refuse it either: while it does not reach the original, its disks,
+configuration and messages equal those of a restore on partly new machines, which must take writes. `ClusterCopyTest.newClientThatReachesOnlyACopyWritesNothing` is expected to fail.
 
 **Tests.** `ClusterCopyTest`, `FirstMetadataRuleTest`, `PeerAdmissionTest`; `scripts/mutate table-of-copy metadata-of-copy`.

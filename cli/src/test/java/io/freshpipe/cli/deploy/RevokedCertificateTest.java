@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevokedCertificateTest {
   private static final int REVOKED_ID = 4;
@@ -43,6 +44,18 @@ class RevokedCertificateTest {
 
     assertThat(runHandshake(revokedNode, createClientContext()).isSuccess()).isFalse();
     assertThat(runHandshake(createNodeContext(1), createClientContext()).isSuccess()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A revocation changes neither the client's file nor the revoked node's handshake",
+      withExceptions = AssertionError.class)
+  void clientWithAnOldCaFileRefusesTheRevokedNode() throws IOException {
+    SslContext revokedNode = createNodeContext(REVOKED_ID);
+    SslContext oldClient = createClientContext();
+    revokeNode();
+
+    assertThat(runHandshake(revokedNode, oldClient).isSuccess()).isFalse();
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored copy of the cluster has the address of one of the original's nodes. */
 class ClusterCopyTest {
@@ -63,6 +64,28 @@ class ClusterCopyTest {
                     callback));
 
     assertThat(results).noneMatch(WriteResult::isAcknowledged);
+    assertThat(cluster.logs).isEmpty();
+  }
+
+  /** A producer over HTTP or the Kafka port is in this state at each request. */
+  @Test
+  @ExpectedToFail(
+      value = "The client gets the same messages as from a restore on partly new machines",
+      withExceptions = AssertionError.class)
+  void newClientThatReachesOnlyACopyWritesNothing() {
+    FakeCluster cluster =
+        new FakeCluster(
+            1,
+            node -> {
+              node.offeredTable = createCopyTable(1);
+              node.isKilled = node.id != 1;
+            });
+    cluster.runFor(5000);
+    EncodedEvent event = cluster.core.getEncoder().encode("payments", Fixtures.createEvent("a"));
+
+    cluster.core.write(List.of(event), WriteOptions.DEFAULT, results -> {});
+    cluster.runFor(5000);
+
     assertThat(cluster.logs).isEmpty();
   }
 

@@ -25,6 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProduceHeapTest {
   private final FakeBackend backend = new FakeBackend();
@@ -79,6 +80,19 @@ class ProduceHeapTest {
         .containsExactly(Errors.RECORD_LIST_TOO_LARGE);
     assertThat(listErrors(startWrite(createBacklog(2, 2000)).join())).containsExactly(Errors.NONE);
     assertThat(backend.getStoredCount()).isEqualTo(2000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Decoding stops at the free memory, before it shows that the batch can never fit",
+      withExceptions = AssertionError.class)
+  void batchThatCanNeverFitAlsoFailsBesideManyRecentIds() {
+    HeapBudget budget = new HeapBudget(41 << 20);
+    budget.getAccount(HeapShare.RECENT_IDS).setUsedBytes(16 << 20);
+    backend.memory = new RequestMemory(budget, Duration.ofMillis(100));
+
+    assertThat(listErrors(startWrite(createBacklog(1, 20_000)).join()))
+        .containsExactly(Errors.RECORD_LIST_TOO_LARGE);
   }
 
   @Test
