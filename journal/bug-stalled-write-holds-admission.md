@@ -10,6 +10,6 @@ Keys of all healthy partitions were then refused.
 **Fix.** HTTP and Kafka writes return their bytes as records are acknowledged.
 
 **Cost.** None was measured. Stalled records that exceed the limit by themselves still delay other large writes until their bytes
-expire, and `timeout_ms` does not include that wait.
+expire, after 1 s. A request's `timeout_ms` includes that wait and the one for memory; a review found that it did not.
 
-**Test.** `WriteAdmissionTest.acknowledgedRecordsReturnTheirBytesBeforeTheWriteEnds`.
+**Test.** `WriteAdmissionTest.acknowledgedRecordsReturnTheirBytesBeforeTheWriteEnds` and `refusesWriteAfterItsOwnTimeout`; `RequestHeapTest.timeoutOfAWriteIncludesItsWaitForMemory`.

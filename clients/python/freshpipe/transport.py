@@ -8,8 +8,11 @@ import ipaddress
 import json
 import os
 import re
+import socket
 import ssl
+import struct
 import time
+import uuid
 import weakref
 from collections.abc import Iterable
 from collections.abc import Callable
@@ -54,6 +57,8 @@ class NodeConnections:
         self._path_prefix = parts.path.rstrip("/")
         host = parts.netloc.rpartition("@")[2]
         self._headers = f"Host: {host}\r\nContent-Type: application/json\r\n"
+        # A node then sends the events of all these connections to each partition in one order.
+        self._headers += f"Freshpipe-Client-Id: {uuid.uuid4()}\r\n"
         if auth_token is not None:
             if not re.fullmatch("[!-~]+", auth_token):
                 raise ValueError("auth_token must be printable ASCII, without spaces or newlines")
@@ -115,9 +120,13 @@ class NodeConnections:
                 return (reader, writer), True
             writer.transport.abort()
         try:
-            return await asyncio.open_connection(*self._address, ssl=self._ssl_context), False
+            reader, writer = await asyncio.open_connection(*self._address, ssl=self._ssl_context)
+            # Otherwise the kernel could deliver a closed connection's request after its resend.
+            connection = writer.get_extra_info("socket")
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         except OSError as error:
             raise ConnectError(f"{self.url}: {error}") from error
+        return (reader, writer), False
 
     async def _send_request(
         self, method: str, path: str, body: bytes, is_write: bool

@@ -347,6 +347,9 @@ final class NettyDriver implements ClientTransport {
               .group(eventLoop)
               .channel(channelClass)
               .option(ChannelOption.TCP_NODELAY, true)
+              // Otherwise the kernel could deliver a closed connection's writes after their
+              // resends.
+              .option(ChannelOption.SO_LINGER, 0)
               .handler(
                   new ChannelInitializer<>() {
                     @Override

@@ -8,6 +8,8 @@ import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -17,6 +19,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,6 +31,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +86,40 @@ class FreshpipeClientTest {
     try (FreshpipeClient client = createBuilder().build()) {
       assertThat(client.writeBlocking("payments", createEvent("a")).status())
           .isEqualTo(WriteStatus.ACCEPTED);
+    }
+  }
+
+  @Test
+  void closedConnectionIsResetSoThatTheKernelDiscardsItsUnsentWrites() throws InterruptedException {
+    createBuilder().connect().close();
+
+    assertThat(node.connectionErrors.take()).isInstanceOf(SocketException.class);
+  }
+
+  @Test
+  void viewIsUnknownOnlyIfAMetadataLeaderConfirmsThat() {
+    try (FreshpipeClient client = createBuilder().connectTimeout(Duration.ofSeconds(2)).connect()) {
+      ThrowingCallable explain =
+          () -> Explanation.fetch(client, new KeyRead("new", "c-1"), 1, 1, Map.of());
+      assertThatThrownBy(explain).isInstanceOf(IllegalArgumentException.class);
+      node.hasMetadataLeader = false;
+
+      assertThatThrownBy(explain).hasMessageContaining("the catalog may be outdated");
+    }
+  }
+
+  @Test
+  void versionIsNotRefusedWhileItsReadyStateSpreads() throws Exception {
+    RoutingTable ready = Fixtures.createTable(2, nodeId -> node.getAddress());
+    ViewEntry replaying = ready.catalog().views().get(0).withState(ViewState.REPLAYING, null);
+    node.table =
+        new RoutingTable(
+            1, ready.nodes(), ready.replicas(), ready.catalog().withViews(List.of(replaying)));
+    try (FreshpipeClient client = createBuilder().connect()) {
+      node.nextTable = ready;
+
+      assertThat(ViewLookup.fetchTable(client, List.of(new ViewLookup.Version("cards", 1))))
+          .matches(table -> table.metadataVersion() == 2);
     }
   }
 

@@ -40,11 +40,13 @@ final class LoopbackNode implements AutoCloseable {
   // The client's reports and scan polls, in the order of arrival.
   final BlockingQueue<SourceProgress> reports = new LinkedBlockingQueue<>();
   final BlockingQueue<Request.Scan> scans = new LinkedBlockingQueue<>();
+  final BlockingQueue<Exception> connectionErrors = new LinkedBlockingQueue<>();
   final AtomicLong barrierCount = new AtomicLong();
   // The number of bootstrap requests that are still to get HTTP 503.
   final AtomicLong unavailableCount = new AtomicLong();
   volatile boolean ignoresWrites;
   volatile boolean ignoresRouting;
+  volatile boolean hasMetadataLeader = true;
   volatile long clusterTimeMillis = Fixtures.CLUSTER_TIME;
   volatile int stalledPartition = -1;
   volatile String clusterId = "test";
@@ -55,6 +57,8 @@ final class LoopbackNode implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
   volatile RoutingTable table = Fixtures.createTable(1, nodeId -> getAddress());
+  // Replaces the table after the next request for it.
+  volatile RoutingTable nextTable;
 
   LoopbackNode() throws IOException {
     httpServer.createContext(
@@ -113,6 +117,7 @@ final class LoopbackNode implements AutoCloseable {
       }
     } catch (IOException | RejectedExecutionException e) {
       // The client or the listener has closed.
+      connectionErrors.add(e);
     }
   }
 
@@ -122,8 +127,9 @@ final class LoopbackNode implements AutoCloseable {
       WireCodec.writeResponse(
           ignoresRouting
               ? new Response.Failure(id, ErrorCode.UNAVAILABLE, 1, 0, "no metadata")
-              : new Response.Routing(id, clusterTimeMillis, table),
+              : new Response.Routing(id, clusterTimeMillis, table, hasMetadataLeader),
           frame);
+      table = nextTable == null ? table : nextTable;
     } else if (request instanceof Request.Inspect) {
       WireCodec.writeResponse(new Response.ReplicaStatus(id, 1, 1, null, List.of()), frame);
     } else if (request instanceof Request.Scan scan) {

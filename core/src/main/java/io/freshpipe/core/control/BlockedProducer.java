@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,12 @@ public record BlockedProducer(
     long blockedMillis,
     String reason,
     @Nullable Integer unusableSchemaId) {
+  /** Longer than a write's timeout, so that a producer that retries stays listed. */
+  public static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Clients resend the writes that a change of leader refuses. */
+  public static final long MIN_BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   public BlockedProducer(
       Protocol protocol, String name, String stream, long blockedMillis, String reason) {
     this(protocol, name, stream, blockedMillis, reason, null);

@@ -17,12 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Tracks the producers that were recently blocked on this node, and since when. */
 final class ProducerMonitor {
-  /** Longer than a write's timeout, so that a producer that retries stays listed. */
-  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  /** Clients resend the writes that a change of leader refuses. */
-  private static final long MIN_BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private static final int MAX_PRODUCER_COUNT = 32;
 
   private final NodeClock clock;
@@ -98,7 +92,7 @@ final class ProducerMonitor {
     periods.forEach(
         (key, period) -> {
           long blockedNanos = period.endNanos() - period.startNanos();
-          if (blockedNanos >= MIN_BLOCKED_NANOS) {
+          if (blockedNanos >= BlockedProducer.MIN_BLOCKED_NANOS) {
             producers.add(
                 new BlockedProducer(
                     key.protocol(),
@@ -113,6 +107,8 @@ final class ProducerMonitor {
   }
 
   private void removeEndedPeriods(long nowNanos) {
-    periods.values().removeIf(period -> nowNanos - period.endNanos() > RETENTION_NANOS);
+    periods
+        .values()
+        .removeIf(period -> nowNanos - period.endNanos() > BlockedProducer.RETENTION_NANOS);
   }
 }

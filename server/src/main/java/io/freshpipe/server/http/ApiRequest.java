@@ -1,8 +1,10 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.server.security.Role;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param receivedNanos the {@link System#nanoTime} at which the node had read the request
  * @param roleCheck throws {@link ApiException} unless the token has a role that the body requires
  * @param roleTest tells whether the token has a role that a part of the response requires
+ * @param clientId the value of the header {@link #CLIENT_ID_HEADER}
  */
 @SuppressWarnings("ArrayRecordComponent") // The body is handed over, not copied or compared.
 record ApiRequest(
@@ -25,7 +28,33 @@ record ApiRequest(
     Executor executor,
     long receivedNanos,
     Consumer<Role> roleCheck,
-    Predicate<Role> roleTest) {
+    Predicate<Role> roleTest,
+    @Nullable String clientId) {
+  static final String CLIENT_ID_HEADER = "Freshpipe-Client-Id";
+
+  ApiRequest(
+      Map<String, String> parameters,
+      byte[] body,
+      Executor executor,
+      long receivedNanos,
+      Consumer<Role> roleCheck,
+      Predicate<Role> roleTest) {
+    this(parameters, body, executor, receivedNanos, roleCheck, roleTest, null);
+  }
+
+  /**
+   * Must precede a write. After a long pause, the producer has resent the events, possibly with
+   * times that the log no longer matches.
+   */
+  void checkAge() {
+    long ageNanos = System.nanoTime() - receivedNanos;
+    if (ageNanos > RoutingCore.LONG_PAUSE_NANOS) {
+      throw ApiException.unavailable(
+          "the request waited %d s on this node; no event was applied, so resend it"
+              .formatted(TimeUnit.NANOSECONDS.toSeconds(ageNanos)));
+    }
+  }
+
   @Nullable String findString(String name) {
     return parameters.get(name);
   }

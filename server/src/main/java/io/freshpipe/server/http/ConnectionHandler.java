@@ -238,7 +238,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                             receivedNanos,
                             role ->
                                 guard.checkRole(current.request(), current.match(), address, role),
-                            role -> guard.hasRole(current.request(), role))),
+                            role -> guard.hasRole(current.request(), role),
+                            current.request().headers().get(ApiRequest.CLIENT_ID_HEADER))),
             executor)
         .exceptionally(ConnectionHandler::describeHandlerFailure)
         .thenAcceptAsync(

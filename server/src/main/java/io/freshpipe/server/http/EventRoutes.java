@@ -6,8 +6,6 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.client.routing.RoutingCore;
-import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.PartitionedWatermark;
@@ -31,6 +29,7 @@ final class EventRoutes {
   private final GatewayClients clients;
   private final RequestMetrics metrics;
   private final RequestMemory memory;
+  private final WriteFailures failures;
   private final WriteAdmission admission = new WriteAdmission(WRITE_TIMEOUT);
 
   EventRoutes(
@@ -39,6 +38,7 @@ final class EventRoutes {
     this.node = node;
     this.clients = clients;
     this.metrics = metrics;
+    failures = new WriteFailures(node);
   }
 
   void addRoutes(Router router) {
@@ -78,7 +78,10 @@ final class EventRoutes {
     long startNanos = System.nanoTime();
     return admission
         .submitWrite(
-            request.body().length, request.executor(), lease -> write.apply(Optional.of(lease)))
+            request.body().length,
+            computeRemainingTimeout(request),
+            request.executor(),
+            lease -> write.apply(Optional.of(lease)))
         .exceptionally(
             failure -> {
               ApiResponse response = ConnectionHandler.describeHandlerFailure(failure);
@@ -110,18 +113,28 @@ final class EventRoutes {
     results.stream()
         .filter(result -> result.status() == WriteStatus.UNKNOWN)
         .findFirst()
-        .ifPresent(
-            result -> recordBlockedProducer(request, startNanos, String.valueOf(result.error())));
+        .ifPresentOrElse(
+            result -> recordBlockedProducer(request, startNanos, String.valueOf(result.error())),
+            () -> failures.recordSuccess(stream, Objects.requireNonNullElse(source, "")));
   }
 
   private void recordBlockedProducer(ApiRequest request, long startNanos, String reason) {
-    node.recordBlockedProducer(
-        new BlockedProducer(
-            BlockedProducer.Protocol.HTTP,
-            Objects.requireNonNullElse(request.findString("source"), ""),
-            request.getString("stream"),
-            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-            reason));
+    failures.recordFailure(
+        request.getString("stream"),
+        Objects.requireNonNullElse(request.findString("source"), ""),
+        startNanos,
+        System.nanoTime(),
+        reason);
+  }
+
+  /** Returns what remains of the request's {@code timeout_ms}, or else the default timeout. */
+  private static Duration computeRemainingTimeout(ApiRequest request) {
+    if (request.findString("timeout_ms") == null) {
+      return WRITE_TIMEOUT;
+    }
+    long timeoutMillis = request.getLong("timeout_ms", 1, WRITE_TIMEOUT.toMillis());
+    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.receivedNanos());
+    return Duration.ofMillis(Math.max(1, timeoutMillis - waitedMillis));
   }
 
   private CompletableFuture<ApiResponse> reserveAndWrite(
@@ -134,6 +147,7 @@ final class EventRoutes {
     long startNanos = System.nanoTime();
     return memory.runRequest(
         EventHeap.BYTES_PER_JSON_BYTE * request.body().length,
+        computeRemainingTimeout(request),
         request.executor(),
         reservation -> {
           try {
@@ -161,6 +175,7 @@ final class EventRoutes {
       Session session,
       Optional<WriteAdmission.Lease> lease,
       RequestMemory.Reservation reservation) {
+    Duration timeout = computeRemainingTimeout(request);
     List<EncodedEvent> events =
         EventBatchParser.parseBatch(
             request.body(),
@@ -173,26 +188,15 @@ final class EventRoutes {
                 });
     metrics.recordUnknownFields(
         schema.name(), events.stream().mapToLong(EncodedEvent::getUnknownFieldCount).sum());
-    long timeoutMillis =
-        request.getOptionalLong(
-            "timeout_ms", 1, WRITE_TIMEOUT.toMillis(), WRITE_TIMEOUT.toMillis());
     // A connection has one request at a time, and concurrent requests have no order.
     WriteOptions options =
-        WriteOptions.DEFAULT
-            .withProducer(new Object())
-            .withSession(session)
-            .withTimeout(Duration.ofMillis(timeoutMillis));
+        WriteOptions.DEFAULT.withProducer(new Object()).withSession(session).withTimeout(timeout);
     SourceWrite sourceWrite =
         request.findString("source") == null
             ? null
             : new SourceWrite(events, watermark.orElse(null));
     long startNanos = System.nanoTime();
-    if (startNanos - request.receivedNanos() > RoutingCore.LONG_PAUSE_NANOS) {
-      // The producer has resent the events, possibly with times that the log no longer matches.
-      throw ApiException.unavailable(
-          "the request waited %d s on this node; no event was applied, so resend it"
-              .formatted(TimeUnit.NANOSECONDS.toSeconds(startNanos - request.receivedNanos())));
-    }
+    request.checkAge();
     if (sourceWrite != null) {
       options = options.withKeyListener(sourceWrite);
     }

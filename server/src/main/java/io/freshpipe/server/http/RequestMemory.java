@@ -132,7 +132,18 @@ public final class RequestMemory {
       Executor executor,
       Function<Reservation, CompletableFuture<T>> attempt,
       Supplier<CompletableFuture<T>> onTimeout) {
-    return new Request<>(executor, attempt, onTimeout, System.nanoTime() + maxWait.toNanos())
+    return runRequest(estimatedBytes, maxWait, executor, attempt, onTimeout);
+  }
+
+  /** Like the other overload, but waits for at most {@code timeout}. */
+  <T> CompletableFuture<T> runRequest(
+      long estimatedBytes,
+      Duration timeout,
+      Executor executor,
+      Function<Reservation, CompletableFuture<T>> attempt,
+      Supplier<CompletableFuture<T>> onTimeout) {
+    long waitNanos = Math.min(maxWait.toNanos(), timeout.toNanos());
+    return new Request<>(executor, attempt, onTimeout, System.nanoTime() + waitNanos)
         .reserveAndRun(estimatedBytes, 0);
   }
 

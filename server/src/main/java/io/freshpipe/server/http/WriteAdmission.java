@@ -118,6 +118,15 @@ public final class WriteAdmission {
    */
   public <T> CompletableFuture<T> submitWrite(
       int byteCount, Executor executor, Function<Lease, CompletableFuture<T>> write) {
+    return submitWrite(byteCount, maxWait, executor, write);
+  }
+
+  /** Like the other overload, but waits for {@code timeout}. */
+  <T> CompletableFuture<T> submitWrite(
+      int byteCount,
+      Duration timeout,
+      Executor executor,
+      Function<Lease, CompletableFuture<T>> write) {
     Waiter waiter;
     synchronized (this) {
       waiter = new Waiter(byteCount, virtualTime + byteCount, new CompletableFuture<>());
@@ -126,13 +135,13 @@ public final class WriteAdmission {
     releaseBytes(0);
     return waiter
         .isAdmitted()
-        .completeOnTimeout(false, maxWait.toNanos(), TimeUnit.NANOSECONDS)
+        .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
         .thenCompose(
             isAdmitted -> {
               if (!isAdmitted) {
                 throw ApiException.unavailable(
                     "writes exceed the node's capacity: the request waited "
-                        + maxWait.toMillis()
+                        + timeout.toMillis()
                         + " ms; nothing was applied, so resend it");
               }
               return runWrite(byteCount, executor, write);

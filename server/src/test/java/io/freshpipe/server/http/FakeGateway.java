@@ -33,6 +33,7 @@ final class FakeGateway implements NodeGateway {
   static final int PARTITION_COUNT = 2000;
 
   final List<Object> received = new CopyOnWriteArrayList<>();
+  final List<BlockedProducer> blockedProducers = new CopyOnWriteArrayList<>();
   volatile boolean hasAdoptedStore;
   volatile RejectedResult rejectedResult = new RejectedResult.Unavailable("no leader");
   volatile AdminResult adminResult = AdminResult.of(AdminResult.Status.OK, "done");
@@ -132,7 +133,9 @@ final class FakeGateway implements NodeGateway {
   }
 
   @Override
-  public void recordBlockedProducer(BlockedProducer producer) {}
+  public void recordBlockedProducer(BlockedProducer producer) {
+    blockedProducers.add(producer);
+  }
 
   @Override
   public CompletableFuture<Boolean> hasCurrentCatalog() {

@@ -74,6 +74,13 @@ class RequestHeapTest {
             new RequestMetrics(),
             new RequestMemory(BUDGET, Duration.ofMinutes(1)))
         .addRoutes(router);
+    new ContextRoutes(
+            new FakeGateway(),
+            GatewayClients.of(client),
+            new RequestMetrics(),
+            Runnable::run,
+            new RequestMemory(BUDGET, Duration.ofMinutes(1)))
+        .addRoutes(router);
   }
 
   @AfterEach
@@ -96,6 +103,33 @@ class RequestHeapTest {
 
     assertThat(response.status().code()).isEqualTo(503);
     assertThat(writeCount).hasValue(0);
+  }
+
+  @Test
+  void decisionFromBeforeALongPauseIsNotSent() {
+    ApiResponse response =
+        sendRequest(
+            "/v1/context",
+            "{\"reads\": [{\"view\": \"v\"}], \"write\": {\"stream\": \"wide\", \"event\": %s}}"
+                .formatted(createEvent("\"f1\":1")),
+            System.nanoTime() - TimeUnit.SECONDS.toNanos(130));
+
+    assertThat(new String(response.body(), UTF_8)).contains("no event was applied");
+  }
+
+  @Test
+  void timeoutOfAWriteIncludesItsWaitForMemory() {
+    HeapBudget.Account share = BUDGET.getAccount(HeapShare.SMALL_DECODED_REQUESTS);
+    share.addBytes(24 << 20);
+    try {
+      ApiResponse response =
+          sendRequest(
+              "/v1/streams/wide/events?timeout_ms=100", createEvent("\"f1\":1"), System.nanoTime());
+
+      assertThat(new String(response.body(), UTF_8)).contains(RequestMemory.TIMEOUT_REASON);
+    } finally {
+      share.addBytes(-(24 << 20));
+    }
   }
 
   @Test
@@ -158,7 +192,11 @@ class RequestHeapTest {
   }
 
   private ApiResponse writeEvents(String body, long receivedNanos) {
-    Router.Match match = router.matchRequest(HttpMethod.POST, "/v1/streams/wide/events");
+    return sendRequest("/v1/streams/wide/events", body, receivedNanos);
+  }
+
+  private ApiResponse sendRequest(String uri, String body, long receivedNanos) {
+    Router.Match match = router.matchRequest(HttpMethod.POST, uri);
     return match
         .handler()
         .handle(

@@ -46,6 +46,19 @@ final class WriteAdmissionTest {
   }
 
   @Test
+  void refusesWriteAfterItsOwnTimeout() {
+    WriteAdmission admission = new WriteAdmission(1, Duration.ofHours(1));
+    var _ = admission.submitWrite(1, Runnable::run, _ -> new CompletableFuture<>());
+
+    assertThat(
+            admission.submitWrite(
+                1, Duration.ofMillis(10), Runnable::run, _ -> new CompletableFuture<>()))
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableThat()
+        .withMessageContaining("waited 10 ms");
+  }
+
+  @Test
   void refusesWriteAfterTheMaximumWait() {
     WriteAdmission admission = new WriteAdmission(1, Duration.ofMillis(100));
     CompletableFuture<?>[] writes =

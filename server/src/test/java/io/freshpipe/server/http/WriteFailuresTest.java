@@ -1,0 +1,41 @@
+package io.freshpipe.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.BlockedProducer;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class WriteFailuresTest {
+  private final FakeGateway node = new FakeGateway();
+  private final WriteFailures failures = new WriteFailures(node);
+
+  @Test
+  void shortTimeoutsBetweenAcknowledgedWritesAreNotReported() {
+    for (int second = 0; second < 5; second++) {
+      recordTimeout(1000 * second);
+      failures.recordSuccess("payments", "");
+    }
+
+    assertThat(node.blockedProducers).isEmpty();
+  }
+
+  @Test
+  void consecutiveShortTimeoutsAreReportedAfterASecond() {
+    recordTimeout(0);
+    failures.recordSuccess("logins", "");
+    recordTimeout(1000);
+    recordTimeout(20_000);
+
+    assertThat(node.blockedProducers).map(BlockedProducer::blockedMillis).containsExactly(1020L);
+  }
+
+  private void recordTimeout(long startMillis) {
+    failures.recordFailure(
+        "payments",
+        "",
+        TimeUnit.MILLISECONDS.toNanos(startMillis),
+        TimeUnit.MILLISECONDS.toNanos(startMillis + 20),
+        "no acknowledgment within 20 ms");
+  }
+}
