@@ -1,10 +1,10 @@
-# A position can arrive after a higher offset
+# A position arrived after a higher offset
 
-**Found by** a review. A `before_write` result can be below one that its client received after the event was first sent.
+**Found by** a review. A `before_write` result could be below one that its client had received after the event was first sent. With 100 concurrent decisions on one merchant, half of the results were.
 
-**Status.** Open, since no client can prevent it, give every first copy and retry its position, and keep a stall from other keys. The case of an offset that was received before the first send [is fixed](bug-retry-preceded-session.md).
+**Cause.** A position is fixed by the log, and the clients compared it only with what the session had seen at the first send.
 
-**Why.** A position is fixed by the log, so a client can only choose when to deliver it, or replace it with a `latest` read. Delivery in offset order was worked through, and not built. Each of these histories defeats it:
+**Two promises conflict.** A client can only choose when to deliver a position, or replace it with a `latest` read. A review (a model) checked the second history.
 
 | history | a client that never moves backward must |
 | --- | --- |
@@ -12,9 +12,26 @@
 | Payment A has a card on a stalled partition. Payment B follows it at the same merchant, and its partitions are healthy. | Delay B until A ends, so that a stall affects other keys, or deny A its position. Ending A early would fail a write within its timeout. |
 | Concurrent payments A and B share two keys. A is first in one log, and B in the other. | Deny one of them a position, since whichever is delivered second is lower for one key. |
 
-A denied position counts the decision's own event and later ones, which is the error that positions exist to prevent.
+The monotonic prefix is one of the five promises, and a decision already had a marked fallback. So the position yields, in these histories only.
 
-**Test.** `DecisionOrderTest` has the second history: `positionsArriveInTheOrderOfTheirOffsets` is expected to fail, and the other test shows the promises that exclude it.
-`DecisionPositionTest.retryKeepsItsPositionAfterReadsThatFollowedItsFirstSend` has the first.
+**Fix.** A position below a delivered result for its key becomes a `latest` read. A session keeps the key's highest result for the 2 s in which a retry may follow, and a token raises its first sends by a hash of the key.
+`DeliveryOrder` and Python's `ordering.py` make that rare: a result waits for the session's lower ones of its key, for at most 100 ms plus its own duration. The Java client does not wait for a decision whose partition has been stalled for 100 ms.
+Calls that wait for each other overtake an ordinary result before a position. A header keeps a Python client's decisions on one of a node's clients, so that all logs have them in one order.
 
-Checked by a review (a model): the second history proves that. The third alone does not, since a client could send such payments one at a time. A `latest` read instead of the position would keep every promise in docs/guarantees.md and never move backward, but break docs/decisions.md, so this is a choice between two promises.
+**Failed attempt.** A waiter's edge outlived the answer that it had awaited, and closed false cycles. That cost 24% of the positions on one card and merchant.
+
+**Cost.** Single runs of 4 to 6 s, with three nodes and the client on four CPUs of a busy machine. The earlier Java client is that of 0.3.0.
+
+| concurrent decisions | Java: decisions a second, before and after | lost positions | Python | lost positions |
+| --- | --- | --- | --- | --- |
+| 20, distinct keys | 3,150; 3,350 | 0 | 1,090; 780 to 1,170 | 0 |
+| 20, one card and merchant | 5,840; 5,800 | 0 | 1,600; 1,120 | 0 |
+| 20, three cards and merchants | 5,000; 4,840 | 0 | 1,220; 920 | 0 |
+| 100, one merchant | 13,400; 10,600 to 13,200 | 0 | 1,830; 1,420 | 0 |
+| 30, which also read two of their ten merchants | 4,130; 4,300 | in 0.5% of the decisions | 370; 970 | 4% |
+| 100, which read all ten | 2,930; 1,730 | 5% | 240; 930 | 4% |
+| The same with request fields | 4,210; 2,190 | 61% | 230; 210 | 78% |
+
+In the last three rows, decisions read each other's keys, so no order of delivery exists. Beside a stall, a busy key's results wait up to 100 ms: in Java at its start, and in Python throughout.
+
+**Tests.** `DecisionOrderTest`, `DeliveryOrderTest`, `DecisionPositionTest`, `SessionRulesIntegrationTest` and `test_sessions.py`. The simulator's monotonic check covers positions.

@@ -2,8 +2,8 @@
 
 import math
 import time
-from collections.abc import Mapping
-from dataclasses import dataclass, fields
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, fields, replace
 from typing import Any
 
 from .results import (
@@ -40,6 +40,20 @@ class Answer:
         )
         write = self.reply.get("write")
         return Context(results, None if write is None else parse_write_result(write))
+
+    def replace_results(self, indexes: Sequence[int], repeat: "Answer") -> "Answer":
+        """Returns this answer with the results of `repeat`, which has the reads at `indexes`."""
+        age_ms = math.ceil((repeat.sent_at - self.sent_at) * 1000)
+        age_ms += repeat.reply.get("waited_ms", 0) - self.reply.get("waited_ms", 0)
+        results = [
+            {**result, "staleness_bound_ms": result["staleness_bound_ms"] + max(0, age_ms)}
+            if "staleness_bound_ms" in result
+            else result
+            for result in self.reply["results"]
+        ]
+        for index, result in zip(indexes, repeat.reply["results"], strict=True):
+            results[index] = result
+        return replace(repeat, request=self.request, reply={**repeat.reply, "results": results})
 
     def compute_rank(self) -> tuple[float, ...]:
         """Lower is better. A node's refusal, which has a token, precedes the client's own."""

@@ -21,6 +21,7 @@ from .answers import (
 )
 from .encoding import encode_event, encode_json, list_events
 from .hedging import HedgedRequests, is_silent
+from .ordering import Call, DeliveryOrder
 from .results import (
     Context,
     EventWrite,
@@ -32,7 +33,7 @@ from .results import (
     WriteResult,
     WriteStatus,
 )
-from .session import Session, Snapshot, refuse_result
+from .session import Session, Snapshot, get_entity_key, list_pending_results
 from .transport import (
     ConnectError,
     NodeConnections,
@@ -81,6 +82,7 @@ class AsyncClient:
             ssl_context = ssl.create_default_context(cafile=os.fspath(ca_file))
         self._nodes = [NodeConnections(url, auth_token, ssl_context) for url in url_list]
         self._session = Session(session_token)
+        self._order = DeliveryOrder()
         self._admission = CallAdmission()
         self._requests = HedgedRequests()
 
@@ -164,8 +166,11 @@ class AsyncClient:
                 error = f"not sent, since the client's other calls took all {timeout_ms} ms"
                 refusal = create_refusal(body, error)
                 return Answer(body, self._nodes[0], time.monotonic(), refusal).create_context()
-            with self._session.open_read(body.get("write")) as first_send:
-                return await self._read_in_order(body, first_send, deadline)
+            with (
+                self._session.open_read(body.get("write")) as first_send,
+                self._order.open_call() as call,
+            ):
+                return await self._read_in_order(body, first_send, call, deadline)
 
     async def explain(
         self,
@@ -202,42 +207,63 @@ class AsyncClient:
         raise NodeError("; ".join(map(str, errors)))
 
     async def _read_in_order(
-        self, body: dict[str, Any], first_send: Snapshot, deadline: float
+        self, body: dict[str, Any], first_send: Snapshot, call: Call, deadline: float
     ) -> Context:
-        """Repeats `body` while a result would move the session backward."""
+        """Repeats the reads of `body` whose results would move the session backward."""
         if first_send.token is not None:
             body["session_token"] = first_send.token
-        write: WriteResult | None = None
+        if not self._session.is_current(first_send):
+            body["consistency"] = "latest"
+        self._order.update_call(call, self._session.list_ordered_keys(body), {})
+        answer, received = await self._send_read(body, deadline - time.monotonic())
+        self._session.update_token(first_send, answer.reply)
+        write = received.write
+        needs_retry = write is not None and write.status is WriteStatus.UNKNOWN
         while True:
-            if not self._session.is_current(first_send):
-                body["consistency"] = "latest"
-            sent_at = time.monotonic()
-            try:
-                answer, received = await self._send_read(body, deadline - sent_at)
-            except RequestError as error:
-                # The exception means that nothing was applied.
-                if write is None or write.status is WriteStatus.REJECTED:
-                    raise
-                answer = Answer(body, self._nodes[0], sent_at, create_refusal(body, str(error)))
-                received = answer.create_context()
-            self._session.update_token(first_send, answer.reply)
-            write = merge_write_results(write, received.write)
-            context = self._session.replace_overtaken_results(body, sent_at, answer.reply, received)
-            is_observed = self._session.has_observed_position(first_send, answer.reply, context)
-            if is_observed:
-                reason = "the position before the event is behind the session"
-                results = (refuse_result(r, reason) if r.before_write else r for r in context.results)
-                context = Context(tuple(results))
-            is_in_order = [r.status for r in context.results] == [r.status for r in received.results]
-            if is_in_order or time.monotonic() >= deadline:
+            context = self._session.replace_overtaken_results(first_send, answer, received)
+            if not _list_refused_indexes(received, context):
+                results = list_pending_results(answer.reply, context)
+                timeout_s = _compute_order_timeout(body, context, deadline)
+                if await self._order.wait_for_lower_offsets(call, results, timeout_s):
+                    received = Context(answer.create_context().results, write)
+                    context = self._session.replace_overtaken_results(first_send, answer, received)
+            indexes = _list_refused_indexes(received, context)
+            if not indexes or time.monotonic() >= deadline:
                 context = Context(context.results, write)
-                self._session.record_delivery(body, answer.reply, context)
+                self._session.record_delivery(answer, context)
                 return context
             if write is not None:
-                has_position = any(result.before_write for result in context.results)
-                is_retry = has_position or (write.status is WriteStatus.UNKNOWN and not is_observed)
-                body["write"] = {**body["write"], "retry": is_retry}
-            body["consistency"] = "latest"
+                # The repeat may store the event, and older results would be overtaken meanwhile.
+                indexes += [i for i, result in enumerate(context.results) if not result.before_write]
+            # In one decision, a key's later result is never below an earlier one.
+            keys = {get_entity_key(context.results[index].key) for index in indexes}
+            indexes = [i for i, r in enumerate(context.results) if get_entity_key(r.key) in keys]
+            request = {**body, "reads": [body["reads"][i] for i in indexes], "consistency": "latest"}
+            if write is not None:
+                needs_retry &= not any(received.results[index].before_write for index in indexes)
+                request["write"] = {**body["write"], "retry": needs_retry}
+            results = list_pending_results(answer.reply, context)
+            self._order.update_call(call, () if write is None else keys, results)
+            repeat = await self._repeat_read(request, write, deadline)
+            self._session.update_token(first_send, repeat.reply)
+            answer = answer.replace_results(indexes, repeat)
+            received = answer.create_context()
+            write = merge_write_results(write, received.write)
+            received = Context(received.results, write)
+
+    async def _repeat_read(
+        self, request: Mapping[str, Any], write: WriteResult | None, deadline: float
+    ) -> Answer:
+        """`write` is the result of the call's earlier requests."""
+        sent_at = time.monotonic()
+        try:
+            answer, _ = await self._send_read(request, deadline - sent_at)
+        except RequestError as error:
+            # The exception means that nothing was applied.
+            if write is None or write.status is WriteStatus.REJECTED:
+                raise
+            return Answer(request, self._nodes[0], sent_at, create_refusal(request, str(error)))
+        return answer
 
     async def _send_read(self, body: Mapping[str, Any], timeout_s: float) -> tuple[Answer, Context]:
         self._demote_silent_nodes()
@@ -323,6 +349,19 @@ class AsyncClient:
         results = [parse_write_result(result) for result in reply["results"]]
         self._session.record_writes(results)
         return results
+
+
+def _list_refused_indexes(received: Context, ordered: Context) -> list[int]:
+    """Returns the indexes of the results that the session has refused."""
+    pairs = enumerate(zip(received.results, ordered.results, strict=True))
+    return [index for index, (first, second) in pairs if first.status is not second.status]
+
+
+def _compute_order_timeout(body: Mapping[str, Any], context: Context, deadline: float) -> float:
+    """Returns half of the time until `deadline`, or until a fresh result would become stale."""
+    bounds_ms = (r.staleness_bound_ms or 0 for r in context.results if r.status is ReadStatus.FRESH)
+    fresh_s: float = (body["max_staleness_ms"] - max(bounds_ms, default=0)) / 1000
+    return min(fresh_s, deadline - time.monotonic()) / 2
 
 
 def _split_batches(events: Mapping[int, str]) -> Iterator[dict[int, str]]:

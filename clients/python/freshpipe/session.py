@@ -5,10 +5,11 @@ from collections import OrderedDict, deque
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
-from itertools import takewhile
 from typing import Any
 
+from .answers import Answer
 from .encoding import encode_json
+from .ordering import KeyId, PendingResult
 from .results import Context, ReadResult, ReadStatus, WriteResult, WriteStatus
 from .transport import Reply
 
@@ -16,10 +17,6 @@ from .transport import Reply
 _RETRY_WINDOW_S = 2.0
 # Only a result from within the retry window can be above a position. The rest is a margin.
 _OFFSET_RETENTION_S = 2 * _RETRY_WINDOW_S
-
-# A key, with its view's name or its partition. Views of one entity share the partition, and a view
-# identifies the key across a split.
-_KeyId = tuple[str | int, str]
 
 
 @dataclass(frozen=True, eq=False)
@@ -47,10 +44,11 @@ class Session:
         # By event, the time of its last call and the snapshot of its first.
         self._first_sends: OrderedDict[str, tuple[float, Snapshot]] = OrderedDict()
         # Each delivered result's time and offset, and all keys in the order of those times.
-        self._offsets_by_key: dict[_KeyId, deque[tuple[float, int]]] = {}
-        self._delivered_keys: deque[_KeyId] = deque()
+        self._offsets_by_key: dict[KeyId, deque[tuple[float, int]]] = {}
+        self._delivered_keys: deque[KeyId] = deque()
         # By read, its last delivered result and the time, while an earlier call is in progress.
         self._results_by_read: OrderedDict[str, tuple[float, ReadResult]] = OrderedDict()
+        self._views_without_request_fields: set[str] = set()
 
     def take_snapshot(self) -> Snapshot:
         return Snapshot(self.token, self._token_count, self._write_time, time.monotonic())
@@ -96,60 +94,45 @@ class Session:
         finally:
             del self._open_reads[current]
 
-    def has_observed_position(self, first_send: Snapshot, reply: Reply, context: Context) -> bool:
-        """Returns whether a `before_write` result omits something observed by `first_send`.
-
-        A node makes this check only for the offsets in the token.
-        """
-        if context.write is None or context.write.status is WriteStatus.ACCEPTED:
-            return False
-        return any(
-            result.before_write
-            and (
-                0 < (result.evaluated_at or 0) <= first_send.write_time
-                or any(
-                    delivered_at <= first_send.taken_at and offset > (result.offset or 0)
-                    for key_id in _list_key_ids(properties)
-                    for delivered_at, offset in self._offsets_by_key.get(key_id, ())
-                )
-            )
-            for result, properties in zip(context.results, reply["results"], strict=True)
-        )
+    def list_ordered_keys(self, request: Mapping[str, Any]) -> set[str]:
+        """Returns the possible keys of the results that can take no other result's features."""
+        if "write" not in request:
+            return set()
+        # Only a node knows which values of an event are keys.
+        keys = {str(value) for value in request["write"]["event"].values()}
+        for read in request["reads"]:
+            if "key" in read and read["view"] not in self._views_without_request_fields:
+                keys.add(get_entity_key(read["key"]))
+        return keys
 
     def replace_overtaken_results(
-        self, request: Mapping[str, Any], sent_at: float, reply: Reply, context: Context
+        self, first_send: Snapshot, answer: Answer, context: Context
     ) -> Context:
-        """Replaces each result that is below one delivered since `sent_at`.
+        """Replaces each result that is below one of the session.
 
         It gets the features of an equal read at that offset, or else is REFUSED.
         """
         results = list(context.results)
-        for index, (result, properties) in enumerate(zip(results, reply["results"], strict=True)):
-            if result.offset is None or result.before_write:
+        is_first_copy = context.write is None or context.write.status is WriteStatus.ACCEPTED
+        for index, properties in enumerate(answer.reply["results"]):
+            result = results[index]
+            if result.offset is None:
                 continue
-            min_offset = self._find_highest_offset(properties, sent_at)
-            if result.offset >= min_offset:
-                continue
-            _, other = self._results_by_read.get(_identify_read(request, index), (0, None))
-            if other is not None and (other.offset, other.version) == (min_offset, result.version):
-                # A higher offset covers all that the read's own answer did, so its bound holds.
-                results[index] = replace(
-                    other,
-                    status=result.status,
-                    staleness_bound_ms=result.staleness_bound_ms,
-                    error=result.error,
-                    features=dict(other.features),
-                )
-            else:
-                error = f"offset {result.offset} is behind the session's {min_offset}"
-                results[index] = refuse_result(result, error)
+            is_earlier_position = result.before_write and not is_first_copy
+            min_offset = self._find_last_offset(properties, first_send.taken_at)
+            if is_earlier_position and self._has_observed_position(first_send, properties):
+                error = "the position before the event is behind the session"
+                results[index] = _refuse_result(result, error)
+            elif result.offset < min_offset:
+                read_id = None if is_earlier_position else _identify_read(answer, index)
+                results[index] = self._adopt_result(read_id, result, min_offset)
         return replace(context, results=tuple(results))
 
-    def record_delivery(self, request: Mapping[str, Any], reply: Reply, context: Context) -> None:
+    def record_delivery(self, answer: Answer, context: Context) -> None:
         now = time.monotonic()
         if context.write is not None:
             self.record_writes([context.write])
-        for index, properties in enumerate(reply["results"]):
+        for index, properties in enumerate(answer.reply["results"]):
             result = context.results[index]
             if properties.get("cause") == "CLUSTER_RESTORED":
                 # A retry with a token from before the restore would be refused again.
@@ -157,26 +140,54 @@ class Session:
             if result.offset is None:
                 continue
             for key_id in _list_key_ids(properties):
-                self._offsets_by_key.setdefault(key_id, deque()).append((now, result.offset))
+                offsets = self._offsets_by_key.setdefault(key_id, deque())
+                # Two entities can have an equal key in one partition.
+                same_call_offset = offsets[-1][1] if offsets and offsets[-1][0] == now else 0
+                offsets.append((now, max(result.offset, same_call_offset)))
                 self._delivered_keys.append(key_id)
-            if len(self._open_reads) > 1 and "write" not in request:
-                read_id = _identify_read(request, index)
+            if properties.get("has_request_fields") is False:
+                self._views_without_request_fields.add(result.view)
+            elif context.write is not None:
+                self._views_without_request_fields.discard(result.view)
+            read_id = _identify_read(answer, index) if len(self._open_reads) > 1 else None
+            if read_id is not None:
                 self._results_by_read[read_id] = now, replace(result, features=dict(result.features))
                 self._results_by_read.move_to_end(read_id)
 
-    def _find_highest_offset(self, properties: Mapping[str, Any], start_time: float) -> int:
-        """Returns the highest offset that was delivered for a result's key since `start_time`."""
-        return max(
-            (
-                offset
-                for key_id in _list_key_ids(properties)
-                for _, offset in takewhile(
-                    lambda entry: entry[0] >= start_time,
-                    reversed(self._offsets_by_key.get(key_id, ())),
-                )
-            ),
-            default=0,
+    def _has_observed_position(self, first_send: Snapshot, properties: Mapping[str, Any]) -> bool:
+        """Returns whether a `before_write` result omits something observed by `first_send`.
+
+        A node makes this check only for the offsets in the token.
+        """
+        return 0 < properties.get("evaluated_at", 0) <= first_send.write_time or any(
+            delivered_at <= first_send.taken_at and offset > properties["offset"]
+            for key_id in _list_key_ids(properties)
+            for delivered_at, offset in self._offsets_by_key.get(key_id, ())
         )
+
+    def _adopt_result(self, read_id: str | None, result: ReadResult, offset: int) -> ReadResult:
+        """Returns `result` with the features of an equal read at `offset`, or else a refusal."""
+        _, other = self._results_by_read.get(read_id or "", (0, None))
+        if other is None or (other.offset, other.version) != (offset, result.version):
+            return _refuse_result(result, f"offset {result.offset} is behind the session's {offset}")
+        # A higher offset covers all that the read's own answer did, so its bound holds.
+        return replace(
+            other,
+            status=result.status,
+            staleness_bound_ms=result.staleness_bound_ms,
+            error=result.error,
+            features=dict(other.features),
+            before_write=False,
+        )
+
+    def _find_last_offset(self, properties: Mapping[str, Any], start_time: float) -> int:
+        """Returns the last offset that was delivered for a result's key since `start_time`, or 0."""
+        last_offset = 0
+        for key_id in _list_key_ids(properties):
+            offsets = self._offsets_by_key.get(key_id)
+            if offsets and offsets[-1][0] >= start_time:
+                last_offset = max(last_offset, offsets[-1][1])
+        return last_offset
 
     def _discard_expired_entries(self, now: float) -> None:
         oldest_start = next(iter(self._open_reads)).taken_at
@@ -192,7 +203,22 @@ class Session:
                 del self._offsets_by_key[key_id]
 
 
-def refuse_result(result: ReadResult, error: str) -> ReadResult:
+def get_entity_key(key: object) -> str:
+    """Returns `key` without its group."""
+    return str(key[0] if isinstance(key, list | tuple) and key else key)
+
+
+def list_pending_results(reply: Reply, context: Context) -> dict[KeyId, PendingResult]:
+    """Returns the first result for each key, which is its lowest."""
+    results: dict[KeyId, PendingResult] = {}
+    for result, properties in zip(context.results, reply["results"], strict=True):
+        if result.offset is not None:
+            key_id = _list_key_ids(properties)[-1]
+            results.setdefault(key_id, PendingResult(result.offset, result.before_write))
+    return results
+
+
+def _refuse_result(result: ReadResult, error: str) -> ReadResult:
     return ReadResult(
         result.view, result.key, ReadStatus.REFUSED, version=result.version, error=error
     )
@@ -204,9 +230,8 @@ def _discard_entries_before(entries: OrderedDict[str, Any], min_time: float) -> 
         entries.popitem(last=False)
 
 
-def _list_key_ids(properties: Mapping[str, Any]) -> list[_KeyId]:
-    key = properties.get("key")
-    entity_key = str(key[0] if isinstance(key, list) else key)
+def _list_key_ids(properties: Mapping[str, Any]) -> list[KeyId]:
+    entity_key = get_entity_key(properties.get("key"))
     return [(properties[name], entity_key) for name in ("view", "partition") if name in properties]
 
 
@@ -216,6 +241,11 @@ def _identify_event(write: Mapping[str, Any]) -> str:
     return encode_json([write["stream"], properties])
 
 
-def _identify_read(request: Mapping[str, Any], index: int) -> str:
-    """The read of a decision takes fields from its event, so it equals no read without one."""
-    return encode_json([request["reads"][index], request.get("request"), "write" in request])
+def _identify_read(answer: Answer, index: int) -> str | None:
+    """Returns None if the result may depend on a decision's event, so that no other read is equal."""
+    request, properties = answer.request, answer.reply["results"][index]
+    if "write" in request and properties.get("has_request_fields") is not False:
+        return None
+    fields = None if "write" in request else request.get("request")
+    read = properties["view"], properties.get("key"), request["reads"][index].get("features")
+    return repr(read) + (encode_json(fields) if fields else "")

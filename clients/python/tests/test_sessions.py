@@ -4,7 +4,7 @@ import asyncio
 import multiprocessing
 import socket
 import unittest
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 from unittest import mock
 
@@ -13,8 +13,9 @@ from freshpipe import AsyncClient, Context, EventWrite, KeyRead, ReadStatus, Wri
 from .stub_node import Reply, StubNode
 
 READS = [KeyRead("card_risk", "c-1")]
-WRITE = EventWrite("payments", {"event_id": "p-1", "event_time": 1})
-RETRY = EventWrite("payments", {"event_id": "p-1", "event_time": 2}, retry=True)
+WRITE = EventWrite("payments", {"event_id": "p-1", "event_time": 1, "card": "c-1"})
+RETRY = EventWrite("payments", {**WRITE.event, "event_time": 2}, retry=True)
+OTHER_WRITE = EventWrite("payments", {**WRITE.event, "event_id": "p-2"})
 TIMEOUT_MS = 20_000
 
 
@@ -51,11 +52,11 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         return f"http://127.0.0.1:{server.getsockname()[1]}"
 
     async def start_held_read(
-        self, client: AsyncClient, node: StubNode, **options: Any
+        self, client: AsyncClient, node: StubNode, reads: Sequence[KeyRead] = READS, **options: Any
     ) -> asyncio.Task[Context]:
         """Returns once `node` has the request."""
         request_count = len(node.requests)
-        task = asyncio.create_task(client.read_context(READS, timeout_ms=TIMEOUT_MS, **options))
+        task = asyncio.create_task(client.read_context(reads, timeout_ms=TIMEOUT_MS, **options))
         while len(node.requests) == request_count:
             await asyncio.sleep(0.001)
         return task
@@ -85,18 +86,102 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(list_offsets(await slow_read), [(10, False)])
         self.assertEqual(node.requests[2][1]["consistency"], "latest")
 
-    @unittest.expectedFailure
     async def test_overtaken_decision_is_not_repeated(self) -> None:
-        slow_reply = create_reply(create_result(4), write="ACCEPTED").hold()
-        node = StubNode(slow_reply, create_reply(create_result(9), write="ACCEPTED"))
+        slow_reply, other_reply = (
+            create_reply(create_result(offset, has_request_fields=False), write="ACCEPTED")
+            for offset in (4, 9)
+        )
+        node = StubNode(slow_reply.hold(), other_reply)
         client = self.create_client(node)
         slow_read = await self.start_held_read(client, node, write=WRITE)
-        other_write = EventWrite("payments", {"event_id": "p-2", "event_time": 1})
-        await client.read_context(READS, write=other_write, timeout_ms=TIMEOUT_MS)
+        await client.read_context(READS, write=OTHER_WRITE, timeout_ms=TIMEOUT_MS)
         slow_reply.release()
-        await slow_read
 
+        self.assertEqual(list_offsets(await slow_read), [(9, False)])
         self.assertEqual(len(node.requests), 2)
+
+    async def test_overtaken_position_is_read_again_and_the_other_key_keeps_its_own(self) -> None:
+        card = create_result(4, before_write=True, has_request_fields=True)
+        slow_reply = create_reply(card, {**card, "key": "d-1"}, write="ACCEPTED").hold()
+        node = StubNode(
+            slow_reply,
+            create_reply({**card, "offset": 9}, write="ACCEPTED"),
+            create_reply(create_result(10), write="DUPLICATE"),
+        )
+        client = self.create_client(node)
+        reads = [*READS, KeyRead("card_risk", "d-1")]
+        slow_read = await self.start_held_read(client, node, reads, write=WRITE)
+        await client.read_context(READS, write=OTHER_WRITE, timeout_ms=TIMEOUT_MS)
+        slow_reply.release()
+
+        context = await slow_read
+
+        self.assertEqual(list_offsets(context), [(10, False), (4, True)])
+        self.assertIs(context.write and context.write.status, WriteStatus.ACCEPTED)
+        self.assertFalse(node.requests[2][1]["write"]["retry"])
+
+    @mock.patch("freshpipe.ordering._MAX_DELAY_S", 60)
+    async def test_positions_arrive_in_the_order_of_their_offsets(self) -> None:
+        slow_reply, other_reply = (
+            create_reply(create_result(offset, before_write=True), write="ACCEPTED")
+            for offset in (4, 9)
+        )
+        node = StubNode(slow_reply.hold(), other_reply)
+        client = self.create_client(node)
+        decisions = [
+            await self.start_held_read(client, node, [KeyRead("card_risk")], write=write)
+            for write in (WRITE, OTHER_WRITE)
+        ]
+        while client.session_token is None:
+            await asyncio.sleep(0.001)
+        slow_reply.release()
+
+        offsets = [list_offsets(await each) for each in asyncio.as_completed(decisions)]
+
+        self.assertEqual(offsets, [[(4, True)], [(9, True)]])
+
+    @mock.patch("freshpipe.ordering._MAX_DELAY_S", 60)
+    async def test_position_that_arrives_first_precedes_a_higher_one_that_it_awaited(self) -> None:
+        replies = [
+            create_reply(create_result(offset, before_write=True), write="ACCEPTED").hold()
+            for offset in (4, 9)
+        ]
+        node = StubNode(*replies)
+        client = self.create_client(node)
+        decisions = [
+            await self.start_held_read(client, node, write=write) for write in (WRITE, OTHER_WRITE)
+        ]
+        replies[0].release()
+        while client.session_token is None:
+            await asyncio.sleep(0.001)
+        replies[1].release()
+
+        offsets = [list_offsets(await each) for each in asyncio.as_completed(decisions)]
+
+        self.assertEqual(offsets, [[(4, True)], [(9, True)]])
+
+    async def test_opposite_orders_of_two_keys_cost_one_position(self) -> None:
+        def create_positions(card_offset: int, device_offset: int) -> Reply:
+            position = create_result(card_offset, before_write=True, has_request_fields=False)
+            device = {**position, "key": "d-1", "offset": device_offset}
+            return create_reply(position, device, write="ACCEPTED").hold()
+
+        replies = [create_positions(4, 7), create_positions(5, 6)]
+        node = StubNode(*replies)
+        client = self.create_client(node)
+        reads = [*READS, KeyRead("card_risk", "d-1")]
+        decisions = [
+            await self.start_held_read(client, node, reads, write=write)
+            for write in (WRITE, OTHER_WRITE)
+        ]
+        for reply in replies:
+            reply.release()
+
+        first, second = [list_offsets(await each) for each in asyncio.as_completed(decisions)]
+
+        self.assertTrue(all(is_position for _, is_position in first))
+        self.assertEqual([offset for offset, _ in second], [5, 7])
+        self.assertCountEqual([is_position for _, is_position in second], [True, False])
 
     async def test_position_below_an_earlier_result_becomes_a_latest_read(self) -> None:
         node = StubNode(
@@ -129,7 +214,7 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
     async def test_retry_continues_the_session_of_its_first_send(self) -> None:
         node = StubNode(
             create_reply(create_result(3), token="before"),
-            create_reply(create_result(4), write="UNKNOWN", token="after"),
+            create_reply(create_result(3), write="UNKNOWN", token="after"),
             create_reply(create_result(3, before_write=True), write="DUPLICATE"),
         )
         client = self.create_client(node)
@@ -141,6 +226,20 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(list_offsets(context), [(3, True)])
         body = node.requests[2][1]
         self.assertEqual((body["session_token"], body["consistency"]), ("before", "latest"))
+
+    @mock.patch("freshpipe.session._RETRY_WINDOW_S", 60)
+    async def test_retry_is_not_below_the_result_of_its_first_send(self) -> None:
+        node = StubNode(
+            create_reply(create_result(4), write="UNKNOWN"),
+            create_reply(create_result(3, before_write=True), write="DUPLICATE"),
+            create_reply(create_result(4), write="DUPLICATE"),
+        )
+        client = self.create_client(node)
+        await client.read_context(READS, write=WRITE, timeout_ms=TIMEOUT_MS)
+
+        context = await client.read_context(READS, write=RETRY, timeout_ms=TIMEOUT_MS)
+
+        self.assertEqual(list_offsets(context), [(4, False)])
 
     async def test_first_attempt_that_its_hedge_overtook_for_one_key_is_retried(self) -> None:
         card, device = create_result(0, before_write=True), create_result(1, key="d-1")
@@ -228,6 +327,18 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((context.status, slow_read.done()), (ReadStatus.FRESH, False))
         slow_reply.release()
         await slow_read
+
+    async def test_abandoned_request_ends_with_a_reset(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            client = self.create_client(f"http://127.0.0.1:{server.getsockname()[1]}")
+            write = asyncio.create_task(client.write_events("payments", [WRITE.event]))
+            connection, _ = await asyncio.to_thread(server.accept)
+            with connection:
+                await asyncio.to_thread(connection.recv, 1)
+                write.cancel()
+
+                with self.assertRaises(ConnectionResetError):
+                    await asyncio.to_thread(connection.makefile("rb").read)
 
     async def test_forked_process_leaves_its_parents_connections_usable(self) -> None:
         client = self.create_client(StubNode(create_reply(create_result(0))))

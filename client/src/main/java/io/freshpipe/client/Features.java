@@ -53,6 +53,11 @@ public final class Features {
     return features;
   }
 
+  /** Returns whether the view has request fields, so that equal offsets may have other values. */
+  public boolean hasRequestFields() {
+    return !view.request().isEmpty();
+  }
+
   /** Returns the size of the features on the wire. */
   public int getEncodedBytes() {
     return encodedValues.length;

@@ -39,6 +39,8 @@ public final class Session {
   // them, it is a partition that no read uses.
   private static final int FIRST_SEND_NUMBER = 1 << 30;
   private static final int MAX_TOKEN_FIRST_SENDS = 16;
+  // The low bits of such a number are a hash of the event, and the others a hash of its key.
+  private static final int EVENT_HASH_BITS = 14;
 
   private final Map<Integer, PartitionOffset> offsets = new HashMap<>();
   private long updateCount;
@@ -67,7 +69,11 @@ public final class Session {
     }
   }
 
-  private record EntityKey(int entityId, String key) {}
+  private record EntityKey(int entityId, String key) {
+    int computeTokenPrefix() {
+      return (FIRST_SEND_NUMBER + computeHash(entityId + " " + key)) >> EVENT_HASH_BITS;
+    }
+  }
 
   /**
    * The offsets, by partition, with which a session left {@code historyId}. For the routing core.
@@ -77,16 +83,20 @@ public final class Session {
   /** Identifies a decision's event for one of its keys. For the routing core. */
   public record DecisionRecord(int streamId, int entityId, String key, String eventId) {
     private int computeTokenNumber() {
-      CRC32C checksum = new CRC32C();
-      checksum.update(
-          (streamId + " " + entityId + " " + key.length() + " " + key + eventId)
-              .getBytes(StandardCharsets.UTF_8));
-      return FIRST_SEND_NUMBER + (int) (checksum.getValue() % FIRST_SEND_NUMBER);
+      return (new EntityKey(entityId, key).computeTokenPrefix() << EVENT_HASH_BITS)
+          + computeHash(streamId + " " + eventId) % (1 << EVENT_HASH_BITS);
     }
   }
 
-  /** The offset that the session had observed when a decision's event was first sent. */
-  private record FirstSend(long observedOffset, long usedAtNanos) {}
+  /**
+   * The offset that the session had observed when a decision's event was first sent. It keeps
+   * {@code floor}, which has the key's results since then.
+   */
+  private record FirstSend(long observedOffset, KeyFloor floor, long usedAtNanos) {
+    long getMinPosition() {
+      return Math.max(observedOffset, floor.offset);
+    }
+  }
 
   /**
    * The lowest offset that the in-flight reads of one key may deliver. It is per key, so that
@@ -111,7 +121,7 @@ public final class Session {
     /** Records that a read delivers {@code deliveredOffset}, which covers the session's offset. */
     public void recordDelivery(int partition, long deliveredOffset) {
       synchronized (Session.this) {
-        offset = Math.max(offset, deliveredOffset);
+        raiseFloor(deliveredOffset);
         Long writeOffset = omittedWriteOffsets.remove(partition);
         raiseOffset(partition, Math.max(deliveredOffset, writeOffset == null ? 0 : writeOffset));
       }
@@ -120,8 +130,18 @@ public final class Session {
     /** Records the delivery of a read that began before its partition was split. */
     public void recordDeliveryAfterSplit(int partition, long deliveredOffset) {
       synchronized (Session.this) {
-        offset = Math.max(offset, deliveredOffset);
+        raiseFloor(deliveredOffset);
         recordWrite(partition, deliveredOffset);
+      }
+    }
+
+    private void raiseFloor(long deliveredOffset) {
+      offset = Math.max(offset, deliveredOffset);
+      if (!importedFirstSends.isEmpty()) {
+        int prefix = id.computeTokenPrefix();
+        importedFirstSends.replaceAll(
+            (number, minPosition) ->
+                number >> EVENT_HASH_BITS == prefix ? Math.max(minPosition, offset) : minPosition);
       }
     }
 
@@ -202,7 +222,7 @@ public final class Session {
             entry -> {
               int number = entry.getKey().computeTokenNumber();
               offsetsByNumber.remove(number);
-              offsetsByNumber.put(number, entry.getValue().observedOffset());
+              offsetsByNumber.put(number, entry.getValue().getMinPosition());
             });
     List<Map.Entry<Integer, Long>> entries = new ArrayList<>(offsetsByNumber.entrySet());
     for (int count = 1; count <= Math.min(entries.size(), MAX_TOKEN_FIRST_SENDS); count++) {
@@ -238,8 +258,12 @@ public final class Session {
   public synchronized long beginDecision(
       DecisionRecord record, int partition, boolean isRetry, long nowNanos) {
     Iterator<FirstSend> oldestSends = firstSends.values().iterator();
-    while (oldestSends.hasNext()
-        && nowNanos - oldestSends.next().usedAtNanos() > Limits.STALENESS_BUDGET.toNanos()) {
+    while (oldestSends.hasNext()) {
+      FirstSend oldest = oldestSends.next();
+      if (nowNanos - oldest.usedAtNanos() <= Limits.STALENESS_BUDGET.toNanos()) {
+        break;
+      }
+      oldest.floor().release();
       oldestSends.remove();
     }
     long observedOffset =
@@ -258,8 +282,10 @@ public final class Session {
   /** Keeps the result of {@link #beginDecision} for a retry. For the routing core. */
   public synchronized void recordFirstSend(
       DecisionRecord record, long observedOffset, long nowNanos) {
-    firstSends.remove(record);
-    firstSends.put(record, new FirstSend(observedOffset, nowNanos));
+    FirstSend previous = firstSends.remove(record);
+    KeyFloor floor =
+        previous == null ? beginRead(record.entityId(), record.key()) : previous.floor();
+    firstSends.put(record, new FirstSend(observedOffset, floor, nowNanos));
   }
 
   /** Returns the newest id under which the offsets may have been written. For the routing core. */
@@ -333,6 +359,7 @@ public final class Session {
     hasUnreportedReset |= hasOmittedPartitions;
     offsets.clear();
     omittedWriteOffsets.clear();
+    firstSends.values().forEach(firstSend -> firstSend.floor().release());
     firstSends.clear();
     importedFirstSends.clear();
     floors.values().forEach(floor -> floor.offset = 0);
@@ -350,6 +377,13 @@ public final class Session {
     KeyFloor floor = floors.computeIfAbsent(new EntityKey(entityId, key), KeyFloor::new);
     floor.readCount++;
     return floor;
+  }
+
+  /** Returns a value below {@link #FIRST_SEND_NUMBER}. */
+  private static int computeHash(String text) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(text.getBytes(StandardCharsets.UTF_8));
+    return (int) (checksum.getValue() % FIRST_SEND_NUMBER);
   }
 
   private void raiseOffset(int partition, long offset) {

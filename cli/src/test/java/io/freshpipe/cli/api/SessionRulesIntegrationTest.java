@@ -65,15 +65,17 @@ final class SessionRulesIntegrationTest extends SharedClusterTest {
 
   @ParameterizedTest
   @EnumSource
-  void retryKeepsItsPositionAfterALaterRead(ClientKind kind) throws Exception {
+  void retryKeepsItsPositionUntilALaterResultForItsKey(ClientKind kind) throws Exception {
     String key = "own-event-" + kind;
     try (SessionClient client = connectClient(kind)) {
       client.sendCall(key, createEvent("warm-up", key), false);
       Map<String, Object> event = createEvent("a", key);
       Result first = client.sendCall(key, event, false);
-      assertThat(client.sendCall(key, null, false).offset()).isGreaterThan(first.offset());
-
       assertThat(client.sendCall(key, event, true)).isEqualTo(new Result(first.offset(), true));
+      long laterOffset = client.sendCall(key, null, false).offset();
+      assertThat(laterOffset).isGreaterThan(first.offset());
+
+      assertThat(client.sendCall(key, event, true)).isEqualTo(new Result(laterOffset, false));
     }
   }
 

@@ -7,5 +7,6 @@ record CoreContext(
     RoutingCache routing,
     Counters counters,
     DeliveredAnswers deliveredAnswers,
+    DeliveryOrder deliveryOrder,
     RemoteClocks remoteClocks,
     OffsetChecker offsetChecker) {}

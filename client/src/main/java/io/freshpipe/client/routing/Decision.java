@@ -53,6 +53,10 @@ final class Decision {
   // By index in reads. A read of an unknown view has no entry.
   private final Map<Integer, PendingRead> pendingReads = new LinkedHashMap<>();
   private final Map<KeyRead, String> errorsByInvalidRead = new HashMap<>();
+  private final DeliveryOrder.Call orderedCall;
+  // The ends of the wait for other calls' lower offsets, once it has begun.
+  private long slowCallDeadline;
+  private long orderDeadline = Long.MAX_VALUE;
   private boolean isStarted;
 
   // The session's id when the decision began to wait for a table, and then that of its reads.
@@ -81,6 +85,11 @@ final class Decision {
     startedAt = context.scheduler().getNow();
     deadline = startedAt + options.timeout().toNanos();
     advanceTimer = context.scheduler().createTimeout(this::deliverOrSendReads);
+    orderedCall =
+        context
+            .deliveryOrder()
+            .beginCall(
+                write == null ? () -> Long.MAX_VALUE : write::findStallStart, this::requestAdvance);
   }
 
   static ReadResult createRefusal(KeyRead read, int partition, ReadCause cause, String error) {
@@ -303,6 +312,7 @@ final class Decision {
     }
     pendingReads.values().forEach(PendingRead::cancel);
     pendingReads.clear();
+    orderedCall.setResults(List.of(), /* newIsSettled= */ false);
     start();
     return true;
   }
@@ -314,6 +324,7 @@ final class Decision {
     List<PendingRead> unsettledReads = new ArrayList<>();
     List<ReadResult> results = new ArrayList<>();
     long now;
+    long deliveryTime;
     budget.recordAnswers(pendingReads.values());
     AnswerBudget.Refusal refusal = budget.findRefusal();
     // Another client may deliver to the same session, so the check and the advance are atomic.
@@ -325,17 +336,18 @@ final class Decision {
         }
       }
       deadline = write == null ? deadline : write.updateDeadline(deadline, now);
-      isComplete =
-          refusal != null
-              || (isStarted && unsettledReads.isEmpty() && (write == null || write.isSettled()))
-              || now >= deadline
-              || context.scheduler().isClosed();
+      deliveryTime =
+          updateDeliveryOrder(
+              isStarted && unsettledReads.isEmpty() && (write == null || write.isSettled()), now);
+      isComplete = refusal != null || now >= deliveryTime || context.scheduler().isClosed();
       for (int i = 0; isComplete && i < reads.size(); i++) {
         PendingRead read = pendingReads.get(i);
         results.add(read == null ? refuseUnroutedRead(reads.get(i)) : read.deliver(now, refusal));
       }
     }
     if (isComplete) {
+      advanceTimer.cancel();
+      orderedCall.setResults(List.of(), /* newIsSettled= */ false);
       budget.releaseBytes();
       pendingReads.values().forEach(PendingRead::releaseFeatures);
       context.routing().cancelWaiter(refreshWaiter);
@@ -352,11 +364,40 @@ final class Decision {
     }
     deferReadsOutsideWindow(unsettledReads, now);
     sendDueAttempts(unsettledReads, now);
-    long nextAdvanceAt = deadline;
+    long nextAdvanceAt = deliveryTime;
     for (PendingRead read : unsettledReads) {
       nextAdvanceAt = Math.min(nextAdvanceAt, read.getNextAttemptAt());
     }
-    advanceTimer.scheduleAt(nextAdvanceAt);
+    advanceTimer.scheduleNoLaterThan(nextAdvanceAt);
+  }
+
+  /** Returns when the results are delivered, unless they or other calls change before. */
+  private long updateDeliveryOrder(boolean isSettled, long now) {
+    List<DeliveryOrder.PendingResult> results = new ArrayList<>(0);
+    if (write != null || (isSettled && !context.deliveryOrder().isEmpty())) {
+      for (PendingRead read : pendingReads.values()) {
+        DeliveryOrder.PendingResult result = read.findPendingResult(isSettled, now);
+        if (result != null) {
+          results.add(result);
+        }
+      }
+    }
+    if (!isSettled) {
+      orderedCall.setResults(results, /* newIsSettled= */ false);
+      return deadline;
+    }
+    if (orderDeadline == Long.MAX_VALUE && !results.isEmpty()) {
+      long remainingNanos = deadline - now;
+      for (PendingRead read : pendingReads.values()) {
+        remainingNanos = Math.min(remainingNanos, read.computeRemainingFreshNanos(now));
+      }
+      orderDeadline = now + remainingNanos / 2;
+      // After a fault has delayed this call, the others resume over a similar time.
+      slowCallDeadline =
+          Math.min(orderDeadline, now + DeliveryOrder.MAX_DELAY_NANOS + (now - startedAt));
+    }
+    return Math.min(
+        deadline, orderedCall.computeDeliveryTime(results, slowCallDeadline, orderDeadline, now));
   }
 
   /** Removes the unsent reads that must wait for earlier answers. */

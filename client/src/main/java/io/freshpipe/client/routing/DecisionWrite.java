@@ -75,7 +75,11 @@ final class DecisionWrite implements RecordListener {
      * Returns whether the key has acknowledged the event, and a {@code latest} read predates that.
      */
     boolean mayBeMissingFrom(Answer answer) {
-      return answer.context().offset() < acknowledgedOffset && answer.sentAt() <= acknowledgedAt;
+      return isAcknowledgedAbove(answer) && answer.sentAt() <= acknowledgedAt;
+    }
+
+    boolean isAcknowledgedAbove(Answer answer) {
+      return answer.context().offset() < acknowledgedOffset;
     }
 
     /**
@@ -83,7 +87,7 @@ final class DecisionWrite implements RecordListener {
      */
     boolean mayLackFields(ViewDefinition view, long nodeVersion, long attemptAt) {
       updateRecords();
-      return !(view.request().isEmpty() && view.groupBy().isEmpty())
+      return usesEventFields(view)
           && ((event.isProvisional() && nodeVersion > encodedVersion)
               || attemptAt < recordsChangedAt);
     }
@@ -103,6 +107,11 @@ final class DecisionWrite implements RecordListener {
     this.event = event;
     this.isRetry = isRetry;
     overdueTimer = context.scheduler().createTimer(this::markReadsOverdue);
+  }
+
+  /** Returns whether an answer for {@code view} can depend on its read's event. */
+  static boolean usesEventFields(ViewDefinition view) {
+    return !view.request().isEmpty() || !view.groupBy().isEmpty();
   }
 
   /** Returns whether a newer catalog or cluster time could make an invalid event valid. */
@@ -281,6 +290,11 @@ final class DecisionWrite implements RecordListener {
     return deadline;
   }
 
+  /** See {@link WriteRouter#findStallStart}. */
+  long findStallStart() {
+    return operation == null ? Long.MAX_VALUE : router.findStallStart(operation);
+  }
+
   boolean isSettled() {
     return result != null && positionReads.stream().allMatch(each -> each.read().hasEnded());
   }
@@ -298,8 +312,7 @@ final class DecisionWrite implements RecordListener {
 
   @Override
   public @Nullable String findCatalogError() {
-    String error = readValidator.get();
-    return error == null ? null : "the event was not stored: " + error;
+    return readValidator.get();
   }
 
   @Override

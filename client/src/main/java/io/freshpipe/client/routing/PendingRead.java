@@ -218,8 +218,7 @@ final class PendingRead {
     if (previousRead != null) {
       Answer previousAnswer = previousRead.selectAnswer(now);
       previousReadOffset =
-          previousAnswer == null
-                  || !(options.onStale() == OnStale.MARK || isFresh(previousAnswer, now))
+          previousAnswer == null || !isDeliverable(previousAnswer, now)
               ? previousRead.previousReadOffset
               : Math.max(previousRead.previousReadOffset, previousAnswer.context().offset());
     }
@@ -466,16 +465,51 @@ final class PendingRead {
         floor.recordDeliveryAfterSplit(computePartition(count), result.offset());
       }
     }
-    floor.release();
     if (decisionRecord != null) {
       session.recordFirstSend(decisionRecord, firstSendOffset, now);
     }
+    floor.release();
     boolean isShareable =
         hasFeatures
-            && eventRecord == null
-            && initialArguments.matchesView(Objects.requireNonNull(bestAnswer).view());
+            && isIndependentOfEvent(Objects.requireNonNull(bestAnswer))
+            && initialArguments.matchesView(bestAnswer.view());
     equalReads.endRead(isShareable ? bestAnswer : null);
     return result;
+  }
+
+  private boolean isIndependentOfEvent(Answer answer) {
+    return eventRecord == null || !DecisionWrite.usesEventFields(answer.view());
+  }
+
+  /**
+   * Returns the result that later ones for the key should follow, or null. Before {@code
+   * isDecisionSettled}, that is only a position.
+   */
+  DeliveryOrder.@Nullable PendingResult findPendingResult(boolean isDecisionSettled, long now) {
+    boolean isPosition = findPositionAnswer(now) != null;
+    Answer answer = isPosition || isDecisionSettled ? selectAnswer(now) : null;
+    if (answer != null) {
+      long offset = answer.context().offset();
+      return isDeliverable(answer, now)
+          ? new DeliveryOrder.PendingResult(floor, offset, offset, isPosition)
+          : null;
+    }
+    return positionRead == null || positionRead.hasEnded()
+        ? null
+        : new DeliveryOrder.PendingResult(
+            floor, DeliveryOrder.UNKNOWN_OFFSET, firstSendOffset, /* isPosition= */ true);
+  }
+
+  /** Returns how long the result stays fresh, or {@link Long#MAX_VALUE} if it is not. */
+  long computeRemainingFreshNanos(long now) {
+    Answer answer = selectAnswer(now);
+    return answer == null || !isFresh(answer, now)
+        ? Long.MAX_VALUE
+        : getMaxStalenessNanos() - answer.computeBoundMillis(now) * MILLISECOND;
+  }
+
+  private boolean isDeliverable(Answer answer, long now) {
+    return options.onStale() == OnStale.MARK || isFresh(answer, now);
   }
 
   private @Nullable Answer selectAnswer(long now) {
@@ -495,13 +529,14 @@ final class PendingRead {
   }
 
   /**
-   * Returns whether the position precedes the decision's previous result for the key, or what the
-   * session had observed before it sent the event, which another writer has then stored.
+   * Returns whether the position precedes an earlier result for the key, of the decision or the
+   * session, or what the session had observed before it sent the event.
    */
   private boolean isPositionBehind() {
     Answer answer = positionRead == null ? null : positionRead.findAnswer();
     return answer != null
-        && answer.context().offset() < Math.max(firstSendOffset, previousReadOffset);
+        && (answer.context().offset() < Math.max(firstSendOffset, previousReadOffset)
+            || answer.context().offset() < floor.getOffset());
   }
 
   /** Ends the read without a result. */
@@ -721,8 +756,10 @@ final class PendingRead {
    * often be overtaken again.
    */
   private void adoptOvertakingAnswer(long now) {
-    Answer other = eventRecord == null ? equalReads.findAnswer() : null;
+    Answer other = equalReads.findAnswer();
     if (other == null
+        || !isIndependentOfEvent(other)
+        || (eventRecord != null && eventRecord.isAcknowledgedAbove(other))
         || !other.context().historyId().equals(session.getHistoryId())
         || other.context().offset() < getMinOffset()
         || !isFresh(other, now)) {

@@ -95,9 +95,10 @@ final class PositionRead {
     boolean expectsAnswer =
         pendingAttempts.keySet().stream().anyMatch(nodeId -> !isLagging(nodeId, acknowledgedAt));
     if (hasFreshAnswer(acknowledgedAt)) {
+      selector.getPositionRoundTrips().addSample(0);
       endAttempts();
     } else if (!hasEnded) {
-      timer.scheduleAfter(expectsAnswer ? selector.getHedgeDelay(false) : 0);
+      timer.scheduleAfter(expectsAnswer ? selector.getPositionRoundTrips().getHedgeDelay() : 0);
     }
   }
 
@@ -134,11 +135,14 @@ final class PositionRead {
         || selector
             .getHedgeBudget()
             .tryAcquire(now - acknowledgedAt >= PendingRead.OVERDUE_DELAY_NANOS)) {
+      context.counters().hedgedReadCount.increment();
       sendAttempt(
           selector.selectHealthiest(candidates, read.getPartition(), now).get(0),
           Position.BEFORE_STORED_COPY);
+    } else {
+      context.counters().refusedHedgeCount.increment();
     }
-    timer.scheduleAfter(selector.getHedgeDelay(false));
+    timer.scheduleAfter(selector.getPositionRoundTrips().getHedgeDelay());
   }
 
   private boolean isLagging(int nodeId, long now) {
@@ -175,6 +179,11 @@ final class PositionRead {
     }
     if (hasEnded) {
       return;
+    }
+    if (newAnswer != null && answer == null && acknowledgedOffset != NO_OFFSET) {
+      selector
+          .getPositionRoundTrips()
+          .addSample(now - Math.max(acknowledgedAt, attempt.getSentAt()));
     }
     if (newAnswer != null && (answer == null || newAnswer.isFresherThan(answer))) {
       answer = newAnswer;

@@ -46,6 +46,7 @@ final class ReplicaSelector {
   private final Map<Integer, NodeHealth> nodes = new HashMap<>();
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final RoundTrips sessionRoundTrips = new RoundTrips(MILLISECOND);
+  private final RoundTrips positionRoundTrips = new RoundTrips(MILLISECOND);
   private final RoundTrips latestRoundTrips = new RoundTrips(10 * MILLISECOND);
   private int lastRank;
 
@@ -121,6 +122,11 @@ final class ReplicaSelector {
 
   long getHedgeDelay(boolean isLatest) {
     return (isLatest ? latestRoundTrips : sessionRoundTrips).getHedgeDelay();
+  }
+
+  /** Returns the times from an event's acknowledgment to the first answer for its position. */
+  RoundTrips getPositionRoundTrips() {
+    return positionRoundTrips;
   }
 
   long getOverdueDelay(boolean isLatest) {

@@ -117,6 +117,7 @@ public final class RoutingCore {
             routing,
             counters,
             new DeliveredAnswers(),
+            new DeliveryOrder(),
             new RemoteClocks(scheduler, pool),
             new OffsetChecker(scheduler, pool, routing));
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);

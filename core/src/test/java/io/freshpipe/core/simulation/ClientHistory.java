@@ -222,7 +222,7 @@ final class ClientHistory {
     deliveredOffsetByKey.merge(result.key(), result.offset(), Math::max);
     long previousOffset =
         offsetByClientAndKey.merge(clientId + "/" + result.key(), result.offset(), Math::max);
-    if (result.offset() < previousOffset && !result.beforeWrite()) {
+    if (result.offset() < previousOffset) {
       throw new InvariantViolation(
           "monotonic prefix",
           "client " + clientId + " saw offset " + previousOffset + " before " + result);

@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
@@ -13,13 +14,14 @@ import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Two payments of one merchant, of which the first has a card on a stalled partition. See
+ * Concurrent payments of one merchant, of which some have a card on a slow partition. See
  * journal/bug-position-below-concurrent-result.md.
  */
 class DecisionOrderTest {
@@ -41,71 +43,107 @@ class DecisionOrderTest {
   @AutoClose private final DirectedCluster nodes = new DirectedCluster(3, 2);
   private final List<DecisionContext> deliveredDecisions = new ArrayList<>();
   private SimulatedClient client;
+  private int merchantPartition;
+  private int paymentCount;
+
+  @BeforeEach
+  void connectClient() {
+    nodes.applyPipeline(1, PIPELINE);
+    nodes.waitUntilReady("merchant", 1);
+    client = nodes.connectClient();
+    merchantPartition = client.encodePayment(createPayment(0)).getRecords().getLast().partition();
+  }
 
   @Test
-  void bothPositionsAreExactAndTheHealthyPaymentDoesNotWait() {
-    decideOnBothPayments();
+  void resultsOfABusyKeyKeepTheirPositionsAndArriveInOrder() {
+    slowOtherPartition(30);
+
+    for (int i = 0; i < 200; i++) {
+      startDecision(i % 3 == 0 ? 1 - merchantPartition : merchantPartition);
+      client.runOnLoop(
+          () ->
+              client
+                  .getCore()
+                  .read(
+                      List.of(new KeyRead("merchant", "m-1")),
+                      ReadOptions.DEFAULT,
+                      deliveredDecisions::add));
+      nodes.timeline.runFor(2 * MILLISECOND);
+    }
+    nodes.waitUntil(() -> deliveredDecisions.size() == 400);
 
     assertThat(deliveredDecisions).allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
-    assertThat(listResults()).allMatch(ReadResult::beforeWrite);
+    assertThat(listResults()).map(ReadResult::offset).isSorted();
+    assertThat(listResults())
+        .filteredOn(ReadResult::beforeWrite)
+        .map(result -> result.features().getValue("count"))
+        .containsExactlyElementsOf(LongStream.range(0, 200).boxed().toList());
+  }
+
+  @Test
+  void stalledPaymentGetsALatestReadAndDelaysNoOther() {
+    slowOtherPartition(20_000);
+    startDecision(1 - merchantPartition);
+    nodes.timeline.runFor(50 * MILLISECOND);
+    startDecision(merchantPartition);
+    nodes.waitUntil(() -> deliveredDecisions.size() == 2);
+
+    assertThat(deliveredDecisions).allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
+    assertThat(listResults()).map(ReadResult::offset).isSorted();
+    assertThat(listResults()).map(ReadResult::beforeWrite).containsExactly(true, false);
     assertThat(listResults())
         .map(result -> result.features().getValue("count"))
-        .containsExactlyInAnyOrder(0L, 1L);
+        .containsExactly(1L, 2L);
     assertThat(deliveredDecisions.getFirst().write().isAcknowledged()).isTrue();
     assertThat(deliveredDecisions.getFirst().waitedMillis()).isLessThan(100);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "That order would delay the healthy payment, or cost the other its position",
-      withExceptions = AssertionError.class)
-  void positionsArriveInTheOrderOfTheirOffsets() {
-    decideOnBothPayments();
+  void longStallLeavesABusyKeyFreshAndUndelayed() {
+    slowOtherPartition(20_000);
 
+    for (int i = 0; i < 300; i++) {
+      startDecision(i % 2 == 0 ? 1 - merchantPartition : merchantPartition);
+      nodes.timeline.runFor(5 * MILLISECOND);
+    }
+    nodes.waitUntil(() -> deliveredDecisions.size() == 300);
+
+    assertThat(deliveredDecisions).allMatch(decision -> decision.getStatus() == ReadStatus.FRESH);
     assertThat(listResults()).map(ReadResult::offset).isSorted();
+    List<DecisionContext> healthyDecisions =
+        deliveredDecisions.stream().filter(each -> each.write().isAcknowledged()).toList();
+    assertThat(healthyDecisions)
+        .hasSize(150)
+        .allMatch(decision -> decision.results().getFirst().beforeWrite());
+    assertThat(healthyDecisions.subList(10, 150)).allMatch(each -> each.waitedMillis() < 50);
   }
 
-  private void decideOnBothPayments() {
-    nodes.applyPipeline(1, PIPELINE);
-    nodes.waitUntilReady("merchant", 1);
-    client = nodes.connectClient();
-    int healthyPartition =
-        client.encodePayment(createPayment(0)).getRecords().getLast().partition();
+  private void slowOtherPartition(int delayMillis) {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       nodes
           .cluster
           .findProcess(nodeId)
           .getNode()
-          .injectFault(new Fault.SlowStage(Stage.LOG, 1 - healthyPartition, 20_000, 20_000));
+          .injectFault(new Fault.SlowStage(Stage.LOG, 1 - merchantPartition, delayMillis, 20_000));
     }
-    CompletableFuture<DecisionContext> stalled = startDecision(1 - healthyPartition);
-    nodes.timeline.runFor(50 * MILLISECOND);
-    CompletableFuture<DecisionContext> healthy = startDecision(healthyPartition);
-    nodes.waitUntil(() -> stalled.isDone() && healthy.isDone());
   }
 
-  private CompletableFuture<DecisionContext> startDecision(int cardPartition) {
-    int cardIndex = 0;
-    while (client.encodePayment(createPayment(cardIndex)).getRecords().getFirst().partition()
-        != cardPartition) {
-      cardIndex++;
-    }
-    Map<String, Object> payment = createPayment(cardIndex);
-    CompletableFuture<DecisionContext> decision = new CompletableFuture<>();
+  private void startDecision(int cardPartition) {
+    EncodedEvent payment =
+        Stream.generate(() -> client.encodePayment(createPayment(++paymentCount)))
+            .filter(event -> event.getRecords().getFirst().partition() == cardPartition)
+            .findFirst()
+            .orElseThrow();
     client.runOnLoop(
         () ->
             client
                 .getCore()
                 .decide(
-                    client.encodePayment(payment),
+                    payment,
                     false,
                     List.of(KeyRead.ofEvent("merchant")),
                     ReadOptions.DEFAULT,
-                    context -> {
-                      deliveredDecisions.add(context);
-                      decision.complete(context);
-                    }));
-    return decision;
+                    deliveredDecisions::add));
   }
 
   private Map<String, Object> createPayment(int index) {

@@ -123,18 +123,32 @@ class DecisionPositionTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void retryKeepsItsPositionAfterReadsThatFollowedItsFirstSend(boolean usesToken) {
-    Map<String, Object> payment = createPayment("a");
-    sendDecision(payment, false, CARD);
-    assertThat(readCard().offset()).isEqualTo(2);
-    if (usesToken) {
-      options = options.withSession(Session.fromToken(client.getCore().getSession().toToken()));
-    }
-
-    ReadResult result = sendDecision(payment, true, CARD).results().getFirst();
+  void retryKeepsItsPositionAfterReadsOfOtherKeys(boolean usesToken) {
+    ReadResult result = retryAfterRead("c-2", usesToken);
 
     assertThat(result.beforeWrite()).isTrue();
     assertThat(result.offset()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryIsNotBelowAReadThatFollowedItsFirstSend(boolean usesToken) {
+    ReadResult result = retryAfterRead("c-1", usesToken);
+
+    assertThat(result.beforeWrite()).isFalse();
+    assertThat(result.offset()).isEqualTo(2);
+  }
+
+  private ReadResult retryAfterRead(String key, boolean usesToken) {
+    Session session = new Session();
+    options = options.withSession(session);
+    Map<String, Object> payment = createPayment("a");
+    sendDecision(payment, false, CARD);
+    session = usesToken ? Session.fromToken(session.toToken()) : session;
+    options = options.withSession(session);
+    assertThat(readCard(key).offset()).isEqualTo(2);
+    options = options.withSession(usesToken ? Session.fromToken(session.toToken()) : session);
+    return sendDecision(payment, true, CARD).results().getFirst();
   }
 
   @Test
@@ -220,10 +234,14 @@ class DecisionPositionTest {
   }
 
   private ReadResult readCard() {
+    return readCard("c-1");
+  }
+
+  private ReadResult readCard(String key) {
     DecisionContext context =
         awaitResult(
             callback ->
-                client.getCore().read(List.of(new KeyRead("card", "c-1")), options, callback));
+                client.getCore().read(List.of(new KeyRead("card", key)), options, callback));
     assertThat(context.getStatus()).as("%s", context).isEqualTo(ReadStatus.FRESH);
     return context.results().getFirst();
   }

@@ -143,19 +143,20 @@ final class ContextRoutes {
             keys ->
                 write == null
                     ? clients.selectClient().read(keys, options)
-                    : decideOnEvent(write, keys, options))
+                    : decideOnEvent(request, write, keys, options))
         .thenComposeAsync(context -> encodeOrRefuse(context, session), request.executor())
         .whenComplete((_, _) -> keyPermits.release(reads.size()));
   }
 
   private CompletableFuture<DecisionContext> decideOnEvent(
-      DecisionEvent write, List<KeyRead> reads, ReadOptions options) {
-    FreshpipeClient client = clients.selectClient();
+      ApiRequest request, DecisionEvent write, List<KeyRead> reads, ReadOptions options) {
+    FreshpipeClient client = clients.selectDecisionClient(request.clientId());
     return ClusterRouting.getStream(node, client, write.stream(), null)
         .thenCompose(
             _ -> {
               EncodedEvent event = write.encodeEvent(client);
               metrics.recordUnknownFields(write.stream(), event.getUnknownFieldCount());
+              request.checkAge();
               return write.isRetry()
                   ? client.retryDecision(event, reads, options)
                   : client.decide(event, reads, options);
@@ -372,6 +373,9 @@ final class ContextRoutes {
       json.writeNumberProperty("evaluated_at", result.evaluatedAt());
       json.writeNumberProperty("partition", result.partition());
       json.writeNumberProperty("offset", result.offset());
+      if (hasWrite) {
+        json.writeBooleanProperty("has_request_fields", result.features().hasRequestFields());
+      }
       json.writePOJOProperty("features", result.features().getValues());
       if (!result.features().getIncompleteFeatures().isEmpty()) {
         json.writePOJOProperty("incomplete_features", result.features().getIncompleteFeatures());

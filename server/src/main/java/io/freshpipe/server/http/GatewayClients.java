@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The event loops of a node's HTTP connections. Each has a client of its own. */
 public record GatewayClients(EventLoopGroup eventLoops, List<FreshpipeClient> clients) {
@@ -34,6 +35,16 @@ public record GatewayClients(EventLoopGroup eventLoops, List<FreshpipeClient> cl
       }
     }
     return clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
+  }
+
+  /**
+   * Returns one client for all decisions of {@code clientId}, so that the logs of their keys have
+   * them in the same order.
+   */
+  FreshpipeClient selectDecisionClient(@Nullable String clientId) {
+    return clientId == null
+        ? selectClient()
+        : clients.get(Math.floorMod(clientId.hashCode(), clients.size()));
   }
 
   void setMaxPendingAnswerBytes(long totalBytes) {

@@ -834,6 +834,7 @@ components:
         key: {type: [string, array, "null"], items: {type: [string, integer, number, boolean, "null"]}}
         status: {$ref: "#/components/schemas/ReadStatus"}
         before_write: {type: boolean, description: Whether the result is at the position just before the written event. Absent without write.}
+        has_request_fields: {type: boolean, description: Whether the features can depend on the written event. Absent without write.}
         staleness_bound_ms: {type: integer, format: int64, description: Absent if no replica answered.}
         evaluated_at: {type: integer, format: int64}
         partition: {type: integer, description: The partition whose log the offset refers to.}

@@ -13,7 +13,7 @@ class WriteFailuresTest {
   @Test
   void shortTimeoutsBetweenAcknowledgedWritesAreNotReported() {
     for (int second = 0; second < 5; second++) {
-      recordTimeout(1000 * second);
+      recordTimeout(1000L * second);
       failures.recordSuccess("payments", "");
     }
 
