@@ -12,6 +12,8 @@ Lowering `firstHorizon` would be simpler. But it lets the horizon return at once
 
 **Cost.** Each read compares one time for each feature. If most clocks fall behind the time of the finalization, events from just before it get the revised order.
 
-**Limits.** When the true time reaches that of the wrong clocks, the stream counts as young for a fifteenth of its retention. The order is corrected only while there is a metadata leader.
+When the true time reached that of the wrong clocks, the stream still counted as young, for a fifteenth of its retention. A stream from feature level 4 now records that its horizon was lowered, and is then never young.
+
+**Limits.** A stream from before that level has no such record. The order is corrected only while there is a metadata leader.
 
 **Test.** `CorrectedClocksTest`. `scripts/mutate corrected-clocks` removes each rule.

@@ -130,8 +130,7 @@ final class RetentionHorizons {
               && !isSuspendedByRestore(stream, timeMillis);
       if (isDue || checkPremature(stream, timeMillis)) {
         raisedNanosByStreamId.put(stream.id(), nowNanos);
-        // The clocks that set a premature horizon may also have set the earliest accepted time.
-        streams.add((isDue ? stream : stream.withMinAcceptedTime(0)).withRetentionHorizon(horizon));
+        streams.add(isDue ? stream.withRetentionHorizon(horizon) : stream.lowerHorizon(horizon));
       } else {
         streams.add(stream);
       }

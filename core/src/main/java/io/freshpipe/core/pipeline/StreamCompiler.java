@@ -120,7 +120,8 @@ final class StreamCompiler {
             readRejectsUnknownFields(),
             existing == null ? null : existing.retentionGrowth(),
             existing == null ? 0 : existing.minAcceptedTime(),
-            existing == null ? null : existing.retentionSuspension());
+            existing == null ? null : existing.retentionSuspension(),
+ existing != null && existing.hasLoweredHorizon());
     YamlValue retention = section.findValue("retention");
     return retention == null
         ? stream

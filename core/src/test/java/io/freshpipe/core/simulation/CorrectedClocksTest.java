@@ -64,6 +64,19 @@ class CorrectedClocksTest {
   }
 
   @Test
+  void promotionIsRefusedWhenTheTimeNearsThatOfTheWrongClocks() {
+    runWithFastClocks(150_000, () -> nodes.applyPipeline(1, STREAM));
+    nodes.timeline.runFor(5 * SECOND);
+    applyView(1, "status");
+    writeEvent("open", 5000 - 3_600_000);
+    nodes.timeline.runFor(100 * SECOND);
+    applyView(2, "card");
+
+    assertThat(nodes.runCommand(1, new AdminCommand.Promote("account", 2)).status())
+        .isEqualTo(AdminResult.Status.CONFLICT);
+  }
+
+  @Test
   void olderBackfillRowLosesToAFutureDatedEventAfterTheCorrection() {
     runWithFastClocks(() -> nodes.applyPipeline(1, STREAM));
     applyView(1, "status");
@@ -83,7 +96,11 @@ class CorrectedClocksTest {
   }
 
   private void runWithFastClocks(Runnable action) {
-    nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(DAY_MILLIS));
+    runWithFastClocks(DAY_MILLIS, action);
+  }
+
+  private void runWithFastClocks(long errorMillis, Runnable action) {
+    nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(errorMillis));
     nodes.timeline.runFor(3 * SECOND);
     action.run();
     nodes.timeline.runFor(3 * SECOND);

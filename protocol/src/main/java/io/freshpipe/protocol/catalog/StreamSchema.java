@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param minAcceptedTime the stream has never accepted an earlier event time. It is 0 if unknown,
  *     as for a stream from before feature level 4, and in a client's catalog.
  * @param retentionSuspension null if no cold copy has been restored
+ * @param hasLoweredHorizon whether wrong clocks have set a horizon, so that {@code firstHorizon} does not show the stream's age
  */
 public record StreamSchema(
     int id,
@@ -40,7 +41,8 @@ public record StreamSchema(
     boolean rejectsUnknownFields,
     @Nullable RetentionGrowth retentionGrowth,
     long minAcceptedTime,
-    @Nullable RetentionSuspension retentionSuspension) {
+    @Nullable RetentionSuspension retentionSuspension,
+    boolean hasLoweredHorizon) {
   /** Creates a stream with the default options. */
   public StreamSchema(
       int id,
@@ -68,7 +70,8 @@ public record StreamSchema(
         false,
         null,
         0,
-        null);
+        null,
+        false);
   }
 
   /** Returns whether a field from {@code startIndex} on holds the event's id or time. */
@@ -131,7 +134,8 @@ public record StreamSchema(
         rejectsUnknownFields,
         retentionGrowth,
         minAcceptedTime,
-        retentionSuspension);
+        retentionSuspension,
+        hasLoweredHorizon);
   }
 
   /**
@@ -169,7 +173,8 @@ public record StreamSchema(
         rejectsUnknownFields,
         retentionGrowth,
         minAcceptedTime,
-        retentionSuspension);
+        retentionSuspension,
+        hasLoweredHorizon);
   }
 
   public StreamSchema withLegacyOrder(LegacyOrder newOrder) {
@@ -190,7 +195,8 @@ public record StreamSchema(
         rejectsUnknownFields,
         retentionGrowth,
         minAcceptedTime,
-        retentionSuspension);
+        retentionSuspension,
+        hasLoweredHorizon);
   }
 
   public StreamSchema withTopic(StreamTopic newTopic) {
@@ -211,7 +217,8 @@ public record StreamSchema(
         rejectsUnknownFields,
         retentionGrowth,
         minAcceptedTime,
-        retentionSuspension);
+        retentionSuspension,
+        hasLoweredHorizon);
   }
 
   public StreamSchema withRejectsUnknownFields(boolean rejects) {
@@ -232,7 +239,8 @@ public record StreamSchema(
         rejects,
         retentionGrowth,
         minAcceptedTime,
-        retentionSuspension);
+        retentionSuspension,
+        hasLoweredHorizon);
   }
 
   public StreamSchema withRetention(long newRetentionMillis, @Nullable RetentionGrowth growth) {
@@ -253,15 +261,23 @@ public record StreamSchema(
         rejectsUnknownFields,
         growth,
         minAcceptedTime,
-        retentionSuspension);
+        retentionSuspension,
+        hasLoweredHorizon);
   }
 
   public StreamSchema withMinAcceptedTime(long time) {
-    return withRetentionState(retentionHorizon, firstHorizon, time, retentionSuspension);
+    return withRetentionState(retentionHorizon, firstHorizon, time, retentionSuspension, hasLoweredHorizon);
   }
 
   public StreamSchema withRetentionSuspension(@Nullable RetentionSuspension suspension) {
-    return withRetentionState(retentionHorizon, firstHorizon, minAcceptedTime, suspension);
+    return withRetentionState(retentionHorizon, firstHorizon, minAcceptedTime, suspension, hasLoweredHorizon);
+  }
+
+  /**
+   * Replaces a horizon that wrong clocks have set. They may also have set {@code minAcceptedTime}, which shows that the stream is from feature level 4.
+   */
+  public StreamSchema lowerHorizon(long newHorizon) {
+    return withRetentionState(newHorizon, firstHorizon, 0, retentionSuspension, hasLoweredHorizon || minAcceptedTime > 0);
   }
 
   /**
@@ -270,14 +286,15 @@ public record StreamSchema(
    * @param time the new {@code minAcceptedTime}
    */
   public StreamSchema restartRetention(long time) {
-    return withRetentionState(0, 0, time, retentionSuspension);
+    return withRetentionState(0, 0, time, retentionSuspension, hasLoweredHorizon);
   }
 
   private StreamSchema withRetentionState(
       long horizon,
       long newFirstHorizon,
       long newMinAcceptedTime,
-      @Nullable RetentionSuspension suspension) {
+      @Nullable RetentionSuspension suspension,
+ boolean isLowered) {
     return new StreamSchema(
         id,
         name,
@@ -295,7 +312,8 @@ public record StreamSchema(
         rejectsUnknownFields,
         retentionGrowth,
         Math.max(0, newMinAcceptedTime),
-        suspension);
+        suspension,
+        isLowered);
   }
 
   public ExpiredRecords getExpiredRecords() {
