@@ -16,7 +16,7 @@ can set a time that allows only writes and routing (`ClusterClock.allowsWrites`)
 no other machine for 10 s. That time answers no read, expires nothing and is shared with no peer. It ends when another machine completes a majority, or a clock contradicts it.
 
 **Cost.** Writes begin 10 s later than in c74e9a4. If the assumption fails because all replica machines have the same wrong time, and all other machines
-stay down for those 10 s, writes are validated and stamped by it. `HALF_OF_CLOCKS_WRONG` starts its nodes at most 1.5 s apart, so it does not reach that case.
+stay down for those 10 s, writes are validated and stamped by it. `HALF_OF_CLOCKS_WRONG` starts its nodes at most 1.5 s apart, so it does not reach that case. [`ClockLimitsTest`](limits-of-clocks.md) does.
 
 **What cannot be fixed.** With more index machines than replica machines, the replicas are a minority, and receive the same frames whether their clocks are
 right or all wrong. A slow time would reject valid events and cap their order, and a fast one would block reads, so they wait.

@@ -9,7 +9,7 @@ They then answered `FRESH` with a bound of 0.3 s, without writes that were 5.7 s
 
 If all replica nodes have one boot id, the names alone count. No write is accepted while that kernel is suspended, and with no second clock
 every read would be `latest` and no declared source would be fresh. The tester's script stops two of five processes' clocks on one kernel,
-which no suspension does. It shows the fix only if those two get a boot id of their own, in a mount namespace.
+which no suspension does. It shows the fix only if those two get a boot id of their own, in a mount namespace. With only that change, 0 of 90 answers are falsely fresh, and 48 of 90 with 0.3.0.
 
 **Not covered.** Two virtual machines that are suspended together still need one `machine`. After a reboot, two nodes have different ids
 from the first one's registration until the second one's.

@@ -12,3 +12,6 @@ can differ for those that arrive during a rolling upgrade, until a new version i
 constant, so there is no one result to match.
 
 **Test.** `EdgeCaseEvaluationTest.expressionFailsAsInDuckDb`.
+
+Two later leads needed no change. `substring` equals DuckDB's for every start and length from -8 to 8, with and without ASCII text.
+`date_trunc` differs in a repeated hour, where DuckDB takes the second one: it truncates 00:30 UTC on 2026-10-25 in Berlin to 01:00 UTC, which is later. That is now listed, and `EdgeCaseEvaluationTest` has both.

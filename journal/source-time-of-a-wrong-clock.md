@@ -7,7 +7,7 @@ That looked like the backdating of 0.2.0, which is gone.
 so this leader's cluster time is 150 ms behind. `OpenEntry` then raises the source time to 99 ms before the newest plausible event time, so that the event
 is not ordered as future-dated. The 99 ms are what remains of the 150.
 
-**Not changed.** A node cannot tell how a round trip divides between its directions, so no rule removes the error. The proofs behind bounds use monotonic clocks, and `last` is right.
+**Not changed.** A node cannot tell how a round trip divides between its directions, so [no rule removes the error](limits-of-clocks.md). The proofs behind bounds use monotonic clocks, and `last` is right.
 
 | option | why not |
 | --- | --- |

@@ -200,7 +200,7 @@ final class HistoryCheck {
   static boolean canExcludeEvents(StreamSchema stream, long minEventTime) {
     return minEventTime > 0
         && (stream.retentionGrowth() != null
- || stream.hasLoweredHorizon()
+            || stream.hasLoweredHorizon()
             || Math.abs(minEventTime - stream.firstHorizon())
                 > stream.computeHorizonMarginMillis());
   }

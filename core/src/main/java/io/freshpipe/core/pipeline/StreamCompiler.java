@@ -121,7 +121,7 @@ final class StreamCompiler {
             existing == null ? null : existing.retentionGrowth(),
             existing == null ? 0 : existing.minAcceptedTime(),
             existing == null ? null : existing.retentionSuspension(),
- existing != null && existing.hasLoweredHorizon());
+            existing != null && existing.hasLoweredHorizon());
     YamlValue retention = section.findValue("retention");
     return retention == null
         ? stream

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Operands that random expressions do not reach. */
@@ -35,6 +38,44 @@ final class EdgeCaseEvaluationTest {
             ExpressionFixture.evaluate(
                 ExpressionCompiler.compile(sql, ExpressionFixture.SCOPE), List.of()))
         .isInstanceOf(ExpressionFixture.Failure.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "hello", "héllo"})
+  void substringAgreesWithDuckDbBeyondBothEnds(String text) throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      // DuckDB has another algorithm for a column that it knows to be ASCII.
+      statement.execute(
+          "CREATE TABLE operands AS SELECT a, b, '%s' AS s FROM range(-8, 9) x(a), range(-8, 9) y(b)"
+              .formatted(text));
+      for (String sql : List.of("substring(s, a, b)", "substring(s, a)")) {
+        CompiledExpression expression = ExpressionCompiler.compile(sql, ExpressionFixture.SCOPE);
+        try (ResultSet rows = statement.executeQuery("SELECT a, b, " + sql + " FROM operands")) {
+          while (rows.next()) {
+            List<Object> operands = List.of(rows.getLong(1), rows.getLong(2), 0.0, text);
+            assertThat(ExpressionFixture.evaluate(expression, operands))
+                .as("%s of %s", sql, operands)
+                .isEqualTo(rows.getString(3));
+          }
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hour, 2026-10-25T00:30:00Z, Europe/Berlin, 2026-10-25T00:00:00Z",
+    "day, 2026-11-01T04:30:00Z, America/Havana, 2026-11-01T04:00:00Z"
+  })
+  void truncationInARepeatedHourIsNotAfterItsTime(
+      String unit, Instant time, String zone, Instant expectedTime) {
+    String sql = "date_trunc('%s', %d, '%s')".formatted(unit, time.toEpochMilli(), zone);
+
+    assertThat(
+            ExpressionFixture.evaluate(
+                ExpressionCompiler.compile(sql, ExpressionFixture.SCOPE), List.of()))
+        .isEqualTo(expectedTime.toEpochMilli());
   }
 
   @Test

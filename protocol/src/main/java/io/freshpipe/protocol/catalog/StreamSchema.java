@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param minAcceptedTime the stream has never accepted an earlier event time. It is 0 if unknown,
  *     as for a stream from before feature level 4, and in a client's catalog.
  * @param retentionSuspension null if no cold copy has been restored
- * @param hasLoweredHorizon whether wrong clocks have set a horizon, so that {@code firstHorizon} does not show the stream's age
+ * @param hasLoweredHorizon whether wrong clocks have set a horizon, so that {@code firstHorizon}
+ *     does not show the stream's age
  */
 public record StreamSchema(
     int id,
@@ -266,18 +267,22 @@ public record StreamSchema(
   }
 
   public StreamSchema withMinAcceptedTime(long time) {
-    return withRetentionState(retentionHorizon, firstHorizon, time, retentionSuspension, hasLoweredHorizon);
+    return withRetentionState(
+        retentionHorizon, firstHorizon, time, retentionSuspension, hasLoweredHorizon);
   }
 
   public StreamSchema withRetentionSuspension(@Nullable RetentionSuspension suspension) {
-    return withRetentionState(retentionHorizon, firstHorizon, minAcceptedTime, suspension, hasLoweredHorizon);
+    return withRetentionState(
+        retentionHorizon, firstHorizon, minAcceptedTime, suspension, hasLoweredHorizon);
   }
 
   /**
-   * Replaces a horizon that wrong clocks have set. They may also have set {@code minAcceptedTime}, which shows that the stream is from feature level 4.
+   * Replaces a horizon that wrong clocks have set. They may also have set {@code minAcceptedTime},
+   * which shows that the stream is from feature level 4.
    */
   public StreamSchema lowerHorizon(long newHorizon) {
-    return withRetentionState(newHorizon, firstHorizon, 0, retentionSuspension, hasLoweredHorizon || minAcceptedTime > 0);
+    return withRetentionState(
+        newHorizon, firstHorizon, 0, retentionSuspension, hasLoweredHorizon || minAcceptedTime > 0);
   }
 
   /**
@@ -294,7 +299,7 @@ public record StreamSchema(
       long newFirstHorizon,
       long newMinAcceptedTime,
       @Nullable RetentionSuspension suspension,
- boolean isLowered) {
+      boolean isLowered) {
     return new StreamSchema(
         id,
         name,

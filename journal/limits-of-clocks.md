@@ -1,0 +1,42 @@
+# What wrong clocks and suspensions still break
+
+Reviews suspected these cases, and `ClockLimitsTest` reproduces each in the simulator. Only the first is within the fault model, and it breaks no promise.
+
+## An early source time
+
+A leader's clock is 140 ms slow, and each link takes 150 ms. Its `source_time` then [precedes the request](source-time-of-a-wrong-clock.md).
+
+| execution | the leader's clock | from the leader | to the leader |
+| --- | --- | --- | --- |
+| 1 | 140 ms slow | 150 ms | 150 ms |
+| 2 | right | 290 ms | 10 ms |
+
+Every node receives the same frames at the same readings of its clocks, so no node can tell them apart, or knows that another should lead. A rule that adds 140 ms in the first adds them in the second.
+There, a future-dated event would hide its key's correct events of the next 140 ms, with no wrong clock in the cluster. **No fix keeps the event order.**
+
+## Two machines are suspended at once
+
+Two machines have no link to the third. Either both stop for 5 s, clocks included, and resume together, or neither stops. They have the same states and readings in both executions, so they give the same bound.
+A bound that is true in the first must be infinite, since the suspension can have any length. No read could then be fresh while one of three machines is down, which the fault model requires.
+With more machines, the same holds for any two whose clocks suffice for a bound. `latest` reads stay right. **No fix exists for a read that waits for no quorum.**
+
+A client that is suspended after its last clock reading is in the same position. Its bound is still true at an instant between request and response, as promised.
+
+## Most clocks are ahead, and events expire
+
+Either all clocks jump ahead by an hour, or all machines are suspended for an hour and their wall clocks are then corrected. The readings are equal, and in the second execution retention must delete the events.
+It can only delay that, and does: a horizon rises at most 10 times as fast as the monotonic clock. **No fix both deletes expired events and keeps these.**
+
+A second part of this lead, a promotion that lost values after such a correction, [is fixed](bug-corrected-clocks-leave-wrong-times.md).
+
+## Exactly half of the machines have one wrong time
+
+If those are all replica machines, and the others stay down, [writes use that time](bug-cold-start-needs-index-nodes.md). The replicas read the same as if their clocks were right and the cluster had been stopped for longer or shorter.
+In that execution, most clocks are right and writes must resume. **No fix keeps those writes.** The test shows that the event is kept, and that no answer is wrong. With fast clocks, reads then wait as in the next case.
+
+## Reads wait after most clocks were ahead
+
+A partition that took a write refuses reads until the true time reaches that write's. **This is open**, and no fix was built.
+
+Evaluating reads at cluster time is not enough. Rows have evicted buckets by the log's time, so every group needs a rebuild. Later entries would keep the wrong time, which decides a decision's windows,
+the resend window, order caps and what an erasure covers. A fix needs a log entry that sets the time back, and each of those, segments and watermarks included, must then compare offsets across it.
