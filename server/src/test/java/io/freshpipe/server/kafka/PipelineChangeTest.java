@@ -175,7 +175,8 @@ class PipelineChangeTest {
             false,
             null,
             0,
-            null);
+            null,
+            false);
     return new Catalog(List.of(stream), List.of(), 1);
   }
 }
