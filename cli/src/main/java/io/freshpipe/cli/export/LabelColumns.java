@@ -151,7 +151,7 @@ final class LabelColumns {
     String json =
         "if(starts_with(%1$s, '\"'), to_json(%1$s[2:])::VARCHAR, %1$s)::JSON".formatted(cell);
     if (sqlType.equals("JSON") && format == OutputFile.Format.JSON) {
-      return new OutputFile.Column(name, json, sqlType);
+      return createJsonColumn(name, json);
     }
     if (type.hasNestedValue() && format == OutputFile.Format.PARQUET) {
       return createNestedColumn(name, json);
@@ -169,6 +169,20 @@ final class LabelColumns {
         : new OutputFile.Column(name, value, sqlType);
   }
 
+  /**
+   * JSON has no bare NaN, so it becomes a string. The pattern also matches strings in order to skip
+   * them, and marks both kinds of match with a character that JSON text cannot contain.
+   */
+  private static OutputFile.Column createJsonColumn(String name, String json) {
+    String expression =
+        """
+        regexp_replace(%s::VARCHAR, '("(?:[^"\\\\]|\\\\.)*")|([-+]?Infinity|[-+]INF|NaN)', '\\1' || chr(1) || '\\2' || chr(1), 'g')
+          .replace(chr(1) || chr(1), '').replace(chr(1), '"')::JSON
+        """
+            .formatted(json);
+    return new OutputFile.Column(name, expression, "JSON");
+  }
+
   /** Returns a list or struct column if that keeps every value, or else a JSON column. */
   private OutputFile.Column createNestedColumn(String name, String json) throws SQLException {
     String structure =
@@ -181,11 +195,11 @@ final class LabelColumns {
       if (!testAggregate(
           "bool_and(to_json(%1$s)::VARCHAR IS NOT DISTINCT FROM json(%2$s)::VARCHAR)"
               .formatted(value, json))) {
-        return new OutputFile.Column(name, json, "JSON");
+        return createJsonColumn(name, json);
       }
     } catch (SQLException _) {
       // A struct has no empty name, and no two that differ only in case.
-      return new OutputFile.Column(name, json, "JSON");
+      return createJsonColumn(name, json);
     }
     String sqlType = describeColumns("SELECT " + value + " AS nested FROM labels").get("nested");
     return new OutputFile.Column(name, value, Objects.requireNonNull(sqlType));

@@ -11,6 +11,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,18 @@ class IrregularLabelsIntegrationTest {
                     + ", 'score': 0.5, 'bound': -Infinity}\n"));
     assertThat(rows.stream().map(row -> row.path("score") + " " + row.path("bound")))
         .containsExactly("\"NaN\" \"Infinity\"", "0.5 \"-Infinity\"");
+  }
+
+  @Test
+  void nonFiniteJsonNumbersBesideOtherTypesAreStrings() throws Exception {
+    List<JsonNode> rows =
+        buildRows(
+            writeLabels(
+                Stream.of("true", "NaN", "[-Infinity, 'a \\' NaN', '']")
+                    .map(value -> JSON_ROW + ", 'flag': " + value + "}\n")
+                    .collect(Collectors.joining())));
+    assertThat(rows.stream().map(row -> row.path("flag").toString()))
+        .containsExactly("true", "\"NaN\"", "[\"-Infinity\",\"a \\\" NaN\",\"\"]");
   }
 
   @Test

@@ -100,9 +100,21 @@ public record RestorePoint(
     Catalog catalog = metadata.catalog();
     List<StreamSchema> streams =
         catalog.streams().stream()
-            .map(stream -> extendRetention(stream, later.findStream(stream.id())))
+            .map(stream -> extendRetention(stream, selectOwnStreams(later).findStream(stream.id())))
             .toList();
     return withChanges(streams, topics);
+  }
+
+  /** A cluster that was restored from an earlier backup gives the same ids to other streams. */
+  private Catalog selectOwnStreams(Catalog later) {
+    return Catalog.EMPTY.withStreams(
+        later.streams().stream()
+            .filter(
+                stream -> {
+                  StreamSchema own = metadata.catalog().findStream(stream.id());
+                  return own == null || own.name().equals(stream.name());
+                })
+            .toList());
   }
 
   RestorePoint withChanges(List<StreamSchema> streams, List<TopicState> newTopics) {
@@ -143,7 +155,7 @@ public record RestorePoint(
     Catalog catalog = metadata.catalog();
     Map<Integer, StreamSchema> laterStreamsById = new TreeMap<>();
     for (Catalog later : laterCatalogs) {
-      for (StreamSchema stream : later.streams()) {
+      for (StreamSchema stream : selectOwnStreams(later).streams()) {
         laterStreamsById.merge(stream.id(), stream, BinaryOperator.maxBy(CHANGE_ORDER));
       }
     }

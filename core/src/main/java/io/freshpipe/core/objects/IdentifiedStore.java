@@ -45,13 +45,27 @@ public final class IdentifiedStore implements ObjectStore {
 
   /** Returns the store's identity, and gives it {@code newId} if it has none. */
   public long readOrCreateId(long newId) throws IOException {
-    if (listIds().isEmpty()) {
+    boolean hasId;
+    try {
+      hasId = !listIds().isEmpty();
+    } catch (IOException _) {
+      // Some servers create the bucket at its first write. A second identity is harmless.
+      hasId = false;
+    }
+    if (!hasId) {
       store.writeObject(formatKey(newId), new byte[0]);
     }
     // Clusters that adopt a store at the same time may each write one. None is ever deleted.
     return listIds().stream()
         .min(Comparator.naturalOrder())
         .orElseThrow(() -> new MissingObjectException(formatKey(newId)));
+  }
+
+  /** Returns why the metadata lacks an identity, unless it throws the store's own failure. */
+  public static IOException explainMissingId(ObjectStore store) throws IOException {
+    store.listObjects(DIRECTORY);
+    return new IOException(
+        "the metadata leader has yet to record the object store's identity, for which it must be able to put an object");
   }
 
   public static String formatKey(long storeId) {
@@ -124,7 +138,7 @@ public final class IdentifiedStore implements ObjectStore {
     Long storeId = expected.storeId();
     if (storeId == null) {
       if (isChange && expected.isRequired()) {
-        throw new IOException("the metadata leader has yet to record the object store's identity");
+        throw explainMissingId(store);
       }
       return;
     }

@@ -10,6 +10,7 @@ import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.objects.ErasureOwners;
+import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.rejected.RejectedStore;
@@ -296,7 +297,7 @@ public final class BackupService {
       throw new IOException("this node cannot confirm that its metadata is current");
     }
     if (metadata.lacksStoreId()) {
-      throw new IOException("the metadata leader has yet to record the object store's identity");
+      throw IdentifiedStore.explainMissingId(store);
     }
     return metadata;
   }

@@ -1,0 +1,9 @@
+# A label's bare `NaN` made a training set invalid JSON
+
+**Found by** an independent tester (a model). With `NaN` beside booleans or text in a JSON label column, the output had a bare `NaN`. 0.3.0 wrote a string.
+
+**Cause.** Labels [may have these constants](bug-labels-with-missing-values-refused.md), and only columns of doubles converted them.
+
+**Fix.** A column of JSON values has them as strings too, at any depth.
+
+**Test.** `IrregularLabelsIntegrationTest#nonFiniteJsonNumbersBesideOtherTypesAreStrings`.
