@@ -257,11 +257,15 @@ public final class InvalidRecordEraser {
 
     private void maskKeyField(StreamSchema.KeyBinding key, Scalar scalar, byte[] text) {
       boolean isLong = getField(key).type() == FieldType.LONG;
+      boolean isFloat = scalar.token() == JsonToken.VALUE_NUMBER_FLOAT;
       String stripped = scalar.text().strip();
-      String canonicalKey = isLong ? LongKeys.findCanonicalKey(stripped) : stripped;
+      String canonicalKey = isLong || isFloat ? LongKeys.findCanonicalKey(stripped) : stripped;
+      // A string that lacks its closing quotation mark ends at the next name.
+      boolean isUnterminated =
+          scalar.end() < text.length && " \t\r\n,]}".indexOf(text[scalar.end()]) < 0;
       if (isErased(key, scalar.text()) || isErased(key, canonicalKey)) {
         maskScalar(scalar, text);
-      } else if (canonicalKey == null) {
+      } else if (canonicalKey == null || isUnterminated || !UTF_8.newEncoder().canEncode(stripped)) {
         // A value that the field refuses cannot be another key.
         searchScalar(scalar, text, erasure -> erasure.entity().equals(key.entity()));
       }

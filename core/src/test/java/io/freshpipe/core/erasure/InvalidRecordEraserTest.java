@@ -47,6 +47,7 @@ class InvalidRecordEraserTest {
       Erasures.NONE.addErasures(
           List.of(
               createErasure("c-1"),
+              createErasure("4711"),
               createErasure("card-10000"),
               createErasure("j\u00e9="),
               createErasure("merchant", "1250"),
@@ -73,6 +74,11 @@ class InvalidRecordEraserTest {
           {"merchant.id":-1250,"card_id":"c-1-2","event_time":"1250-01-01"} |
           {"merchant.id":7,"old":{"merchant":{"id":1250}}} | {"merchant.id":7,"old":{"merchant":{"id":"**"}}}
           {"merchant.id":7,"pan":4111111111111111}     | {"merchant.id":7,"pan":"**************"}
+          {"card_id":4711.0,"amount":4711}             | {"card_id":"****","amount":4711}
+          {"card_id":4.711e3}                          | {"card_id":"*****"}
+          {"card_id":47110.0}                          |
+          {"card_id":"c-1,"amount":5}                  | {"card_id":"****"amount":5}
+          {"card_id":"c-1\\ud800"}                     | {"card_id":"*********"}
           {"event_time":"card-10000"}                  | {"event_time":"**********"}
           c-1,c-17,card-100001,card-10000              | ***,c-17,card-100001,**********
           """)
