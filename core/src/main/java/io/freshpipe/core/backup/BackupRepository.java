@@ -191,7 +191,7 @@ public final class BackupRepository {
               id
                   + " has corrupt metadata, so its cluster is unknown. If that cluster will never run again, repeat the command with --force");
         }
-        deleteUpload(owner::equals);
+        deleteUpload(owner::equals, true);
         return;
       }
     }
@@ -205,7 +205,9 @@ public final class BackupRepository {
               .formatted(id, Instant.ofEpochMilli(upload.getLastTime())));
     }
     HistoryDependencies.requireIndependence(store, ownHistory, upload);
-    deleteUpload(owner -> history.isValid(owner) && !ownHistory.isValid(owner));
+    deleteUpload(
+        owner -> history.isValid(owner) && !ownHistory.isValid(owner),
+        !history.containsId(HistoryId.INITIAL));
   }
 
   private static void requireOtherHistory(HistoryId currentId, ClusterHistory ownHistory) {
@@ -216,10 +218,19 @@ public final class BackupRepository {
     }
   }
 
-  private void deleteUpload(Predicate<HistoryId> isOwner) throws IOException {
+  /**
+   * With {@code mayBeRestored}, the oldest positions stay. They record the cluster's start, after
+   * which no other cluster's erasure applies to it, also at a later {@code recover}.
+   */
+  private void deleteUpload(Predicate<HistoryId> isOwner, boolean mayBeRestored) throws IOException {
     deleteObjects(ObjectKey.Kind.MANIFESTS, isOwner);
     deleteObjects(ClusterKey.Kind.INVALID_RECORDS, isOwner);
-    deleteObjects(ClusterKey.Kind.POSITIONS, isOwner);
+    deleteKeys(
+        ClusterKey.listKeys(store, ClusterKey.Kind.POSITIONS).stream()
+            .filter(key -> isOwner.test(key.owner()))
+            .skip(mayBeRestored ? 1 : 0)
+            .map(ClusterKey::format)
+            .toList());
     deleteObjects(ClusterKey.Kind.METADATA, isOwner);
   }
 

@@ -187,13 +187,25 @@ class StoreLineageTest {
   void recoverySkipsTheErasureOfARehearsal() throws IOException {
     eraseFirstCard(restoreCluster());
     original.runSeconds(700);
-    HistoryId formerId = original.test.getHistoryId();
-    NodeInspector.reportLoss(original.findLeader().getNode(), 0);
-    original.test.waitUntil(() -> !original.test.getHistoryId().equals(formerId));
-    original.runSeconds(5);
+    recordLoss(original);
     Erasures erasures = original.test.cluster.getNewestMetadata().catalog().getErasures();
     assertThat(erasures.progress().isImportPending()).isFalse();
     assertThat(erasures.entries()).isEmpty();
+  }
+
+  @Test
+  void recoverySkipsALaterClustersErasureOnceTheFirstUploadIsDeleted() throws IOException {
+    StoreFixture production = restoreCluster();
+    HistoryId formerId = production.test.getHistoryId();
+    long erasureMillis = eraseFirstCard(restoreCluster());
+    UploadHistory.writePositions(store, getHistory(production), List.of(), erasureMillis - 1);
+    recordLoss(production);
+    UploadHistory.writePositions(store, getHistory(production), List.of(), erasureMillis + 1);
+    repository.deleteBackup("latest-" + ObjectKey.formatId(formerId), getHistory(production), false);
+
+    recordLoss(production);
+    assertThat(production.test.cluster.getNewestMetadata().catalog().getErasures().entries())
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -315,6 +327,13 @@ class StoreLineageTest {
     output.write(encoded[0]);
     mapper.writeValue(output, tree);
     return output.toByteArray();
+  }
+
+  private static void recordLoss(StoreFixture cluster) {
+    HistoryId formerId = cluster.test.getHistoryId();
+    NodeInspector.reportLoss(cluster.findLeader().getNode(), 0);
+    cluster.test.waitUntil(() -> !cluster.test.getHistoryId().equals(formerId));
+    cluster.runSeconds(15);
   }
 
   private static void extendRetention(StoreFixture cluster) {
