@@ -8,6 +8,9 @@
 
 **Fix.** A stub whose rewrite keeps no record is rewritten without a read. After each collection, the leader compares a corrupt object's checksum again. `status` names the object, and what waits for it.
 
-**Cost.** A corrupt object is read every 5 minutes. A lost object whose events are still needed, also by a windowless `last`, still blocks that work: a backup would be incomplete.
+**Cost.** A corrupt object is read every 5 minutes. A lost object whose events are still needed, also by a windowless `last`, blocks that work until the operator accepts the loss: a backup would be incomplete.
 
-**Tests.** `ObjectStoreTest#lostObjectIsReplacedOnceNothingNeedsItsEvents` and `#erasureCompletesOnceACorruptObjectIsPutBack`.
+**Accepting it.** No command did that, so the block could last for good. `accept-loss --object` records an erasure of the object (`AcceptedLosses`), from feature level 4. The leader first tries its own files and related histories, and then uploads an empty segment, with no repair for earlier backups.
+The erasure's batch waits until every replica has replaced its stub, and then rebuilds all rows. Without that, a replica that folds history would disagree with one that has a base, and a backfill of the lost events would count twice. It costs one batch.
+
+**Tests.** `ObjectStoreTest#acceptedLossUnblocksBackupsErasuresAndSplits`, `ObjectStoreTest#lostObjectIsReplacedOnceNothingNeedsItsEvents` and `#erasureCompletesOnceACorruptObjectIsPutBack`.

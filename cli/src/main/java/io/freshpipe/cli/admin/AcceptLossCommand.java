@@ -1,31 +1,69 @@
 package io.freshpipe.cli.admin;
 
+import tools.jackson.databind.json.JsonMapper;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Option;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Callable;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** Lets a stream's views become fresh although Kafka deleted records unread. */
+/** Lets a stream's views become fresh although Kafka deleted records unread, or gives up a lost object. */
 @Command(
     name = "accept-loss",
     description = {
       "Accepts that Kafka deleted records of a stream's topic before they were read.",
       "Without such a loss, it stores as invalid the records that wait for a missing or unusable schema.",
-      "The stream's views become fresh without those events, so backfill them first."
+      "The stream's views become fresh without those events, so backfill them first.",
+      "With --object, it discards the events of a lost segment in the object store, and returns once all rows are rebuilt without them."
     },
-    footer = {"%nExamples:", "  freshpipe accept-loss payments"})
+    footer = {"%nExamples:", "  freshpipe accept-loss payments", "  freshpipe accept-loss --object segments/0/5-3f9a1c0d5e7b2a46-1-2-900"})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-public final class AcceptLossCommand implements Runnable {
+public final class AcceptLossCommand implements Callable<Integer> {
   @Mixin private ClientOptions options;
 
-  @Parameters(paramLabel = "STREAM", description = "The stream's name.")
-  private String stream;
+  @Spec private CommandSpec spec;
+
+  @Parameters(arity = "0..1", paramLabel = "STREAM", description = "The stream's name.")
+  private @Nullable String stream;
+
+  @Option(
+      names = "--object",
+      paramLabel = "KEY",
+      description = "A missing or corrupt object that 'status' names.")
+  private @Nullable String objectKey;
 
   @Override
-  public void run() {
+  public Integer call() throws InterruptedException {
+    if (stream != null && objectKey == null) {
+      acceptTopicLoss(stream);
+    } else if (stream == null && objectKey != null) {
+      acceptObjectLoss(objectKey);
+    } else {
+      throw new ParameterException(
+          spec.commandLine(), "exactly one of STREAM and --object is required");
+    }
+    return 0;
+  }
+
+  private void acceptTopicLoss(String name) {
     try (ApiClient api = options.createApiClient()) {
       options.printMessage(
           api.callRoute(
-              "DELETE", "/v1/streams/" + ApiClient.encodePathSegment(stream) + "/topic/loss"));
+              "DELETE", "/v1/streams/" + ApiClient.encodePathSegment(name) + "/topic/loss"));
+    }
+  }
+
+  private void acceptObjectLoss(String key) throws InterruptedException {
+    try (ApiClient api = options.createApiClient()) {
+      byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("object", key));
+      options.printResult(
+          EraseCommand.waitUntilComplete(api, api.callRoute("POST", "/v1/lost-objects", body)),
+          () -> "history no longer needs " + key + "; backfill its events");
     }
   }
 }

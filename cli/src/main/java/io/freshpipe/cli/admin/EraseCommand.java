@@ -45,13 +45,19 @@ public final class EraseCommand implements Callable<Integer> {
               JsonMapper.shared()
                   .writeValueAsBytes(Map.of("entity", entity, "key", key, "urgent", waits)));
       long id = erasure.path("erasure_id").asLong();
-      while (waits && !erasure.path("state").asString().equals("COMPLETE")) {
-        Thread.sleep(POLL_INTERVAL);
-        erasure = api.getJson(PATH + "/" + id);
-      }
+      erasure = waits ? waitUntilComplete(api, erasure) : erasure;
       String state = erasure.path("state").asString();
       options.printResult(erasure, () -> "the key is erased; erasure " + id + " is " + state);
       return 0;
     }
+  }
+
+  /** Returns the last state of {@code erasure}. */
+  static JsonNode waitUntilComplete(ApiClient api, JsonNode erasure) throws InterruptedException {
+    while (!erasure.path("state").asString().equals("COMPLETE")) {
+      Thread.sleep(POLL_INTERVAL);
+      erasure = api.getJson(PATH + "/" + erasure.path("erasure_id").asLong());
+    }
+    return erasure;
   }
 }

@@ -49,6 +49,10 @@ class ErasureIntegrationTest {
       Files.deleteIfExists(obstacle);
       assertThat(cluster.runCommand("erase", CARD, "card").errors()).contains("unknown entity");
 
+      assertThat(cluster.runCommand("accept-loss", "--object", "tails/0/x").errors())
+          .contains("must be one that status names");
+      cluster.runSuccessfully("accept-loss", "--object", "segments/0/5-3f9a1c0d5e7b2a46-1-2-900");
+
       JsonNode erasure =
           cluster.runSuccessfully("erase", "card", CARD, "--wait", "--json").parseJson();
       assertThat(erasure.path("state").asString()).isEqualTo("COMPLETE");

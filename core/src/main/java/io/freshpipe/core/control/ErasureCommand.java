@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.erasure.LongKeys;
 import io.freshpipe.core.feature.Fingerprints;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -34,7 +35,10 @@ public final class ErasureCommand {
     Catalog catalog = metadata.catalog();
     byte[] key;
     try {
-      key = encodeKey(command, catalog, timeMillis);
+      key =
+          command.entity().equals(AcceptedLosses.ENTITY)
+              ? encodeObjectKey(command.key(), metadata.featureLevel())
+              : encodeKey(command, catalog, timeMillis);
     } catch (IllegalArgumentException e) {
       return CommandEffect.changeNothing(
           AdminResult.Status.BAD_REQUEST, String.valueOf(e.getMessage()));
@@ -65,6 +69,18 @@ public final class ErasureCommand {
       erasures = erasures.withProgress(erasures.progress().withUrgentId(erasures.lastId()));
     }
     return CommandEffect.changeCatalog("the key is erased", catalog.withErasures(erasures));
+  }
+
+  private static byte[] encodeObjectKey(String objectKey, int featureLevel) {
+    if (featureLevel < FeatureLevels.FOURTH) {
+      throw new IllegalArgumentException(
+          "accepting the loss of an object needs feature level 4; run finalize-upgrade");
+    }
+    if (!AcceptedLosses.isSegmentKey(objectKey)) {
+      throw new IllegalArgumentException(
+          "the object's key must be one that status names, such as segments/0/5-3f9a1c0d5e7b2a46-1-2-900");
+    }
+    return objectKey.getBytes(StandardCharsets.UTF_8);
   }
 
   /** The metadata stores each error message, so none quotes an argument, which may be the key. */

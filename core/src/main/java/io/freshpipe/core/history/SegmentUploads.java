@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.RelatedManifests;
@@ -111,6 +112,9 @@ public final class SegmentUploads {
     if (inputs.isEmpty() && tryStartImport(manifest, catalog, timeMillis, upload, onFailure)) {
       return true;
     }
+    if (inputs.isEmpty() && tryReplaceLostObject(manifest, catalog, upload, onFailure)) {
+      return true;
+    }
     ErasureProgress erasures = catalog.getErasureProgress();
     long erasureId = erasures.isBatchRunning() ? erasures.batchId() : 0;
     StoredObject unerased = findUnerasedObject(manifest, erasureId);
@@ -151,6 +155,38 @@ public final class SegmentUploads {
           onFailure);
     }
     return !inputs.isEmpty();
+  }
+
+  /** Replaces an object that no related history has, once the operator has accepted its loss. */
+  private boolean tryReplaceLostObject(
+      ObjectManifest manifest,
+      Catalog catalog,
+      Consumer<Segment> upload,
+      Consumer<Exception> onFailure) {
+    SegmentDirectory directory = segments.getDirectory();
+    for (StoredObject object : directory.getDamagedObjects().listObjects(manifest)) {
+      if (importPlanner != null
+          && importPlanner.getLossReasons().containsKey(object)
+          && AcceptedLosses.isAccepted(catalog.getErasures(), object, directory.getPartition())) {
+        LOGGER.warn(
+            "Discarding offsets {} to {} of partition {}, since the loss of {} was accepted",
+            object.firstOffset(),
+            object.lastOffset(),
+            directory.getPartition(),
+            object.formatKey(directory.getPartition()));
+        tasks.submitTask(
+            resources.getRewriteExecutor(),
+            WorkClass.MAINTENANCE,
+            new EmptySegmentTask(directory, object, segments.allocateSequence()),
+            empty -> {
+              segments.addSegment(empty);
+              upload.accept(empty);
+            },
+            onFailure);
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Copies the records of damaged objects from a related history. */

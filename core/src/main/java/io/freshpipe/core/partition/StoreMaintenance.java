@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.history.SegmentDownloads;
 import io.freshpipe.core.objects.CollectionTask;
 import io.freshpipe.core.objects.ObjectKey;
@@ -264,7 +265,10 @@ final class StoreMaintenance {
   private void handleUpload(StoredObject object, ObjectManifest manifest, StoredMetadata metadata) {
     isBusy = false;
     for (StoredObject damaged : log.getHistory().getDamagedObjects().listObjects(manifest)) {
+      // The backups that name an accepted loss stay damaged.
       if (!damaged.equals(object)
+          && !AcceptedLosses.isAccepted(
+              host.getCatalog().getErasures(), damaged, group.getGroupId())
           && damaged.firstOffset() == object.firstOffset()
           && damaged.lastOffset() == object.lastOffset()) {
         ObjectRepair repair =

@@ -152,7 +152,7 @@ public final class TailUploader {
                 .getDamagedObjects()
                 .listObjects(log.getManifests().getManifest(group.getCommitIndex()));
         if (!damaged.isEmpty()) {
-          return "object %s is missing or corrupt; backups fail, and erasures and splits wait, until it is put back or repaired, or its events have expired or are dropped"
+          return "object %s is missing or corrupt; backups fail, and erasures and splits wait, until it is put back or repaired, its events have expired or are dropped, or 'accept-loss --object' gives them up"
               .formatted(damaged.getFirst().formatKey(group.getGroupId()));
         }
         if (collectionProblems.containsKey(log)) {

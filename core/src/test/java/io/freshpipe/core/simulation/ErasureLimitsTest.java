@@ -1,5 +1,10 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.EncodedEvent;
+import java.util.Map;
+import java.util.List;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +48,22 @@ class ErasureLimitsTest {
 
   @Test
   @ExpectedToFail(
+      value = "Only the batch compares the partitions of an event's keys",
+      withExceptions = AssertionFailedError.class)
+  void retryOfAPartialWriteDoesNotCountBeforeTheBatch() {
+    cluster.postponeBatches();
+    RoutingCore core = cluster.client.getCore();
+    List<EncodedEvent> part =
+        List.of(core.getEncoder().encode("payments", createPayment()).selectEntity("merchant"));
+    cluster.client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
+    cluster.runSeconds(1);
+    cluster.eraseKey("card", CARD, false);
+    cluster.test.writeEvents(cluster.client, "payments", List.of(createPayment()));
+    assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "Only a value that equals the key is masked",
       withExceptions = AssertionFailedError.class)
   void computedValueLosesTheKeyBeforeTheBatch() {
@@ -58,5 +79,11 @@ class ErasureLimitsTest {
     cluster.eraseKey("card", CARD, false);
     assertThat(cluster.readFeature("labels", "7", "label").toString().contains("FORGOTTEN"))
         .isFalse();
+  }
+
+  private Map<String, Object> createPayment() {
+    long eventTime = cluster.test.timeline.getWallMillis();
+    return Map.of(
+        "event_id", "partial", "event_time", eventTime, "card", CARD, "merchant", 7L, "amount", 10L);
   }
 }

@@ -1,5 +1,8 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.backup.BackupRepository;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.objects.AcceptedLosses;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -257,6 +260,40 @@ class ObjectStoreTest {
     fixture.test.runCommand(1, new AdminCommand.DropStream("payments"));
     fixture.runSeconds(200);
     assertThat(store.tryBackup(fixture.test.cluster, List.of(), 2)).isNotNull();
+  }
+
+  @Test
+  void acceptedLossUnblocksBackupsErasuresAndSplits() throws IOException {
+    startCluster(false);
+    List<Map<String, Object>> events = fixture.writeEvents(200);
+    SlowStore store = new SlowStore(fixture.store, () -> {});
+    fixture.runSeconds(400);
+    String earlierId = store.tryBackup(fixture.test.cluster, List.of(), 8);
+    String key = fixture.store.listSegmentKeys().getFirst();
+    fixture.store.objects.deleteObject(key);
+    fixture.test.runCommand(1, new AdminCommand.Erase("card", "unknown", true, 1, 2));
+    fixture.test.runCommand(1, new AdminCommand.SplitPartitions(4));
+    fixture.runSeconds(60);
+    assertThat(store.tryBackup(fixture.test.cluster, List.of(), 2)).isNull();
+
+    fixture.test.runCommand(1, new AdminCommand.Erase(AcceptedLosses.ENTITY, key, true, 1, 3));
+    fixture.runSeconds(300);
+    ClusterMetadata metadata = fixture.test.cluster.getNewestMetadata();
+    Erasures erasures = metadata.catalog().getErasures();
+    assertThat(erasures.progress().purgedId()).isEqualTo(erasures.lastId());
+    assertThat(metadata.getPartitionCount()).isEqualTo(4);
+    assertThat(store.tryBackup(fixture.test.cluster, List.of(), 8)).isNotNull();
+    assertThat(store.openRepository().listBackups())
+        .filteredOn(backup -> backup.state() == BackupRepository.State.DAMAGED)
+        .extracting(BackupRepository.Summary::id)
+        .containsExactly(earlierId);
+
+    // The rows agree with history, so a resend counts each lost event once.
+    assertThat(fixture.readTotal(1, StoreFixture.CARDS.getFirst())).isLessThan(200);
+    assertThat(fixture.test.writeEvents(fixture.client, "payments", events))
+        .allMatch(WriteResult::isAcknowledged);
+    fixture.assertTotals(1, 200);
+    fixture.assertReplayedTotals(2, 200);
   }
 
   @Test

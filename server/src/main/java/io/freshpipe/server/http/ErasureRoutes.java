@@ -1,5 +1,7 @@
 package io.freshpipe.server.http;
 
+import java.util.function.Supplier;
+import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ErasureCommand;
@@ -21,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** The routes that erase a key, and show an erasure's state. */
+/** The routes that erase a key or a lost object's events, and show an erasure's state. */
 final class ErasureRoutes {
   private final NodeGateway node;
   private final @Nullable BackupService backups;
@@ -34,6 +36,7 @@ final class ErasureRoutes {
 
   void addRoutes(Router router) {
     router.addRoute(HttpMethod.POST, "/v1/erasures", this::eraseKey);
+    router.addRoute(HttpMethod.POST, "/v1/lost-objects", this::acceptObjectLoss);
     router.addRoute(
         HttpMethod.GET,
         "/v1/erasures/{id}",
@@ -56,11 +59,32 @@ final class ErasureRoutes {
             body.hasProperty("urgent") && body.getBoolean("urgent"),
             random.nextLong(),
             random.nextLong());
+    if (command.entity().equals(AcceptedLosses.ENTITY)) {
+      throw new ApiException(HttpResponseStatus.BAD_REQUEST, "unknown entity");
+    }
+    return submitErasure(command, () -> confirmErasure(command));
+  }
+
+  private CompletableFuture<ApiResponse> acceptObjectLoss(ApiRequest request) {
+    AdminCommand.Erase command =
+        new AdminCommand.Erase(
+            AcceptedLosses.ENTITY,
+            JsonObjectReader.parseBody(request.body(), List.of("object")).getString("object"),
+            true,
+            random.nextLong(),
+            random.nextLong());
+    return submitErasure(
+        command,
+        () -> CompletableFuture.completedFuture(describeErasure(findErasure(command).id())));
+  }
+
+  private CompletableFuture<ApiResponse> submitErasure(
+      AdminCommand.Erase command, Supplier<CompletableFuture<ApiResponse>> onCommitted) {
     return node.submitCommand(command)
         .thenCompose(
             result ->
                 result.status() == AdminResult.Status.OK
-                    ? confirmErasure(command)
+                    ? onCommitted.get()
                     : CompletableFuture.completedFuture(AdminRoutes.createResponse(result)));
   }
 

@@ -1,0 +1,59 @@
+package io.freshpipe.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+class ErasureCountTest {
+  private static final int DAILY_COUNT = 10_000;
+
+  @Test
+  void acceptsErasuresOfThirtyFiveDays() {
+    assertThat(eraseKeyAfter(35 * DAILY_COUNT)).isEqualTo(AdminResult.Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The metadata has every erasure until its events expire, and holds 400,000",
+      withExceptions = AssertionFailedError.class)
+  void acceptsErasuresOfNinetyDays() {
+    assertThat(eraseKeyAfter(90 * DAILY_COUNT)).isEqualTo(AdminResult.Status.OK);
+  }
+
+  private static AdminResult.Status eraseKeyAfter(int earlierCount) {
+    StreamSchema stream =
+        new StreamSchema(
+            1,
+            "payments",
+            Duration.ofDays(90).toMillis(),
+            List.of(new StreamSchema.Field("card", FieldType.STRING)),
+            List.of(new StreamSchema.KeyBinding(1, "card", 0)),
+            "event_id",
+            "event_time",
+            List.of());
+    List<Erasure> entries = Collections.nCopies(earlierCount, new Erasure(1, "card", 1, 2, 3, 1, 4));
+    Catalog catalog =
+        Catalog.EMPTY
+            .withStreams(List.of(stream))
+            .withErasures(new Erasures(entries, List.of(1L), 1, Erasures.NONE.progress(), null));
+    List<NodeInfo> nodes =
+        IntStream.rangeClosed(1, 3).mapToObj(id -> TestNodes.createNode(id, 3, 1)).toList();
+    return ErasureCommand.computeEffect(
+            new AdminCommand.Erase("card", "c-17", false, 1, 5),
+            ClusterMetadata.createInitial(TestNodes.CLUSTER_ID, nodes, 1, catalog),
+            2)
+        .result()
+        .status();
+  }
+}
