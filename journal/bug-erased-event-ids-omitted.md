@@ -11,6 +11,6 @@ Letting the leaders store the ids would need a scan in every partition, since th
 
 **What remains.** The whole metadata must fit in one peer frame, so paging stops at 4,000,000 ids in the cluster. Removing that limit needs masked aliases in history for those events.
 
-**Costs.** With an object store, an erasure takes one scan for each stream of its entity, which needs no slack. While the key's partition is down, the key is erased but the command fails after 20 s. A batch with several pages waits while the metadata leader runs 0.3.0.
+**Costs.** With an object store, an erasure takes one scan for each stream of its entity, which needs no slack, and of which a shard admits one beyond the heap share of scans. While the key's partition is down, the key is erased but the command fails after 20 s. A batch with several pages waits while the metadata leader runs 0.3.0.
 
-**Tests.** `ErasedResendTest#batchKeepsTheIdsOfAllFutureDatedEvents`, `ErasureIntegrationTest#restoreBeforeTheBatchSuppressesTheResendOfALostEvent`, and `ErasedIdPagesTest`, whose `fullFilterOmitsNoId` is expected to fail.
+**Tests.** `ErasureScanTest`, `ErasedResendTest#batchKeepsTheIdsOfAllFutureDatedEvents`, `ErasureIntegrationTest#restoreBeforeTheBatchSuppressesTheResendOfALostEvent`, and `ErasedIdPagesTest`, whose `fullFilterOmitsNoId` is expected to fail.

@@ -82,12 +82,18 @@ public final class ScanService {
   public Response pollScan(Request.Scan request, PartitionLog log) {
     if (request.query().length > 0 && !scansById.containsKey(request.scanId())) {
       long scanBytes = computeScanBytes(request);
-      if (heap.getUsedBytes() > 0 && heap.getUsedBytes() + scanBytes > heap.computeLimitBytes()) {
+      OpenScan opened = new OpenScan(request);
+      // Exports can hold the whole share for hours, and such a scan fills little of its buffers.
+      boolean isExempt =
+          !opened.needsSlack && scansById.values().stream().allMatch(other -> other.needsSlack);
+      if (!isExempt
+          && heap.getUsedBytes() > 0
+          && heap.getUsedBytes() + scanBytes > heap.computeLimitBytes()) {
         return createFailure(
             request, ErrorCode.OVERLOADED, "other scans use its share of the heap");
       }
       heap.addBytes(scanBytes);
-      scansById.put(request.scanId(), new OpenScan(request));
+      scansById.put(request.scanId(), opened);
       log.getGroup().requestProof();
     }
     OpenScan scan = scansById.get(request.scanId());
@@ -204,7 +210,8 @@ public final class ScanService {
 
     OpenScan(Request.Scan request) {
       this.request = request;
-      needsSlack = !readsNewestEventsOfKey(request.query(), host.getTrustedTimeMillis());
+      // Only a node with an object store has workers for STORE_REQUEST.
+      needsSlack = host.getRuntime().objectStorage() == null || !readsNewestEventsOfKey(request.query(), host.getTrustedTimeMillis());
     }
 
     Response takePage(Request.Scan poll, PartitionLog log) {
