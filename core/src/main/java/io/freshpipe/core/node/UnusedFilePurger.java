@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import java.util.stream.Stream;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeRole;
@@ -87,7 +88,12 @@ final class UnusedFilePurger {
     if (wal.isPurging()) {
       return new PurgeReport(0, wal.isLowOnSpace() ? "the disk lacks space for a new WAL" : null);
     }
-    return new PurgeReport(Math.min(sweptId, targetId), sweepFailure);
+    return new PurgeReport(
+        Math.min(sweptId, targetId),
+        replicaSet.getReplicas().stream()
+            .flatMap(replica -> Stream.ofNullable(replica.getLog().findPurgeWaitReason()))
+            .findFirst()
+            .orElse(sweepFailure));
   }
 
   private void startSweep(long targetId, NodeRole role, int minGroupId) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import java.util.concurrent.TimeUnit;
 import io.freshpipe.core.objects.CollectionTask;
 import io.freshpipe.core.objects.ObjectKey;
 import java.util.HashSet;
@@ -10,6 +11,10 @@ import java.util.Set;
  * deleted.
  */
 final class ObjectPurge {
+  /** Exceeds the time until the next seal, which a needed tail waits for. */
+  private static final long OVERDUE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  private long startNanos;
   private long trackedId;
   private long trackedTerm;
   private final Set<ObjectKey> remainingKeys = new HashSet<>();
@@ -18,15 +23,20 @@ final class ObjectPurge {
    * Takes a collection whose manifest had applied {@code erasureId}, and had all records from
    * before its batch.
    */
-  void recordCollection(long erasureId, long term, CollectionTask.Result result) {
+  void recordCollection(long erasureId, long term, CollectionTask.Result result, long nowNanos) {
     Set<ObjectKey> keys = new HashSet<>(result.unusedKeys());
     keys.addAll(result.neededTails());
     if (erasureId != trackedId || term != trackedTerm) {
+      startNanos = nowNanos;
       trackedId = erasureId;
       trackedTerm = term;
       remainingKeys.addAll(keys);
     }
     remainingKeys.retainAll(keys);
+  }
+
+  int countOverdueKeys(long nowNanos) {
+    return nowNanos - startNanos < OVERDUE_NANOS ? 0 : remainingKeys.size();
   }
 
   boolean isFinished(long erasureId) {

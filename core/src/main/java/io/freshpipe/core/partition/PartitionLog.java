@@ -617,6 +617,11 @@ public final class PartitionLog implements RaftListener {
         : 0;
   }
 
+  /** Returns why {@link #getPurgedErasureId} is overdue for the objects, or null. */
+  public @Nullable String findPurgeWaitReason() {
+    return storeMaintenance == null ? null : storeMaintenance.findPurgeWaitReason();
+  }
+
   public ErasedIdCollector getErasedIds() {
     return erasedIds;
   }

@@ -95,6 +95,15 @@ final class StoreMaintenance {
     return purge.isFinished(erasureId);
   }
 
+  /** Returns null unless this leader's purge of objects is overdue. */
+  @Nullable String findPurgeWaitReason() {
+    int count = group.isLeader() ? purge.countOverdueKeys(host.getNowNanos()) : 0;
+    return count == 0
+        ? null
+        : "partition %d has yet to replace or delete %d objects; the object store is slow"
+            .formatted(group.getGroupId(), count);
+  }
+
   StoreStatus describeLeader() {
     ObjectManifest manifest = log.getManifests().getManifest(group.getCommitIndex());
     return new StoreStatus(
@@ -191,8 +200,6 @@ final class StoreMaintenance {
               group.getCommitIndex(),
               manifest.getLastOffset()));
     } else if (isCollectionDue) {
-      nextCollectionNanos = nowNanos + storage.getCollectionIntervalNanos();
-      nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
       startCollection(key, history, isPurging ? erasureId : 0, nowNanos);
     } else if (isDamaged && nowNanos >= nextSearchNanos) {
       nextSearchNanos = nowNanos + SEARCH_INTERVAL_NANOS;
@@ -317,7 +324,7 @@ final class StoreMaintenance {
         new CollectionTask(
             storage.store(), key, storedManifest, history, expiredKeys, host.getSplit()),
         result -> {
-          nextCollectionNanos = host.getNowNanos() + storage.getCollectionIntervalNanos();
+          scheduleNextCollection();
           tails.setCollectionProblem(log, null);
           unusedSinceNanos.keySet().retainAll(result.unusedKeys());
           result.unusedKeys().forEach(unused -> unusedSinceNanos.putIfAbsent(unused, nowNanos));
@@ -330,12 +337,20 @@ final class StoreMaintenance {
             storedKey = null;
             tails.forgetUploads();
           } else if (erasureId != 0) {
-            purge.recordCollection(erasureId, key.term(), result);
+            purge.recordCollection(erasureId, key.term(), result, nowNanos);
           }
         },
-        cause ->
-            tails.setCollectionProblem(
-                log, cause instanceof MalformedDataException ? cause.getMessage() : null));
+        cause -> {
+          scheduleNextCollection();
+          tails.setCollectionProblem(
+              log, cause instanceof MalformedDataException ? cause.getMessage() : null);
+        });
+  }
+
+  /** The intervals start at a collection's end, so that a slow one leaves time for uploads. */
+  private void scheduleNextCollection() {
+    nextCollectionNanos = host.getNowNanos() + storage.getCollectionIntervalNanos();
+    nextPurgeNanos = host.getNowNanos() + PURGE_INTERVAL_NANOS;
   }
 
   private <T> void submitTask(SlicedTask<T> task, Consumer<T> onSuccess) {
