@@ -135,6 +135,27 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Erasure"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/lost-objects:
+    post:
+      operationId: acceptObjectLoss
+      summary: Discards the events of a missing or corrupt segment, and rebuilds all rows.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [object]
+              additionalProperties: false
+              properties:
+                object: {type: string, description: The key that the status names.}
+      responses:
+        "200":
+          description: The rows are rebuilt once this erasure is COMPLETE.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Erasure"}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/backups:
     post:
