@@ -90,7 +90,7 @@ public final class RoleSelector {
     for (UploadHistory upload : UploadHistory.listHistories(store).intact()) {
       List<HistoryId> uploadIds = upload.metadata().history().ids();
       HistoryId firstId = uploadIds.getFirst();
-      boolean isAncestor = uploadIds.stream().skip(1).anyMatch(lineageIds::contains);
+      boolean isAncestor = RestoreRecord.sharesId(uploadIds, lineageIds);
       if (RestoreRecord.sharesId(source.ids(), uploadIds)
           || (!isAncestor
               && !firstId.equals(HistoryId.INITIAL)

@@ -1,5 +1,6 @@
 package io.freshpipe.core.objects;
 
+import java.util.Collection;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
@@ -81,9 +82,12 @@ public record RestoreRecord(
     }
   }
 
-  /** Returns whether the lists share an id, apart from the one that all new clusters start with. */
-  public static boolean sharesId(List<HistoryId> ids, List<HistoryId> otherIds) {
-    return ids.stream().anyMatch(id -> !id.equals(HistoryId.INITIAL) && otherIds.contains(id));
+  /**
+   * Returns whether {@code otherIds} has an id of the history {@code ids}, apart from its first. All
+   * new clusters share that one, and so do the restores of one backup by release 0.3.0.
+   */
+  public static boolean sharesId(List<HistoryId> ids, Collection<HistoryId> otherIds) {
+    return ids.stream().skip(1).anyMatch(otherIds::contains);
   }
 
   public void writeObject(ObjectStore store, HistoryId firstId, int nodeId) throws IOException {

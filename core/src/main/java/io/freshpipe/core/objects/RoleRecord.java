@@ -72,8 +72,7 @@ public record RoleRecord(RestoreRole role, boolean isDeclared) {
         return null;
       }
       List<HistoryId> sourceIds = restores.getFirst().sourceIds();
-      // Release 0.3.0 gave all restores of one backup the same first id.
-      if (sourceIds.stream().skip(1).anyMatch(lineageIds::contains)) {
+      if (RestoreRecord.sharesId(sourceIds, lineageIds)) {
         return record.role;
       }
       id = sourceIds.getFirst();

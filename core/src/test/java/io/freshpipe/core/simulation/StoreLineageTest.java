@@ -76,6 +76,14 @@ class StoreLineageTest {
   }
 
   @Test
+  void rehearsalWithTheSameFirstIdDeletesAnUploadOnlyIfForced() throws IOException {
+    ClusterHistory production = getHistory(restoreCluster());
+    String id = "latest-" + ObjectKey.formatId(production.getCurrentId());
+    assertThatThrownBy(() -> repository.deleteBackup(id, createSibling(production), false))
+        .hasMessageContaining("--force");
+  }
+
+  @Test
   void restoreSkipsTheErasureOfARehearsal() throws IOException {
     long erasureMillis = eraseFirstCard(restoreCluster());
     UploadHistory.writePositions(store, getHistory(original), List.of(), erasureMillis + 1);
@@ -107,10 +115,7 @@ class StoreLineageTest {
   void restartSkipsTheErasureOfARehearsalWithTheSameFirstId() throws IOException {
     StoreFixture production = restoreCluster();
     ClusterHistory history = getHistory(production);
-    HistoryId firstId = history.ids().getFirst();
-    ClusterHistory rehearsal =
-        new ClusterHistory(List.of(firstId), firstId.metadataVersion())
-            .withId(new HistoryId(firstId.metadataVersion() + 1, 7), false);
+    ClusterHistory rehearsal = createSibling(history);
     Erasure erasure = new Erasure(0, "card", 1, 2, 3, production.test.timeline.getWallMillis(), 4);
     ErasureOwners.writeOwner(store, erasure, rehearsal);
     StoredErasures.writeErasure(store, erasure);
@@ -327,6 +332,13 @@ class StoreLineageTest {
     output.write(encoded[0]);
     mapper.writeValue(output, tree);
     return output.toByteArray();
+  }
+
+  /** Returns the history of another restore of the same backup by release 0.3.0. */
+  private static ClusterHistory createSibling(ClusterHistory history) {
+    HistoryId firstId = history.ids().getFirst();
+    return new ClusterHistory(List.of(firstId), firstId.metadataVersion())
+        .withId(new HistoryId(firstId.metadataVersion() + 1, 7), false);
   }
 
   private static void recordLoss(StoreFixture cluster) {
