@@ -1,18 +1,21 @@
 package io.freshpipe.cli.admin;
 
-import tools.jackson.databind.json.JsonMapper;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Callable;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
 
-/** Lets a stream's views become fresh although Kafka deleted records unread, or gives up a lost object. */
+/**
+ * Lets a stream's views become fresh although Kafka deleted records unread, or gives up a lost
+ * object.
+ */
 @Command(
     name = "accept-loss",
     description = {
@@ -21,7 +24,11 @@ import picocli.CommandLine.Parameters;
       "The stream's views become fresh without those events, so backfill them first.",
       "With --object, it discards the events of a lost segment in the object store, and returns once all rows are rebuilt without them."
     },
-    footer = {"%nExamples:", "  freshpipe accept-loss payments", "  freshpipe accept-loss --object segments/0/5-3f9a1c0d5e7b2a46-1-2-900"})
+    footer = {
+      "%nExamples:",
+      "  freshpipe accept-loss payments",
+      "  freshpipe accept-loss --object segments/0/5-3f9a1c0d5e7b2a46-1-2-900"
+    })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class AcceptLossCommand implements Callable<Integer> {
   @Mixin private ClientOptions options;

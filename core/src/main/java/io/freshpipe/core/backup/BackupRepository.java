@@ -222,7 +222,8 @@ public final class BackupRepository {
    * With {@code mayBeRestored}, the oldest positions stay. They record the cluster's start, after
    * which no other cluster's erasure applies to it, also at a later {@code recover}.
    */
-  private void deleteUpload(Predicate<HistoryId> isOwner, boolean mayBeRestored) throws IOException {
+  private void deleteUpload(Predicate<HistoryId> isOwner, boolean mayBeRestored)
+      throws IOException {
     deleteObjects(ObjectKey.Kind.MANIFESTS, isOwner);
     deleteObjects(ClusterKey.Kind.INVALID_RECORDS, isOwner);
     deleteKeys(

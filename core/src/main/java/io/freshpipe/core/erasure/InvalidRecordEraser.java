@@ -265,7 +265,9 @@ public final class InvalidRecordEraser {
           scalar.end() < text.length && " \t\r\n,]}".indexOf(text[scalar.end()]) < 0;
       if (isErased(key, scalar.text()) || isErased(key, canonicalKey)) {
         maskScalar(scalar, text);
-      } else if (canonicalKey == null || isUnterminated || !UTF_8.newEncoder().canEncode(stripped)) {
+      } else if (canonicalKey == null
+          || isUnterminated
+          || !UTF_8.newEncoder().canEncode(stripped)) {
         // A value that the field refuses cannot be another key.
         searchScalar(scalar, text, erasure -> erasure.entity().equals(key.entity()));
       }

@@ -52,7 +52,8 @@ final class ImportPlanner {
     for (int index = 0; index < damaged.size(); index++) {
       StoredObject object = damaged.get(index);
       if (!lossReasons.containsKey(object)) {
-        String reason = "no other object has its events; put it back, restore a backup, or run 'accept-loss --object'";
+        String reason =
+            "no other object has its events; put it back, restore a backup, or run 'accept-loss --object'";
         for (Source source : sources) {
           ImportTask.Plan plan = createPlan(source, object, object);
           String stream = plan == null ? null : findTruncatedStream(source, object, timeMillis);

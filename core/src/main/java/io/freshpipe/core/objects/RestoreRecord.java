@@ -1,6 +1,5 @@
 package io.freshpipe.core.objects;
 
-import java.util.Collection;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
@@ -8,6 +7,7 @@ import io.freshpipe.protocol.message.ClusterHistory;
 import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -83,8 +83,8 @@ public record RestoreRecord(
   }
 
   /**
-   * Returns whether {@code otherIds} has an id of the history {@code ids}, apart from its first. All
-   * new clusters share that one, and so do the restores of one backup by release 0.3.0.
+   * Returns whether {@code otherIds} has an id of the history {@code ids}, apart from its first.
+   * All new clusters share that one, and so do the restores of one backup by release 0.3.0.
    */
   public static boolean sharesId(List<HistoryId> ids, Collection<HistoryId> otherIds) {
     return ids.stream().skip(1).anyMatch(otherIds::contains);

@@ -1,10 +1,10 @@
 package io.freshpipe.core.partition;
 
-import java.util.concurrent.TimeUnit;
 import io.freshpipe.core.objects.CollectionTask;
 import io.freshpipe.core.objects.ObjectKey;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Follows a leader's collections until the objects that a batch of erasures has replaced are

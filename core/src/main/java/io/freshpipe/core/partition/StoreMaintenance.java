@@ -1,7 +1,7 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.history.SegmentDownloads;
+import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.objects.CollectionTask;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;

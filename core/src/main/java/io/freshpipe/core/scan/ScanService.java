@@ -211,7 +211,9 @@ public final class ScanService {
     OpenScan(Request.Scan request) {
       this.request = request;
       // Only a node with an object store has workers for STORE_REQUEST.
-      needsSlack = host.getRuntime().objectStorage() == null || !readsNewestEventsOfKey(request.query(), host.getTrustedTimeMillis());
+      needsSlack =
+          host.getRuntime().objectStorage() == null
+              || !readsNewestEventsOfKey(request.query(), host.getTrustedTimeMillis());
     }
 
     Response takePage(Request.Scan poll, PartitionLog log) {

@@ -42,7 +42,8 @@ class ErasureCountTest {
             "event_id",
             "event_time",
             List.of());
-    List<Erasure> entries = Collections.nCopies(earlierCount, new Erasure(1, "card", 1, 2, 3, 1, 4));
+    List<Erasure> entries =
+        Collections.nCopies(earlierCount, new Erasure(1, "card", 1, 2, 3, 1, 4));
     Catalog catalog =
         Catalog.EMPTY
             .withStreams(List.of(stream))

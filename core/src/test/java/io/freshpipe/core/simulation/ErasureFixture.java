@@ -33,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
 /** A simulated cluster with an object store, in which two cards pay one merchant. */
@@ -73,7 +74,7 @@ final class ErasureFixture implements AutoCloseable {
       long replacementDelayMillis,
       ObjectStorage storage,
       RestorePoint point) {
-    this(seed, nodeCount, indexNodeCount, replacementDelayMillis, 1000, storage, point);
+    this(seed, nodeCount, indexNodeCount, replacementDelayMillis, 1000, storage, point, _ -> {});
   }
 
   ErasureFixture(
@@ -83,7 +84,8 @@ final class ErasureFixture implements AutoCloseable {
       long replacementDelayMillis,
       long sealBytes,
       ObjectStorage storage,
-      RestorePoint point) {
+      RestorePoint point,
+      Consumer<SimulatedProcess> onStart) {
     random = new SplittableRandom(seed);
     SimulatedCluster.Shape shape =
         new SimulatedCluster.Shape(
@@ -104,6 +106,7 @@ final class ErasureFixture implements AutoCloseable {
                 _ -> (int) (seed % 3),
                 storage,
                 point));
+    test.cluster.getMachines().forEach(machine -> onStart.accept(machine.getProcess()));
     if (point == null) {
       test.applyPipeline(1, PIPELINE);
     }

@@ -1,14 +1,14 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.client.routing.RoutingCore;
-import io.freshpipe.client.WriteOptions;
-import io.freshpipe.client.EncodedEvent;
-import java.util.Map;
-import java.util.List;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.runtime.ObjectStorage;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -84,6 +84,15 @@ class ErasureLimitsTest {
   private Map<String, Object> createPayment() {
     long eventTime = cluster.test.timeline.getWallMillis();
     return Map.of(
-        "event_id", "partial", "event_time", eventTime, "card", CARD, "merchant", 7L, "amount", 10L);
+        "event_id",
+        "partial",
+        "event_time",
+        eventTime,
+        "card",
+        CARD,
+        "merchant",
+        7L,
+        "amount",
+        10L);
   }
 }

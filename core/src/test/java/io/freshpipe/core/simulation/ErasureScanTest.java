@@ -4,8 +4,8 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.node.Fault;
-import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.PartitionKeys;
+import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.scan.EventSelection;
@@ -31,7 +31,14 @@ class ErasureScanTest {
         for (int scanId = 1; scanId <= 50; scanId++) {
           Request.Scan scan =
               new Request.Scan(
-                  scanId, 0, 2, scanId, 0, cluster.test.getHistoryId(), encodeQuery(0), new byte[0]);
+                  scanId,
+                  0,
+                  2,
+                  scanId,
+                  0,
+                  cluster.test.getHistoryId(),
+                  encodeQuery(0),
+                  new byte[0]);
           Response response = cluster.test.sendRequest(nodeId, scan);
           assertThat(scanId < 50 || response.toString().contains("share of the heap")).isTrue();
         }
@@ -53,7 +60,8 @@ class ErasureScanTest {
     byte[] query = encodeQuery(test.timeline.getWallMillis());
     CompletableFuture<Response> page = new CompletableFuture<>();
     client.runOnLoop(
-        () -> client.getCore().openScan(new PartitionKeys(0, 2), query, new byte[0]).fetchPage(page));
+        () ->
+            client.getCore().openScan(new PartitionKeys(0, 2), query, new byte[0]).fetchPage(page));
     test.timeline.runFor(3 * SECOND);
     assertThat(page.getNow(null)).isInstanceOf(Response.ScanPage.class);
   }

@@ -18,6 +18,7 @@ import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -136,7 +137,7 @@ class ErasureTest {
     long sealBytes = isOneSegment ? 1 << 30 : 1000;
     ObjectStorage localHistory = new ObjectStorage(storage.store(), 172_800_000, false);
     try (ErasureFixture cluster =
-        new ErasureFixture(1, 3, 0, 3_600_000, sealBytes, localHistory, null)) {
+        new ErasureFixture(1, 3, 0, 3_600_000, sealBytes, localHistory, null, _ -> {})) {
       String padding = " ".repeat(RejectedFormat.CHUNK_BYTES - "4111-forgotten".length());
       cluster.writeInvalidRecords(padding + CARD + " tail", padding + "4111-unrelated-text");
       cluster.eraseKey("card", CARD, true);
@@ -320,13 +321,26 @@ class ErasureTest {
       original.waitUntilComplete();
     }
     try (ErasureFixture copy =
-        new ErasureFixture(2, 0, storage, store.openRepository().readRestorePoint(id))) {
+        new ErasureFixture(
+            2,
+            3,
+            0,
+            3_600_000,
+            1000,
+            storage,
+            store.openRepository().readRestorePoint(id),
+            // The batch waits for its rewrites, so the first reads precede the rebuild.
+            process -> process.setWorkersStalled(WorkClass.MAINTENANCE, true))) {
       copy.assertPaymentCounts(0, 30);
       assertThat(copy.readFeature("merchants", "7", "last_card")).asString().startsWith("erased-");
       assertThat(copy.getErasures().progress().rebuiltId()).as("the rows have the key").isZero();
       assertThat(copy.getErasures().entries())
           .as("a segment that the original has rewritten since may have any earlier id")
           .allMatch(erasure -> erasure.id() > erasure.timeMillis());
+      copy.test
+          .cluster
+          .getMachines()
+          .forEach(machine -> machine.getProcess().setWorkersStalled(WorkClass.MAINTENANCE, false));
       copy.waitUntilComplete();
       copy.assertPaymentCounts(0, 30);
       assertThat(copy.findCopies(CARD))

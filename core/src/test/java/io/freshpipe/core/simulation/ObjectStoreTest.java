@@ -1,8 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.backup.BackupRepository;
-import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.objects.AcceptedLosses;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.backup.BackupRepository;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.history.SegmentInspector;
 import io.freshpipe.core.history.StubInspector;
+import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.ObjectStorage;

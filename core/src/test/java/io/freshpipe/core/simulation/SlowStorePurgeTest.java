@@ -17,7 +17,14 @@ class SlowStorePurgeTest {
   @AutoClose
   private final ErasureFixture cluster =
       new ErasureFixture(
-          0, 3, 0, 3_600_000, 1 << 20, new ObjectStorage(new MemoryObjectStore(), 900_000, true), null);
+          0,
+          3,
+          0,
+          3_600_000,
+          1 << 20,
+          new ObjectStorage(new MemoryObjectStore(), 900_000, true),
+          null,
+          _ -> {});
 
   private final List<SimulatedProcess> processes =
       cluster.test.cluster.getMachines().stream().map(SimulatedMachine::getProcess).toList();

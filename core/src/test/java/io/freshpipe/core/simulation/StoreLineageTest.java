@@ -206,7 +206,8 @@ class StoreLineageTest {
     UploadHistory.writePositions(store, getHistory(production), List.of(), erasureMillis - 1);
     recordLoss(production);
     UploadHistory.writePositions(store, getHistory(production), List.of(), erasureMillis + 1);
-    repository.deleteBackup("latest-" + ObjectKey.formatId(formerId), getHistory(production), false);
+    repository.deleteBackup(
+        "latest-" + ObjectKey.formatId(formerId), getHistory(production), false);
 
     recordLoss(production);
     assertThat(production.test.cluster.getNewestMetadata().catalog().getErasures().entries())

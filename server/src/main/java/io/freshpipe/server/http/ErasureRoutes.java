@@ -1,11 +1,10 @@
 package io.freshpipe.server.http;
 
-import java.util.function.Supplier;
-import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.control.ErasureRepeater;
+import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.ErasureProgress;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
