@@ -501,15 +501,16 @@ final class RecentIds {
   }
 
   /**
-   * Adds a live record of an entry with a later log append time. One slot lasts until that entry is
-   * sealed, and a second has a recent record's resend window. A backfill slot for a recent record
-   * would raise the horizon, and make current events need history lookups.
+   * Adds a live record of an entry with a later log append time. A backfill slot lasts until that
+   * entry is sealed, and a live slot has a recent record's resend window.
    */
   void addLaggedRecord(long eventTime, long logAppendTime, long entryTime) {
-    boolean isRecent = hasTwoSlots(eventTime, logAppendTime, entryTime);
-    addSlot(
-        eventTime, isRecent, entryTime, RecordBatch.NO_BATCH_ID, isRecent, /* isAlias= */ false);
-    if (isRecent) {
+    long previousHorizonMillis = horizonMillis;
+    addRecord(eventTime, /* isLive= */ false, entryTime);
+    if (hasTwoSlots(eventTime, logAppendTime, entryTime)) {
+      // The live slot covers the record until the horizon passes it, so current events need no
+      // history lookups.
+      horizonMillis = previousHorizonMillis;
       addRecord(eventTime, /* isLive= */ true, logAppendTime);
     }
   }

@@ -161,6 +161,37 @@ class RecentIdsTest {
   }
 
   @Test
+  void sealedCopiesOfRecentEventsTakeNoMoreMemoryThanLiveRecords() {
+    int windowCount = (int) RecentIds.RESEND_WINDOW_MILLIS;
+    for (int i = 0; i < 2 * windowCount; i++) {
+      ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + i - 1000, NOW + i));
+      selectIdentity("c-1", "p-" + i);
+      ids.addLaggedRecord(NOW + i - 2000, NOW + i - 2000, NOW + i);
+      assertThat(ids.needsHistoryLookup(NOW + i - 100_000)).isFalse();
+      int earlierIndex = Math.max(0, i - 100_000);
+      selectIdentity("c-1", "p-" + earlierIndex);
+      if (!containsCopy(NOW + earlierIndex - 2000, false, NOW + i)) {
+        fail("the id of record " + earlierIndex + " is missing at record " + i);
+      }
+    }
+
+    assertThat(ids.getMemoryBytes()).isLessThan(windowCount * RecentIds.BYTES_PER_ID);
+  }
+
+  @Test
+  void unsealedCopyOutlastsItsResendWindow() {
+    selectIdentity("c-1", "p-1");
+    ids.addLaggedRecord(NOW - 100_000, NOW - 100_000, NOW);
+
+    ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW, NOW + 60_000));
+    for (int i = 0; i < 32; i++) {
+      ids.sweepNextShard();
+    }
+
+    assertThat(containsCopy(NOW - 100_000, true, NOW + 60_000)).isTrue();
+  }
+
+  @Test
   void futureDatedIdsExpireWithTheirLogAppendTimeAndCostOtherTimesNoLookup() {
     long futureTime = NOW + 290_500;
     for (int i = 0; i < 5000; i++) {
