@@ -34,6 +34,8 @@ final class ContextTable {
   private final int firstColumnNumber;
   private final List<View> views;
   private final String name;
+  // The relation that has the contexts by the hashes of the selected events.
+  private String relation;
 
   /** A view version, with the output column of each value of its answers. */
   record View(ViewDefinition definition, List<OutputFile.Column> columns, Catalog catalog) {
@@ -71,10 +73,37 @@ final class ContextTable {
     this.key = key;
     this.views = views;
     name = "contexts_" + key.entityId();
+    relation = name;
   }
 
   /** Starts the scans. With {@code isLabelled}, they select only the events of the table. */
   void submitScans(ScanJob job, ScanQuery.Kind kind, EventSelection selection, boolean isLabelled)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    submitScans(job, name, kind, selection,
+        "SELECT partition_%1$d, %2$s, %3$s FROM events WHERE partition_%1$d IS NOT NULL"
+            .formatted(key.entityId(), getKeyExpression(), isLabelled ? "hash" : "NULL"));
+  }
+
+  /** After the scans, adds the contexts of the events in {@code source} that the key stores with another time. */
+  void fetchRetryContexts(ScanJob job, ScanQuery.Kind kind, RetryCopies copies, String source)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    RetryCopies.Matches matches = copies.findCopies(key, source + formatJoin("ANTI"));
+    if (matches != null) {
+      String table = "retry_" + name;
+      submitScans(job, table, kind, matches.selection(), "SELECT partition_id, key, hash FROM " + matches.table());
+      job.awaitAllScans();
+      relation =
+          """
+          (FROM %s UNION ALL
+          SELECT pair.event_hash, pair.record_hash, context.* EXCLUDE (event_hash, record_hash)
+          FROM %s pair JOIN %s context
+          ON context.event_hash = copy_event_hash AND context.record_hash = copy_record_hash)
+          """.formatted(name, matches.table(), table);
+    }
+  }
+
+  /** See {@link KeyedScans#submitScans} for {@code keySelection}. */
+  private void submitScans(ScanJob job, String table, ScanQuery.Kind kind, EventSelection selection, String keySelection)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     SequencedMap<String, String> columns = new LinkedHashMap<>();
     columns.put("event_hash", "BIGINT");
@@ -86,19 +115,21 @@ final class ContextTable {
                     column.expression(),
                     column.sqlType().endsWith("[]") ? "VARCHAR" : column.sqlType()));
     columns.put("incomplete", "VARCHAR");
-    job.openTable(name, columns, this::decodeContext);
+    job.openTable(table, columns, this::decodeContext);
     List<Integer> viewIds = views.stream().map(view -> view.definition().id()).toList();
     ScanQuery query = new ScanQuery(kind, key.entityId(), viewIds, selection, List.of());
     new KeyedScans(
-            job, "features by " + key.entity(), new ScanJob.Scan(name, 0, 0, query, _ -> true))
-        .submitScans(
-            "SELECT partition_%1$d, %2$s, %3$s FROM events WHERE partition_%1$d IS NOT NULL"
-                .formatted(key.entityId(), getKeyExpression(), isLabelled ? "hash" : "NULL"));
+            job, "features by " + key.entity(), new ScanJob.Scan(table, 0, 0, query, _ -> true))
+        .submitScans(keySelection);
   }
 
   String getJoinClause() {
-    return " LEFT JOIN %1$s ON %1$s.event_hash = events.event_hash AND %1$s.record_hash = events.record_hash_%2$d"
-        .formatted(name, key.entityId());
+    return formatJoin("LEFT");
+  }
+
+  private String formatJoin(String type) {
+    return " %3$s JOIN %4$s AS %1$s ON %1$s.event_hash = events.event_hash AND %1$s.record_hash = events.record_hash_%2$d"
+        .formatted(name, key.entityId(), type, relation);
   }
 
   /** Returns the column that lists the incomplete columns of {@code tables}. */

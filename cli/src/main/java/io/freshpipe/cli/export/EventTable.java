@@ -30,8 +30,15 @@ final class EventTable {
 
   private final ScanJob job;
   private final StreamSchema stream;
+  private final String tableName;
 
   EventTable(ScanJob job, StreamSchema stream) throws IOException, SQLException {
+    this(job, stream, NAME);
+  }
+
+  /** Opens a further table, for {@link #fetchKeyEvents}. */
+  EventTable(ScanJob job, StreamSchema stream, String tableName) throws IOException, SQLException {
+    this.tableName = tableName;
     this.job = job;
     this.stream = stream;
     SequencedMap<String, String> columns = new LinkedHashMap<>();
@@ -48,7 +55,7 @@ final class EventTable {
       columns.put("partition_" + key.entityId(), "BIGINT");
       columns.put("record_hash_" + key.entityId(), "BIGINT");
     }
-    job.openTable(NAME, columns, this::decodeEvent);
+    job.openTable(tableName, columns, this::decodeEvent);
   }
 
   static long hashEvent(String eventId, long eventTime) {
@@ -121,7 +128,7 @@ final class EventTable {
     }
     ScanQuery query =
         new ScanQuery(ScanQuery.Kind.EVENTS, key.entityId(), List.of(), selection, List.of());
-    new KeyedScans(job, "events by " + key.entity(), new ScanJob.Scan(NAME, 0, 0, query, _ -> true))
+    new KeyedScans(job, "events by " + key.entity(), new ScanJob.Scan(tableName, 0, 0, query, _ -> true))
         .submitScans(keySelection);
     job.awaitAllScans();
   }

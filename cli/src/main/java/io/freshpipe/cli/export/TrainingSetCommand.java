@@ -203,6 +203,12 @@ public final class TrainingSetCommand implements Callable<Integer> {
       context.submitScans(job, kind, selection, labels != null);
     }
     job.awaitAllScans();
+    if (stream.keys().size() > 1) {
+      RetryCopies copies = new RetryCopies(job, stream);
+      for (ContextTable context : contexts) {
+        context.fetchRetryContexts(job, kind, copies, source);
+      }
+    }
 
     String joins = contexts.stream().map(ContextTable::getJoinClause).collect(Collectors.joining());
     rowCount =

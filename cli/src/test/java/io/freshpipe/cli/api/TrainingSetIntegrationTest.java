@@ -395,6 +395,42 @@ class TrainingSetIntegrationTest {
   }
 
   @Test
+  void rowHasTheContextOfAKeyThatStoresARetryWithAnotherTime() throws Exception {
+    String pipeline =
+        """
+        streams: {retried: {retention: 1d, fields: {card: string, shop: long}, keys: {card: card, shop: shop}}}
+        views: {visits: {version: 1, entity: shop, features: {total: {stream: retried, function: count, window: 1h}}}}
+        """;
+    fixture.runSuccessfully("apply", fixture.writeFile("retried.yaml", pipeline), "--wait");
+    long time = System.currentTimeMillis() - 60_000;
+    StringBuilder labels = new StringBuilder("event_id,event_time,card\n");
+    try (FreshpipeClient client =
+        FreshpipeClient.builder().bootstrap(fixture.getCluster().getNode(1).httpUrl()).connect()) {
+      for (String id : List.of("complete", "partial", "retried")) {
+        labels.append("%s,%d,c\n".formatted(id, time));
+        for (String entity : id.equals("partial") ? List.of("card") : List.of("card", "shop")) {
+          long copyTime = id.equals("retried") && entity.equals("shop") ? time + 5000 : time;
+          Map<String, Object> event = Map.of("event_id", id, "event_time", copyTime, "card", "c", "shop", 1);
+          EncodedEvent part = client.encode("retried", event).selectEntity(entity);
+          assertThat(client.write(part).join().isAcknowledged()).isTrue();
+        }
+      }
+    }
+    Path file = directory.resolve("retried.jsonl");
+    Path labelledFile = directory.resolve("retried-labelled.jsonl");
+
+    fixture.runSuccessfully("training-set", "retried", "--view", "visits", "--output", file.toString());
+    fixture.runSuccessfully("training-set", "retried", "--view", "visits", "--events", fixture.writeFile("retried.csv", labels.toString()), "--output", labelledFile.toString());
+    fixture.runSuccessfully("drop", "visits", "--all");
+
+    for (Path output : List.of(file, labelledFile)) {
+      assertThat(readRows(output))
+          .map(row -> "%s %s %s".formatted(row.path("event_id").asString(), row.path("visits__total"), row.path("incomplete_features")))
+          .containsExactly("complete 0 []", "partial null [\"visits__total\"]", "retried 1 []");
+    }
+  }
+
+  @Test
   void exportKeepsEventsThatDifferOnlyInSimilarIds() throws Exception {
     String streams = PIPELINE.substring(0, PIPELINE.indexOf("views:"));
     fixture.runSuccessfully(
