@@ -79,18 +79,30 @@ final class ContextTable {
   /** Starts the scans. With {@code isLabelled}, they select only the events of the table. */
   void submitScans(ScanJob job, ScanQuery.Kind kind, EventSelection selection, boolean isLabelled)
       throws IOException, SQLException, InterruptedException, ExecutionException {
-    submitScans(job, name, kind, selection,
+    submitScans(
+        job,
+        name,
+        kind,
+        selection,
         "SELECT partition_%1$d, %2$s, %3$s FROM events WHERE partition_%1$d IS NOT NULL"
             .formatted(key.entityId(), getKeyExpression(), isLabelled ? "hash" : "NULL"));
   }
 
-  /** After the scans, adds the contexts of the events in {@code source} that the key stores with another time. */
+  /**
+   * After the scans, adds the contexts of the events in {@code source} that the key stores with
+   * another time.
+   */
   void fetchRetryContexts(ScanJob job, ScanQuery.Kind kind, RetryCopies copies, String source)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     RetryCopies.Matches matches = copies.findCopies(key, source + formatJoin("ANTI"));
     if (matches != null) {
       String table = "retry_" + name;
-      submitScans(job, table, kind, matches.selection(), "SELECT partition_id, key, hash FROM " + matches.table());
+      submitScans(
+          job,
+          table,
+          kind,
+          matches.selection(),
+          "SELECT partition_id, key, hash FROM " + matches.table());
       job.awaitAllScans();
       relation =
           """
@@ -98,12 +110,14 @@ final class ContextTable {
           SELECT pair.event_hash, pair.record_hash, context.* EXCLUDE (event_hash, record_hash)
           FROM %s pair JOIN %s context
           ON context.event_hash = copy_event_hash AND context.record_hash = copy_record_hash)
-          """.formatted(name, matches.table(), table);
+          """
+              .formatted(name, matches.table(), table);
     }
   }
 
   /** See {@link KeyedScans#submitScans} for {@code keySelection}. */
-  private void submitScans(ScanJob job, String table, ScanQuery.Kind kind, EventSelection selection, String keySelection)
+  private void submitScans(
+      ScanJob job, String table, ScanQuery.Kind kind, EventSelection selection, String keySelection)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     SequencedMap<String, String> columns = new LinkedHashMap<>();
     columns.put("event_hash", "BIGINT");

@@ -128,7 +128,8 @@ final class EventTable {
     }
     ScanQuery query =
         new ScanQuery(ScanQuery.Kind.EVENTS, key.entityId(), List.of(), selection, List.of());
-    new KeyedScans(job, "events by " + key.entity(), new ScanJob.Scan(tableName, 0, 0, query, _ -> true))
+    new KeyedScans(
+            job, "events by " + key.entity(), new ScanJob.Scan(tableName, 0, 0, query, _ -> true))
         .submitScans(keySelection);
     job.awaitAllScans();
   }

@@ -410,7 +410,8 @@ class TrainingSetIntegrationTest {
         labels.append("%s,%d,c\n".formatted(id, time));
         for (String entity : id.equals("partial") ? List.of("card") : List.of("card", "shop")) {
           long copyTime = id.equals("retried") && entity.equals("shop") ? time + 5000 : time;
-          Map<String, Object> event = Map.of("event_id", id, "event_time", copyTime, "card", "c", "shop", 1);
+          Map<String, Object> event =
+              Map.of("event_id", id, "event_time", copyTime, "card", "c", "shop", 1);
           EncodedEvent part = client.encode("retried", event).selectEntity(entity);
           assertThat(client.write(part).join().isAcknowledged()).isTrue();
         }
@@ -419,13 +420,28 @@ class TrainingSetIntegrationTest {
     Path file = directory.resolve("retried.jsonl");
     Path labelledFile = directory.resolve("retried-labelled.jsonl");
 
-    fixture.runSuccessfully("training-set", "retried", "--view", "visits", "--output", file.toString());
-    fixture.runSuccessfully("training-set", "retried", "--view", "visits", "--events", fixture.writeFile("retried.csv", labels.toString()), "--output", labelledFile.toString());
+    fixture.runSuccessfully(
+        "training-set", "retried", "--view", "visits", "--output", file.toString());
+    fixture.runSuccessfully(
+        "training-set",
+        "retried",
+        "--view",
+        "visits",
+        "--events",
+        fixture.writeFile("retried.csv", labels.toString()),
+        "--output",
+        labelledFile.toString());
     fixture.runSuccessfully("drop", "visits", "--all");
 
     for (Path output : List.of(file, labelledFile)) {
       assertThat(readRows(output))
-          .map(row -> "%s %s %s".formatted(row.path("event_id").asString(), row.path("visits__total"), row.path("incomplete_features")))
+          .map(
+              row ->
+                  "%s %s %s"
+                      .formatted(
+                          row.path("event_id").asString(),
+                          row.path("visits__total"),
+                          row.path("incomplete_features")))
           .containsExactly("complete 0 []", "partial null [\"visits__total\"]", "retried 1 []");
     }
   }

@@ -9,6 +9,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,6 +107,22 @@ final class CommandQueue {
           && command.request.command() instanceof AdminCommand.FinalizeUpgrade) {
         lag = "the metadata leader does not know the cluster time yet; check the wall clocks";
       }
+      if (command.request.command() instanceof AdminCommand.Erase && timeMillis != 0) {
+        // An erasure with an earlier time would miss records that arrived before it.
+        long logTime = findMaxLogAppendTime();
+        boolean isLogAhead = logTime > timeMillis + ErasureCommand.TIME_MARGIN_MILLIS;
+        if (nowNanos - command.receivedNanos <= CATCH_UP_TIMEOUT_NANOS
+            && (isLogAhead || !tracker.hasAllReports(metadata, nowNanos))) {
+          continue;
+        }
+        if (isLogAhead) {
+          return CommandEffect.changeNothing(
+                  Status.UNAVAILABLE,
+                  "nothing is erased, since a log's time is ahead of cluster time; most wall clocks are or were wrong, so erase the key again after "
+                      + Instant.ofEpochMilli(logTime))
+              .toDelta(commandId, metadata, timeMillis);
+        }
+      }
       if (waitReason != null && !(command.request.command() instanceof AdminCommand.Drain)) {
         lag = waitReason;
       }
@@ -136,6 +153,13 @@ final class CommandQueue {
     return silentIds.isEmpty()
         ? null
         : "nodes " + silentIds + " do not answer; start them, or drain them";
+  }
+
+  private long findMaxLogAppendTime() {
+    return tracker.getReports().values().stream()
+        .mapToLong(report -> report.getReport().health().maxLogAppendTime())
+        .max()
+        .orElse(0);
   }
 
   /** Returns why a promotion must wait for its version's groups to catch up, or null. */

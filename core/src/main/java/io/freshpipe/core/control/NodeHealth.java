@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param storeProblem why the object store lacks data of the partitions that the node leads, or
  *     null
  * @param purge null from a node of release 0.3.0
+ * @param maxLogAppendTime the highest of the node's replicas; 0 from a node of release 0.3.0
  */
 public record NodeHealth(
     @Nullable String startingReason,
@@ -29,7 +30,8 @@ public record NodeHealth(
     NodeActivity activity,
     List<RekeyReport> rekeys,
     @Nullable String storeProblem,
-    @Nullable PurgeReport purge) {
+    @Nullable PurgeReport purge,
+    long maxLogAppendTime) {
   /** Creates the health of a node that reports nothing on its unused files. */
   public NodeHealth(
       @Nullable String startingReason,
@@ -53,7 +55,8 @@ public record NodeHealth(
         activity,
         rekeys,
         storeProblem,
-        null);
+        null,
+        0);
   }
 
   public static final NodeHealth HEALTHY =

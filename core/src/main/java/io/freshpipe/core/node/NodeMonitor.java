@@ -291,7 +291,15 @@ final class NodeMonitor {
         describeActivity(),
         rekeyReports.get(),
         findStoreProblem(),
-        purger.pollReport());
+        purger.pollReport(),
+        findMaxLogAppendTime());
+  }
+
+  private long findMaxLogAppendTime() {
+    return replicaSet.getReplicas().stream()
+        .mapToLong(replica -> replica.getLog().getMark().getLogAppendTime())
+        .max()
+        .orElse(0);
   }
 
   private @Nullable String findStoreProblem() {
@@ -331,12 +339,7 @@ final class NodeMonitor {
   }
 
   private @Nullable String findClockProblem() {
-    return replicaSet.getReplicas().stream()
-            .anyMatch(
-                replica ->
-                    context
-                        .getClusterClock()
-                        .isInFuture(replica.getLog().getMark().getLogAppendTime()))
+    return context.getClusterClock().isInFuture(findMaxLogAppendTime())
         ? "refusing reads of partitions whose log is ahead of cluster time; most wall clocks are or were wrong"
         : null;
   }

@@ -91,7 +91,8 @@ final class ShardReports {
             .map(NodeHealth::purge)
             .filter(Objects::nonNull)
             .reduce(PurgeReport::mergeReport)
-            .orElse(null));
+            .orElse(null),
+        parts.stream().mapToLong(NodeHealth::maxLogAppendTime).max().orElse(0));
   }
 
   private static IngestStatistics.Sample mergeStreams(

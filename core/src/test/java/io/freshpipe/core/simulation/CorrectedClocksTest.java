@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Times that the metadata stored while all clocks were a day ahead, after their correction. */
 class CorrectedClocksTest {
@@ -74,6 +76,25 @@ class CorrectedClocksTest {
 
     assertThat(nodes.runCommand(1, new AdminCommand.Promote("account", 2)).status())
         .isEqualTo(AdminResult.Status.CONFLICT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7000, OK", "30000, UNAVAILABLE"})
+  void erasureSucceedsOnlyIfItCoversTheEventsOfTheFastClocks(
+      long errorMillis, AdminResult.Status expectedStatus) {
+    nodes.applyPipeline(1, STREAM);
+    applyView(1, "status");
+    runWithFastClocks(errorMillis, () -> writeEvent("open", errorMillis));
+    AdminCommand erase = new AdminCommand.Erase("card", "c", true, 1, 2);
+
+    AdminResult.Status status = nodes.runCommand(1, erase).status();
+    nodes.timeline.runFor(errorMillis * MILLISECOND);
+    if (status != AdminResult.Status.OK) {
+      assertThat(nodes.runCommand(1, erase).status()).isEqualTo(AdminResult.Status.OK);
+    }
+
+    assertThat(readKey().features().getValue("status")).isNull();
+    assertThat(status).isEqualTo(expectedStatus);
   }
 
   @Test
