@@ -1,12 +1,17 @@
 package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.protocol.rejected.RejectedRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -79,6 +84,30 @@ class ErasureLimitsTest {
     cluster.eraseKey("card", CARD, false);
     assertThat(cluster.readFeature("labels", "7", "label").toString().contains("FORGOTTEN"))
         .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No batch searches the invalid records in the metadata group",
+      withExceptions = AssertionFailedError.class)
+  void invalidRecordOfAnEarlierReleaseLosesTheKey() {
+    RejectedRecord record = new RejectedRecord(1, "client", "reason", CARD.getBytes(UTF_8));
+    runCommand(
+        new RejectedCommand.AddBatches(List.of(new RejectedCommand.Batch(1, List.of(record)))));
+    cluster.eraseKey("card", CARD, true);
+    cluster.waitUntilComplete();
+    RejectedResult.Page page =
+        (RejectedResult.Page) runCommand(new RejectedCommand.ListEntries(1, 0));
+    assertThat(new String(page.entries().getFirst().record().value(), UTF_8))
+        .isEqualTo("*".repeat(CARD.length()));
+  }
+
+  private RejectedResult runCommand(RejectedCommand command) {
+    List<RejectedResult> results = new ArrayList<>();
+    SimulatedProcess process = cluster.test.cluster.findProcess(1);
+    process.runOnLoop(() -> process.getNode().handleRejectedCommand(command, results::add));
+    cluster.test.waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
   }
 
   private Map<String, Object> createPayment() {
