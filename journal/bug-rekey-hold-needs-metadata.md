@@ -25,6 +25,9 @@ This is the blocking of atomic commit. A leader that has not yet reported could 
 The argument assumes that the new key applies records in the order of arrival. If its leaders staged the producers' records until the copies were complete, no hold would be needed.
 That needs a new kind of record, a second append of each, and duplicate detection that changes its verdict. It was not attempted.
 
+A second design lets a leader end its hold after a timeout, and keeps the key's views unready until every leader has confirmed that it accepted no write without the key. If one did, the rekey
+starts again. That needs a way to discard all of the key's records, since they may be out of order, and entity ids are shared between streams. It was not attempted either.
+
 **Test.** `RekeyLimitsTest.holdEndsWithoutAMetadataQuorum` is an expected failure.
 
 Checked by a review (a model): the argument holds for this protocol, after a leader's last report. It does not show that the outage is unavoidable, since staging or a veto would remove or shorten it.

@@ -22,6 +22,6 @@ does not fit, so its shard allocates 2 more bytes for each slot. The log grows b
 **Dissolved batches.** A review suspected the opposite error, and a test confirmed it. If an unanswered attempt had committed and the next leader refused the batch as overloaded,
 its records went into a new batch with a new id, and counted as already present. Such records now keep the first id and its time, and a batch has records of one such id at most.
 
-**Limits.** The age still decides at feature level 1, and for a copy that only history has, or whose id was loaded from it after a restart.
+**Limits.** The age still decides at feature level 1, and for a copy that only history has, or whose id was loaded from it after a restart. That is open: segments would need each record's batch id.
 
-**Tests.** `ResentBackfillTest`; `DuplicateResultTest`; `scripts/mutate resends`.
+**Tests.** `ResentBackfillTest`, whose `sealedCopyFromTheSameSecondIsAlreadyPresentAfterARestart` is expected to fail; `DuplicateResultTest`; `scripts/mutate resends`.

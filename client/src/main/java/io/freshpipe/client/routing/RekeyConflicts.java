@@ -1,13 +1,17 @@
 package io.freshpipe.client.routing;
 
+import static io.freshpipe.protocol.record.RecordTimes.RESEND_WINDOW_MILLIS;
+
 import io.freshpipe.client.routing.RekeyCopy.Event;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.RekeyRange;
 import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +34,10 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
           record.decodeKey(),
           record.decodeEventId(),
           RecordTimes.computeMinCopyTime(record.getTimeMillis()));
+    }
+
+    static Identity ignoreTime(RecordCursor record) {
+      return new Identity(record.decodeKey(), record.decodeEventId(), 0);
     }
   }
 
@@ -60,9 +68,80 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
           }
         },
         () -> {
-          changedOffsets.removeAll(unchangedOffsets);
-          callback.accept(changedOffsets);
+          List<Event> retries =
+              aliases.stream()
+                  .filter(
+                      alias ->
+                          alias.origin().kind().matchesOnlyItsTime()
+                              && !changedOffsets.contains(alias.row().offset())
+                              && !unchangedOffsets.contains(alias.row().offset()))
+                  .toList();
+          compareRetries(
+              retries,
+              changedOffsets,
+              unchangedOffsets,
+              () -> {
+                changedOffsets.removeAll(unchangedOffsets);
+                callback.accept(changedOffsets);
+              });
         });
+  }
+
+  /**
+   * Compares resends that have a new time with the records of their id in their resend window. It
+   * finds those whose event times are within a window too.
+   */
+  private void compareRetries(
+      List<Event> retries, Set<Long> changedOffsets, Set<Long> unchangedOffsets, Runnable onEnd) {
+    if (retries.isEmpty()) {
+      onEnd.run();
+      return;
+    }
+    Map<Identity, List<Event>> retriesById =
+        retries.stream()
+            .collect(Collectors.groupingBy(retry -> Identity.ignoreTime(retry.openSource())));
+    LongSummaryStatistics times =
+        retries.stream().mapToLong(retry -> retry.openSource().getTimeMillis()).summaryStatistics();
+    copy.scanRows(
+        range.partition(),
+        new ScanQuery(
+            ScanQuery.Kind.REKEYED_EVENTS,
+            retries.get(0).openSource().getEntityId(),
+            List.of(),
+            new EventSelection(
+                range.streamId(),
+                times.getMin() - RESEND_WINDOW_MILLIS,
+                times.getMax() + RESEND_WINDOW_MILLIS),
+            retriesById.keySet().stream()
+                .map(Identity::key)
+                .distinct()
+                .map(ScanQuery.Key::new)
+                .toList(),
+            0,
+            range.maxOffset(),
+            0),
+        (rows, next) -> {
+          for (ScanRow row : rows) {
+            RecordCursor stored = RecordCursor.openRecord(row.record());
+            RecordOrigin origin = RecordOrigin.readFrom(RekeyCopy.openSuffix(row));
+            for (Event retry : retriesById.getOrDefault(Identity.ignoreTime(stored), List.of())) {
+              // A leader rounds the start of a window up to a second.
+              if (row.offset() >= retry.row().offset()
+                  || origin.isBackfill()
+                  || retry.origin().logAppendTime() - origin.logAppendTime()
+                      > RESEND_WINDOW_MILLIS + 1000) {
+                continue;
+              }
+              if (Objects.equals(readValue(stored), readValue(retry.openSource()))) {
+                unchangedOffsets.add(retry.row().offset());
+              } else if (!origin.kind().isAlias()) {
+                changedOffsets.add(retry.row().offset());
+              }
+            }
+          }
+          next.run();
+        },
+        onEnd);
   }
 
   private ScanQuery createQuery(int entityId, Set<Identity> identities) {

@@ -120,7 +120,7 @@ final class RekeyCopy {
    * Passes each page to {@code handler}, with the action that continues after it. A failure ends
    * the copy.
    */
-  private void scanRows(
+  void scanRows(
       int partition, ScanQuery query, BiConsumer<List<ScanRow>, Runnable> handler, Runnable onEnd) {
     fetchPage(
         core.openScan(
@@ -157,11 +157,17 @@ final class RekeyCopy {
     }
   }
 
+  /** Returns what follows the record of a row of {@code REKEYED_EVENTS}, from its origin on. */
+  static ByteReader openSuffix(ScanRow row) {
+    ByteReader suffix = new ByteReader(row.record());
+    suffix.skipBytes(RecordCursor.openRecord(row.record()).getRecordLength());
+    return suffix;
+  }
+
   /** Returns null if the row's event has no value for the added key. */
   private @Nullable Event createEvent(ScanRow row) {
     RecordCursor source = RecordCursor.openRecord(row.record());
-    ByteReader suffix = new ByteReader(row.record());
-    suffix.skipBytes(source.getRecordLength());
+    ByteReader suffix = openSuffix(row);
     RecordOrigin origin = RecordOrigin.readFrom(suffix);
     // Release 0.3.0 sends no list.
     boolean hasSurrogate =

@@ -122,6 +122,25 @@ class RekeyLimitsTest {
         .isEqualTo(List.of(1L));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void retryWithANewTimeAndAnotherValueCountsOnceForThatValue(int delaySeconds) {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("card", "c", "ip", "other"));
+    writeEvent(2, Map.of("card", "c"));
+    for (int round = 1; round <= 2; round++) {
+      long retryTime = startTime + round * 2000L;
+      test.timeline.runFor(2 * SECOND);
+      writeEvent(1, Map.of("card", "c", "event_time", retryTime, "amount", 10 * round));
+      writeEvent(2, Map.of("card", "c", "event_time", retryTime, "amount", 99));
+    }
+    test.timeline.runFor(delaySeconds * SECOND);
+
+    assertThat(addKeyAndReadAmounts()).isEqualTo(List.of(10L, 2L));
+    assertThat(test.readKey(client, new KeyRead("ips", "other")).features().getValue("amounts"))
+        .isEqualTo(List.of(1L));
+  }
+
   @Test
   @ExpectedToFail(
       value = "No key has stored the resend",

@@ -8,6 +8,8 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.partition.LogTuning;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row that was already present must not count as added when its batch is resent. */
 class ResentBackfillTest {
@@ -72,6 +75,40 @@ class ResentBackfillTest {
 
       assertThat(results.getFirst().status()).isEqualTo(WriteStatus.DUPLICATE);
       assertThat(results.getFirst().addedKeyCount()).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "History has no batch ids, and a loaded id's age is in whole seconds",
+      withExceptions = CountedAsAddedException.class)
+  void sealedCopyFromTheSameSecondIsAlreadyPresentAfterARestart() throws CountedAsAddedException {
+    SimulatedCluster.Shape shape =
+        new SimulatedCluster.Shape(
+            3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 3_600_000, new LogTuning(1, MILLISECOND, 5));
+    try (DirectedCluster test = new DirectedCluster(shape)) {
+      test.applyPipeline(
+          1, "streams: {accounts: {retention: 1d, fields: {card: string}, keys: {card: card}}}");
+      SimulatedClient client = test.connectClient();
+      test.timeline.runFor((1010 - test.timeline.getWallMillis() % 1000) * MILLISECOND);
+      List<Map<String, ?>> events =
+          List.of(
+              Map.of("event_id", "a", "event_time", test.timeline.getWallMillis(), "card", "c"));
+      assertThat(test.writeEvents(client, "accounts", events).getFirst().addedKeyCount()).isOne();
+      test.timeline.runFor(800 * MILLISECOND);
+
+      List<WriteResult> results =
+          test.startWrite(
+              client, "accounts", events, WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(20)));
+      test.timeline.runFor(MILLISECOND / 2);
+      test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+      test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+      test.waitUntil(() -> !results.isEmpty());
+
+      assertThat(results.getFirst().status()).isEqualTo(WriteStatus.DUPLICATE);
+      if (results.getFirst().addedKeyCount() != 0) {
+        throw new CountedAsAddedException();
+      }
     }
   }
 
