@@ -69,6 +69,7 @@ public final class ControlPlane {
   private final LocalHistory localHistory;
   private final PeerGate peerGate;
   private final ErasureCheck erasureCheck;
+  private final RestoreJoinRecorder restoreJoin;
   private final AddressPublisher addresses;
   private final FirstMetadataRule firstMetadataRule;
   private final ControlChannel channel;
@@ -137,6 +138,7 @@ public final class ControlPlane {
     localHistory = host.getLocalHistory();
     peerGate = new PeerGate(self, storedEpoch);
     erasureCheck = new ErasureCheck(executor);
+    restoreJoin = new RestoreJoinRecorder(executor, self.id());
     localHistory.setErasureWaitReason(
         host.findObjectStore() == null ? null : ErasureCheck.LISTING_REASON);
     addresses = new AddressPublisher(self.address(), runtime.transport(), cached);
@@ -330,6 +332,7 @@ public final class ControlPlane {
       if (objectStore != null) {
         localHistory.setErasureWaitReason(
             erasureCheck.updateCheck(objectStore, metadata, nowNanos));
+        restoreJoin.recordIfDue(objectStore, metadata, nowNanos);
       }
       cache.storeInBackground(metadata, nowNanos);
       localHistory.recordStoredVersion(cache.getStoredVersion());

@@ -70,6 +70,18 @@ public record RestoreRecord(
     return records;
   }
 
+  /** Gives a node that has not run the restore of {@code firstId} the record of one that has. */
+  public static void copyRecordIfAbsent(ObjectStore store, HistoryId firstId, int nodeId)
+      throws IOException {
+    if (!ClusterKey.listKeys(store, ClusterKey.Kind.RESTORES)
+        .contains(new ClusterKey(ClusterKey.Kind.RESTORES, firstId, nodeId))) {
+      List<RestoreRecord> records = readRecords(store, firstId::equals);
+      if (!records.isEmpty()) {
+        records.getFirst().writeObject(store, firstId, nodeId);
+      }
+    }
+  }
+
   public static ClusterKey createStartedKey(HistoryId firstId) {
     return new ClusterKey(ClusterKey.Kind.RESTORES, firstId, STARTED_NUMBER);
   }

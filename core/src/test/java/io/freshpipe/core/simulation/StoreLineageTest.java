@@ -238,6 +238,22 @@ class StoreLineageTest {
   }
 
   @Test
+  void nodesOfASecondRestoreAgreeIfOneHasJoinedTheFirstEmpty() throws IOException {
+    StoreFixture first = restoreCluster();
+    HistoryId firstId = getHistory(first).ids().getFirst();
+    first.getMachine(1).killProcess();
+    store.deleteObject(new ClusterKey(ClusterKey.Kind.RESTORES, firstId, 1).format());
+    first.getMachine(1).replaceDisk(new SimulatedDisk());
+    first.getMachine(1).startProcess();
+    first.waitUntilHealthy();
+
+    RestoreAttempt second = selectAttempt(1);
+    second.recordNode(1);
+    assertThat(selectAttempt(2).metadata()).isEqualTo(second.metadata());
+    assertThat(second.metadata().history().getCurrentId()).isNotEqualTo(firstId);
+  }
+
+  @Test
   void nodesOfOneRestoreAgreeDespiteRepeatedAndLateCommands() throws IOException {
     RestoreAttempt first = selectAttempt(1);
     first.recordNode(1);

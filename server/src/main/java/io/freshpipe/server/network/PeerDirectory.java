@@ -194,7 +194,7 @@ public final class PeerDirectory {
         && !hello.foundingDescription().isEmpty()
         && !foundingDescription.equals(hello.foundingDescription())) {
       throw new MalformedDataException(
-          "node %d was formatted for %s, but node %d for %s; format every founding node with the same partitions and founding_nodes"
+          "node %d was formatted for %s, but node %d for %s; format every founding node with the same partitions and founding_nodes, or after a restore, empty the data_dir of the node that differs and restore it again"
               .formatted(
                   self.id(),
                   foundingDescription,
