@@ -232,7 +232,7 @@ final class CommandQueue {
       command.committedNanos = nowNanos;
     }
     boolean isFinished =
-        outcome.result().status() != Status.OK
+        !needsPropagation(command.request.command(), outcome)
             || nowNanos - command.committedNanos > PROPAGATION_TIMEOUT_NANOS
             || (isPropagationFinished(command.request.command(), outcome, metadata, nowNanos)
                 && (nowNanos - command.receivedNanos > CATCH_UP_TIMEOUT_NANOS
@@ -259,7 +259,7 @@ final class CommandQueue {
     return tracker.findNodesBelowVersion(metadata, outcome.version(), nowNanos).isEmpty()
         && findPartitionWithOutdatedLeader(command, outcome, metadata).isEmpty()
         && (tracker.findNodesBelowStoredVersion(metadata, outcome.version(), nowNanos).isEmpty()
-            || checkPropagation(command, outcome, metadata).status() == Status.OK);
+            || checkPropagation(command, outcome, metadata).equals(outcome.result()));
   }
 
   /**
@@ -268,7 +268,7 @@ final class CommandQueue {
    */
   private AdminResult checkPropagation(
       AdminCommand command, CommandOutcome outcome, ClusterMetadata metadata) {
-    if (!changesCatalog(command) || outcome.result().status() != Status.OK) {
+    if (!changesCatalog(command) || !needsPropagation(command, outcome)) {
       return outcome.result();
     }
     for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
@@ -277,9 +277,14 @@ final class CommandQueue {
       if (outdatedIds.size() > 1) {
         return AdminResult.of(
             Status.UNAVAILABLE,
-            ("the command is committed, but nodes %s, which hold partition %d, have not received it"
+            ("%s, but nodes %s, which hold partition %d, have not received it"
                     + " or cannot write it to disk; until then they may use the former catalog")
-                .formatted(outdatedIds, partition));
+                .formatted(
+                    outcome.result().status() == Status.OK
+                        ? "the command is committed"
+                        : outcome.result().message() + " in the committed catalog",
+                    outdatedIds,
+                    partition));
       }
     }
     OptionalInt outdatedPartition = findPartitionWithOutdatedLeader(command, outcome, metadata);
@@ -324,6 +329,16 @@ final class CommandQueue {
         .anyMatch(
             view ->
                 view.name().equals(promote.view()) && !names.containsAll(view.listAnswerNames()));
+  }
+
+  /** A caller that repeats a drop takes "does not exist" for its success. */
+  private static boolean needsPropagation(AdminCommand command, CommandOutcome outcome) {
+    Status status = outcome.result().status();
+    return status == Status.OK
+        || (status == Status.BAD_REQUEST
+            && (command instanceof AdminCommand.Drop
+                || command instanceof AdminCommand.DropView
+                || command instanceof AdminCommand.DropStream));
   }
 
   private static boolean changesCatalog(AdminCommand command) {

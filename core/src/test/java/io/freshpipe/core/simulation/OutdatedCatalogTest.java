@@ -295,6 +295,24 @@ class OutdatedCatalogTest {
   }
 
   @Test
+  void repeatedDropDoesNotDenyTheStreamWhileAPartitionsMajorityHasIt() {
+    List<Integer> isolatedIds = replicaIds.subList(0, 2);
+    test.cutLinks(isolatedIds, test.listNodesExcept(isolatedIds));
+    AdminCommand drop = new AdminCommand.DropStream("payments");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      AdminResult result = test.runCommand(metadataIds.getFirst(), drop);
+      assertThat(result.status()).isEqualTo(AdminResult.Status.UNAVAILABLE);
+      assertThat(result.message()).contains("have not received it");
+    }
+
+    test.restoreLinks();
+    test.timeline.runFor(2 * SECOND);
+    assertThat(test.runCommand(metadataIds.getFirst(), drop).message())
+        .isEqualTo("stream payments does not exist");
+  }
+
+  @Test
   void writesWithUnknownPropertiesContinueWithoutTheMetadataGroup() {
     metadataIds.forEach(id -> test.cluster.getMachines().get(id - 1).killProcess());
     test.timeline.runFor(10 * SECOND);
