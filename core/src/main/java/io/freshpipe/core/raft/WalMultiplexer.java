@@ -32,6 +32,7 @@ public final class WalMultiplexer {
   private final Map<SharedWal, Integer> groupCounts = new LinkedHashMap<>();
   private final AtomicLong submittedBytes = new AtomicLong();
   private long releasedBeforeFile;
+  private long lastBatchFile;
   private long nextPurgeNanos = Long.MIN_VALUE;
   private boolean isPurgeRequested;
   private long paddingEndBytes;
@@ -68,6 +69,7 @@ public final class WalMultiplexer {
 
   synchronized long appendBatch(byte[] batch, Runnable onDurable) {
     long fileNumber = device.appendBatch(batch, onDurable);
+    lastBatchFile = fileNumber;
     if (submittedBytes.getAndAdd(batch.length) >= paddingEndBytes) {
       purgeEndFile = Math.min(purgeEndFile, fileNumber);
     }
@@ -106,7 +108,7 @@ public final class WalMultiplexer {
    * #getSubmittedBytes} before which every group must be written again.
    */
   synchronized long continuePurge(long nowNanos) {
-    if (isPurgeRequested && nowNanos >= nextPurgeNanos && !isLowOnSpace()) {
+    if (isPurgeRequested && nowNanos >= nextPurgeNanos && canAppendPadding()) {
       nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
       isPurgeRequested = false;
       purgeEndFile = Long.MAX_VALUE;
@@ -115,18 +117,23 @@ public final class WalMultiplexer {
     long remainingBytes = paddingEndBytes - getSubmittedBytes();
     if (remainingBytes <= 0) {
       purgedBytes = paddingEndBytes;
-      if (isPurgeUnfinished() && !hasGroups() && endBatchFile != purgeEndFile && !isLowOnSpace()) {
+      if (isPurgeUnfinished() && !hasGroups() && endBatchFile != purgeEndFile) {
         // No group is written again, so this batch starts the file that outlasts the others.
         AtomicBoolean isDurable = new AtomicBoolean();
         isEndBatchDurable = isDurable;
         appendBatch(SharedWal.createPadding(0), () -> isDurable.set(true));
         endBatchFile = purgeEndFile;
       }
-    } else if (!isLowOnSpace()) {
+    } else if (canAppendPadding()) {
       appendBatch(
           SharedWal.createPadding((int) Math.min(remainingBytes, MAX_PADDING_BYTES)), () -> {});
     }
     return purgedBytes;
+  }
+
+  /** A WAL without groups frees each file that the padding has filled. */
+  private boolean canAppendPadding() {
+    return !isLowOnSpace() || !hasGroups();
   }
 
   boolean isLowOnSpace() {
@@ -147,6 +154,10 @@ public final class WalMultiplexer {
     long oldestNeededFile = Collections.min(oldestNeededFiles.values());
     if (!hasGroups()) {
       oldestNeededFile = isEndBatchDurable.get() ? endBatchFile : 0;
+      if (isLowOnSpace()) {
+        // The next file needs this space. A purge still ends only with its durable end batch.
+        device.releaseFilesBefore(lastBatchFile);
+      }
     }
     if (oldestNeededFile > releasedBeforeFile) {
       releasedBeforeFile = oldestNeededFile;

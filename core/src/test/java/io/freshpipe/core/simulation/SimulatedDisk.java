@@ -141,7 +141,7 @@ final class SimulatedDisk {
       @Override
       public void releaseFilesBefore(long fileNumber) {
         int batchCount = batches.size();
-        batches.removeIf(batch -> batch.fileNumber() < fileNumber);
+        batches.subList(0, syncedCount).removeIf(batch -> batch.fileNumber() < fileNumber);
         syncedCount -= batchCount - batches.size();
       }
     };
