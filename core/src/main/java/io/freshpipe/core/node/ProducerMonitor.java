@@ -10,6 +10,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
@@ -23,6 +25,8 @@ final class ProducerMonitor {
   private final LinkedHashMap<ProducerKey, Period> periods = new LinkedHashMap<>();
 
   private record ProducerKey(BlockedProducer.Protocol protocol, String name, String stream) {}
+
+  private record Cause(String stream, @Nullable Integer unusableSchemaId) {}
 
   private record Period(
       long startNanos, long endNanos, String reason, @Nullable Integer unusableSchemaId) {}
@@ -62,8 +66,23 @@ final class ProducerMonitor {
                     ? earlier.unusableSchemaId()
                     : later.unusableSchemaId()));
     if (periods.size() > MAX_PRODUCER_COUNT) {
-      periods.pollLastEntry();
+      periods.remove(selectDroppedProducer());
     }
+  }
+
+  /**
+   * Returns the newest producer whose stream and schema id another has too, or else the newest one.
+   * {@code accept-loss} learns of an unusable schema only from this list.
+   */
+  private ProducerKey selectDroppedProducer() {
+    Set<Cause> causes = new HashSet<>();
+    ProducerKey repeatingKey = null;
+    for (Map.Entry<ProducerKey, Period> entry : periods.entrySet()) {
+      if (!causes.add(new Cause(entry.getKey().stream(), entry.getValue().unusableSchemaId()))) {
+        repeatingKey = entry.getKey();
+      }
+    }
+    return repeatingKey == null ? periods.sequencedKeySet().getLast() : repeatingKey;
   }
 
   /** Returns {@code reply}, extended to record the refusal of a live write. */

@@ -36,6 +36,20 @@ class ProducerMonitorTest {
     assertThat(monitor.listBlockedProducers()).isEmpty();
   }
 
+  @Test
+  void manyBlockedProducersHideNoOtherStreamsSchema() {
+    for (int i = 0; i <= 100; i++) {
+      monitor.recordBlockedProducer(
+          new BlockedProducer(
+              BlockedProducer.Protocol.KAFKA, "p-" + i, i < 100 ? "logins" : "payments", 2000, "", 7));
+    }
+
+    assertThat(monitor.listBlockedProducers())
+        .hasSize(32)
+        .map(BlockedProducer::stream)
+        .contains("payments");
+  }
+
   private void refuseWrite(boolean isBackfill, ErrorCode code) {
     monitor
         .observeWrite(
