@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.protocol.message.StoredEvent;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.routing.NodeQueues.NodeQueue;
@@ -20,6 +21,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -669,14 +671,21 @@ final class PartitionWriter {
             written,
             sentBatch.ambiguousAttemptCount > 1,
             (context.scheduler().getNow() - sentBatch.originTime) / MILLISECOND + 1);
+    Iterator<Response.Duplicate> duplicates = written.duplicateDetails().iterator();
     for (int i = 0; i < sentBatch.records.size(); i++) {
-      if (!written.deferred().get(i)) {
-        long recordOffset = written.duplicates().get(i) ? written.lastOffset() : ++offset;
-        sentBatch
-            .records
-            .get(i)
-            .acknowledge(
-                recordOffset, written.logAppendTime(), outcomes.get(i), sentBatch.historyId);
+      PendingRecord record = sentBatch.records.get(i);
+      if (written.isAppended(i)) {
+        offset++;
+        record.acknowledge(
+            offset, offset, written.logAppendTime(), outcomes.get(i), sentBatch.historyId);
+      } else if (!written.deferred().get(i)) {
+        StoredEvent event = duplicates.hasNext() ? duplicates.next().event() : StoredEvent.UNKNOWN;
+        record.acknowledge(
+            written.lastOffset(),
+            event.isKnown() ? event.offset() : written.lastOffset(),
+            event.logAppendTime(),
+            outcomes.get(i),
+            sentBatch.historyId);
       }
     }
   }

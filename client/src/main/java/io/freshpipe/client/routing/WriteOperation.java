@@ -78,7 +78,9 @@ final class WriteOperation {
     private boolean isAcknowledged;
     private RecordOutcome outcome = RecordOutcome.APPENDED;
     private boolean isNeverApplied;
+    // For a duplicate, the log's end and the stored copy's offset.
     private long offset;
+    private long eventOffset;
     private long sourceTime;
     private HistoryId historyId = HistoryId.INITIAL;
     private @Nullable String error;
@@ -259,7 +261,7 @@ final class WriteOperation {
     }
 
     void acknowledge(
-        long newOffset, long newSourceTime, RecordOutcome newOutcome, HistoryId attemptId) {
+        long newOffset, long newEventOffset, long newSourceTime, RecordOutcome newOutcome, HistoryId attemptId) {
       KeyListener listener = options.keyListener();
       if (listener != null && !isComplete) {
         listener.onKeyAcknowledged(eventIndex, record.entity());
@@ -267,6 +269,7 @@ final class WriteOperation {
       isAcknowledged = true;
       lastAcknowledgedId = attemptId;
       offset = newOffset;
+      eventOffset = newEventOffset;
       sourceTime = newSourceTime;
       historyId = attemptId;
       outcome = newOutcome;
@@ -579,11 +582,8 @@ final class WriteOperation {
             isRejected ? WriteStatus.REJECTED : WriteStatus.UNKNOWN, record.error);
       }
       entities[i] = record.record.entity();
-      offsets[i] = record.offset;
-      // A leader knows only the second in which it accepted a duplicate's stored copy.
-      if (record.outcome == RecordOutcome.APPENDED) {
-        sourceTime = Math.max(sourceTime, record.sourceTime);
-      }
+      offsets[i] = record.eventOffset;
+      sourceTime = Math.max(sourceTime, record.sourceTime);
       isDuplicate |= record.outcome != RecordOutcome.APPENDED;
       isConflict |= record.outcome == RecordOutcome.CONFLICT;
       addedKeyCount += record.outcome.isAdded() ? 1 : 0;

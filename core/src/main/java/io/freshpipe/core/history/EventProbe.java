@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.message.StoredEvent;
 import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -191,7 +192,8 @@ final class EventProbe {
                   time == eventTime && !record.isBackfill(),
                   RecordBatch.NO_BATCH_ID,
                   !record.isAlias(),
-                  isInResendWindow));
+                  isInResendWindow,
+ record.isAlias() ? StoredEvent.UNKNOWN : new StoredEvent(record.getOffset(), record.getLogAppendTimeMillis())));
     }
   }
 }

@@ -20,5 +20,6 @@ public interface RecentRecordConsumer {
       int fieldsHash,
       long eventTime,
       long maxLogAppendTime,
+      long offset,
       RecordKind kind);
 }

@@ -132,6 +132,7 @@ final class RecentScanTask implements SlicedTask<Long> {
         hasher.hashStoredFields(record),
         eventTime,
         logAppendTime,
+        record.getOffset(),
         record.getKind());
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.message.StoredEvent;
 import io.freshpipe.protocol.record.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param batchId its {@link RecordBatch#batchId}, which history does not keep
  * @param hasEvent whether any copy that was found is no alias
  * @param isInResendWindow whether a history lookup found a copy whose resend window has the record
+ * @param event the closest copy that is no alias
  */
 public record StoredCopy(
     boolean isConflict,
@@ -19,18 +21,10 @@ public record StoredCopy(
     boolean hasExactLiveCopy,
     int batchId,
     boolean hasEvent,
-    boolean isInResendWindow) {
-  public StoredCopy(
-      boolean isConflict,
-      long maxLogAppendTime,
-      boolean hasExactLiveCopy,
-      int batchId,
-      boolean hasEvent) {
-    this(isConflict, maxLogAppendTime, hasExactLiveCopy, batchId, hasEvent, false);
-  }
-
+    boolean isInResendWindow,
+    StoredEvent event) {
   public StoredCopy(boolean isConflict, long maxLogAppendTime) {
-    this(isConflict, maxLogAppendTime, false, RecordBatch.NO_BATCH_ID, true);
+    this(isConflict, maxLogAppendTime, false, RecordBatch.NO_BATCH_ID, true, false, StoredEvent.UNKNOWN);
   }
 
   /** Returns a copy with equal fields if there is one, and otherwise any. */
@@ -40,12 +34,14 @@ public record StoredCopy(
       return left == null ? right : left;
     }
     StoredCopy closest = left.isConflict ? right : left;
+    StoredCopy other = left.isConflict ? left : right;
     return new StoredCopy(
         closest.isConflict,
         closest.maxLogAppendTime,
         left.hasExactLiveCopy || right.hasExactLiveCopy,
         Math.max(left.batchId, right.batchId),
         left.hasEvent || right.hasEvent,
-        left.isInResendWindow || right.isInResendWindow);
+        left.isInResendWindow || right.isInResendWindow,
+        closest.event.isKnown() ? closest.event : other.event);
   }
 }

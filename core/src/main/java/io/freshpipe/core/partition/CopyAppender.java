@@ -130,6 +130,7 @@ final class CopyAppender {
         origin.isBackfill()
             ? entry.logAppendTime
             : selectLogAppendTime(origin, isErased, leadMillis);
+    recentIds.selectOffset(entry.getNextOffset(), logAppendTime == entry.logAppendTime);
     if (logAppendTime < entry.logAppendTime) {
       recentIds.addLaggedRecord(record.getTimeMillis(), logAppendTime, entry.logAppendTime);
     } else {

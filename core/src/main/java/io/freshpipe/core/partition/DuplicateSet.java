@@ -49,7 +49,7 @@ final class DuplicateSet {
               copy.hasExactLiveCopy(),
               copy.batchId(),
               copy.hasEvent(),
-              copy.isInResendWindow());
+              copy.isInResendWindow(), copy.event());
     }
     if (copy != null) {
       long ageMillis =
@@ -67,7 +67,7 @@ final class DuplicateSet {
         }
       }
       indexes.set(recordIndex);
-      details.add(new Response.Duplicate(copy.isConflict(), ageMillis));
+      details.add(new Response.Duplicate(copy.isConflict(), ageMillis, copy.event()));
     }
     return copy;
   }

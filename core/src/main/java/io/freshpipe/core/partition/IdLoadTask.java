@@ -37,12 +37,13 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
           continue;
         }
         if (batch.hasLag()) {
+          ids.selectOffset(batch.firstOffset() + i, /* hasExactTime= */ false);
           ids.selectIdentity(cursor);
           ids.addLaggedRecord(
               cursor.getTimeMillis(), batch.recordLogAppendTime(), batch.logAppendTime());
         } else {
           ids.bufferRecord(
-              cursor, !batch.backfill(), batch.logAppendTime(), batch.getBatchIdOrTag(i));
+              cursor, !batch.backfill(), batch.logAppendTime(), batch.getBatchIdOrTag(i), batch.firstOffset() + i);
         }
       }
       recordCount += batch.recordCount();

@@ -62,6 +62,10 @@ final class OpenEntry {
         : RecordBatch.computeBatchTag(write.request.batchId());
   }
 
+  long getNextOffset() {
+    return log.getLastOffset() + recordCount + 1;
+  }
+
   void addRecord(RecordCursor record, PendingWrite write) {
     if (isBackfill) {
       options.batchId = computeBatchIdOrTag(write);

@@ -9,6 +9,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MaskedKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.StoredEvent;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
@@ -38,8 +39,8 @@ final class RecentIds {
   /** Without the margin, so that a topic's short delays need no history lookups. */
   private static final long PROMISED_WINDOW_MILLIS = 120_000;
 
-  /** A slot of 20 bytes at a load of one half. A steady stream's mean load is higher. */
-  static final long BYTES_PER_ID = 40;
+  /** A slot of 24 bytes at a load of one half. A steady stream's mean load is higher. */
+  static final long BYTES_PER_ID = 48;
 
   /** Bounds the probe sequence of an id's rows or retry aliases. A whole second takes 50 probes. */
   private static final int TIME_BUCKET_MILLIS = 20;
@@ -65,7 +66,7 @@ final class RecentIds {
 
   // A slot is two longs. The first has 64 hash bits, or 0 if the slot is free. The second has the
   // event time's low 32 bits, 7 hash bits, three flags, and the low 22 bits of the
-  // record's time in seconds. The shard's index is 5 more hash bits. fieldsHashes has an int for
+  // record's time in seconds. The shard's index is 5 more hash bits. details has a long for
   // each slot. A backfill slot has its batch id instead of the event time, which its hash covers.
   // A packed live slot has 19 bits of event time, relative to those seconds, and its batch tag.
   // A late event's time does not fit, so its tag is in batchTags, which a shard allocates on
@@ -82,14 +83,19 @@ final class RecentIds {
   /** Marks the alias of a conflict. */
   private static final int CONFLICT_TAG = RecordBatch.RESERVED_BATCH_TAG;
 
-  /** Replaces the lowest bit of a slot's value in {@code fieldsHashes}. */
+  // A slot's value in details has the offset's low 28 bits, 10 bits for the log append time's
+  // millisecond, 25 bits of the fields' hash, and a flag. No id stays for 2^28 offsets.
   private static final int ALIAS_FLAG = 1;
+  private static final int MILLISECOND_SHIFT = 26;
+  private static final int OFFSET_SHIFT = 36;
+  private static final int FIELDS_HASH_MASK = (1 << MILLISECOND_SHIFT) - 1 - ALIAS_FLAG;
+  private static final int UNKNOWN_MILLISECOND = (1 << (OFFSET_SHIFT - MILLISECOND_SHIFT)) - 1;
 
   /** Leaves 5 minutes of a packed time's range for future-dated events. */
   private static final long MAX_PACKED_DELAY_MILLIS = 220_000;
 
   private final long[][] shards = new long[SHARD_COUNT][];
-  private final int[][] fieldsHashes = new int[SHARD_COUNT][];
+  private final long[][] details = new long[SHARD_COUNT][];
   private final char[][] batchTags = new char[SHARD_COUNT][];
   // By slot, the unsigned epoch second of a send time, or 0. A shard allocates it on demand, and
   // only the leader that appended the record has it.
@@ -102,6 +108,7 @@ final class RecentIds {
   private final RecordKind[] bufferedKinds = new RecordKind[PREFETCH_COUNT];
   private final long[] bufferedLogAppendTimes = new long[PREFETCH_COUNT];
   private final int[] bufferedBatchIds = new int[PREFETCH_COUNT];
+  private final long[] bufferedOffsets = new long[PREFETCH_COUNT];
   private int bufferedCount;
 
   // Slot hashes whose lowest bits are replaced by the shard's index.
@@ -115,6 +122,9 @@ final class RecentIds {
   private long ignoredHashBits;
   private int fieldsHash;
   private long sendTime;
+  private long offset;
+  private boolean hasExactTime;
+  private long maxOffset;
   private long minCopyLogAppendTime;
   private long maxBackfillTime = Long.MIN_VALUE;
   // The range of the backfill rows that are not on a whole second.
@@ -265,6 +275,15 @@ final class RecentIds {
   }
 
   /**
+   * Sets the offset of the next added event, and whether its slots get its own log append time.
+   */
+  void selectOffset(long eventOffset, boolean hasExactTime) {
+    offset = eventOffset;
+    this.hasExactTime = hasExactTime;
+    maxOffset = Math.max(maxOffset, eventOffset);
+  }
+
+  /**
    * Returns the closest copy of the selected record, which arrives at {@code nowMillis}, or null.
    */
   @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
@@ -374,8 +393,9 @@ final class RecentIds {
           && (matchesTime(slots[slot + 1], eventTime)
               ? getTimeMillis(slots[slot + 1]) >= minCopyLogAppendTime
               : isLive && mayBeResend(shardIndex, slot, eventTime, nowMillis))) {
-        int storedHash = fieldsHashes[shardIndex][slot / SLOT_LONGS];
-        boolean isConflict = ((storedHash ^ fieldsHash) & ~ALIAS_FLAG) != 0;
+        long detail = details[shardIndex][slot / SLOT_LONGS];
+        boolean isConflict = ((detail ^ fieldsHash) & FIELDS_HASH_MASK) != 0;
+        boolean isEvent = (detail & ALIAS_FLAG) == 0;
         int batchId = getBatchIdOrTag(shardIndex, slot);
         copy =
             StoredCopy.selectClosest(
@@ -385,10 +405,20 @@ final class RecentIds {
                     getTimeMillis(slots[slot + 1]),
                     isLive(slots[slot + 1]) && hasEventTime(slots[slot + 1], eventTime),
                     batchId,
-                    (storedHash & ALIAS_FLAG) == 0));
+                    isEvent,
+ /* isInResendWindow= */ false,
+ isEvent ? decodeEvent(detail, slots[slot + 1]) : StoredEvent.UNKNOWN));
       }
     }
     return copy;
+  }
+
+  private StoredEvent decodeEvent(long detail, long fields) {
+    long distance = ((maxOffset - (detail >>> OFFSET_SHIFT)) << OFFSET_SHIFT) >>> OFFSET_SHIFT;
+    long millisecond = (detail >>> MILLISECOND_SHIFT) & UNKNOWN_MILLISECOND;
+    return new StoredEvent(
+        maxOffset - distance,
+        millisecond == UNKNOWN_MILLISECOND ? 0 : getTimeMillis(fields) - 999 + millisecond);
   }
 
   private int getBatchIdOrTag(int shardIndex, int slot) {
@@ -569,8 +599,10 @@ final class RecentIds {
             | (isLive ? LIVE_FLAG : 0)
             | (isRetryAlias ? RETRY_FLAG : 0)
             | (seconds & SECONDS_MASK);
-    fieldsHashes[shardIndex][slot / SLOT_LONGS] =
-        (fieldsHash & ~ALIAS_FLAG) | (isAlias ? ALIAS_FLAG : 0);
+    details[shardIndex][slot / SLOT_LONGS] =
+        (offset << OFFSET_SHIFT)
+            | ((hasExactTime ? logAppendTime % 1000 : UNKNOWN_MILLISECOND) << MILLISECOND_SHIFT)
+            | (fieldsHash & FIELDS_HASH_MASK) | (isAlias ? ALIAS_FLAG : 0);
     storeSendSecond(shardIndex, slot, (int) (sendTime / 1000));
     storeLateTag(shardIndex, slot, isLive && !isPacked ? batchId : RecordBatch.NO_BATCH_ID);
     if (!isLive) {
@@ -589,7 +621,8 @@ final class RecentIds {
    * Adds a follower's record, which {@link #flushBuffer} makes visible. Entries are small, so only
    * a buffer across entries lets the cache misses of their records overlap.
    */
-  void bufferRecord(RecordCursor record, boolean isLive, long logAppendTime, int batchId) {
+  void bufferRecord(RecordCursor record, boolean isLive, long logAppendTime, int batchId, long recordOffset) {
+    bufferedOffsets[bufferedCount] = recordOffset;
     bufferedBatchIds[bufferedCount] = record.getKind().isConflict() ? CONFLICT_TAG : batchId;
     hashRecord(record, buffer, bufferedCount);
     bufferedLiveFlags[bufferedCount] = isLive;
@@ -612,6 +645,7 @@ final class RecentIds {
     prefetchSlots();
     for (int i = 0; i < bufferedCount; i++) {
       loadIdentity(buffer, i);
+      selectOffset(bufferedOffsets[i], /* hasExactTime= */ true);
       addSlot(
           buffer.getEventTime(i),
           bufferedLiveFlags[i],
@@ -657,7 +691,7 @@ final class RecentIds {
         for (slot = getNextSlot(slot, slots); slots[slot] != 0; slot = getNextSlot(slot, slots)) {
           reinsertSlot(
               slots,
-              fieldsHashes[shardIndex],
+              details[shardIndex],
               batchTags[shardIndex],
               sendSeconds[shardIndex],
               slot,
@@ -723,7 +757,7 @@ final class RecentIds {
         int slot = getHomeSlot(prefetchHashes[i], slots);
         // A probe sequence often reaches the next cache line.
         checksum += slots[slot] + slots[Math.min(slot + 4 * SLOT_LONGS, slots.length - 1)];
-        checksum += fieldsHashes[shardIndex][slot / SLOT_LONGS];
+        checksum += details[shardIndex][slot / SLOT_LONGS];
       }
     }
     prefetchChecksum = checksum;
@@ -747,12 +781,12 @@ final class RecentIds {
     if (length == oldSlots.length && keptCount == usedSlotCounts[shardIndex]) {
       return;
     }
-    int[] oldHashes = fieldsHashes[shardIndex];
+    long[] oldDetails = details[shardIndex];
     char[] oldTags = batchTags[shardIndex];
     int[] oldSeconds = sendSeconds[shardIndex];
     if (length != oldSlots.length) {
       shards[shardIndex] = new long[length];
-      fieldsHashes[shardIndex] = new int[slotCount];
+      details[shardIndex] = new long[slotCount];
       batchTags[shardIndex] = NO_TAGS;
       sendSeconds[shardIndex] = NO_SEND_SECONDS;
       memoryBytes.addAndGet(
@@ -761,12 +795,12 @@ final class RecentIds {
     // No probe sequence crosses freeSlot, so from there each entry moves only into visited slots.
     for (int i = 0, slot = freeSlot; i < oldSlots.length; i += SLOT_LONGS) {
       if (oldSlots[slot] != 0) {
-        reinsertSlot(oldSlots, oldHashes, oldTags, oldSeconds, slot, shardIndex);
+        reinsertSlot(oldSlots, oldDetails, oldTags, oldSeconds, slot, shardIndex);
       }
       slot = getNextSlot(slot, oldSlots);
     }
     memoryBytes.addAndGet(
-        (long) (length - oldSlots.length) * (Long.BYTES + Integer.BYTES / SLOT_LONGS));
+        (long) (length - oldSlots.length) * (Long.BYTES + Long.BYTES / SLOT_LONGS));
     usedSlotCounts[shardIndex] = keptCount;
   }
 
@@ -807,7 +841,7 @@ final class RecentIds {
 
   private void reinsertSlot(
       long[] source,
-      int[] sourceHashes,
+      long[] sourceDetails,
       char[] sourceTags,
       int[] sourceSeconds,
       int slot,
@@ -815,7 +849,7 @@ final class RecentIds {
     long hash = source[slot];
     source[slot] = 0;
     int targetSlot = insertSlot(shards[shardIndex], hash, source[slot + 1]);
-    fieldsHashes[shardIndex][targetSlot / SLOT_LONGS] = sourceHashes[slot / SLOT_LONGS];
+    details[shardIndex][targetSlot / SLOT_LONGS] = sourceDetails[slot / SLOT_LONGS];
     if (sourceSeconds.length > 0) {
       storeSendSecond(shardIndex, targetSlot, sourceSeconds[slot / SLOT_LONGS]);
     }

@@ -204,6 +204,7 @@ final class RecentIdsMaintainer {
             fieldsHash,
             eventTime,
             logAppendTime,
+            offset,
             kind) -> {
           if (logAppendTime < minLogAppendTime) {
             ids.addExpiredRecord(eventTime, logAppendTime);
@@ -219,6 +220,7 @@ final class RecentIdsMaintainer {
               idStart,
               idLength,
               fieldsHash);
+          ids.selectOffset(offset, /* hasExactTime= */ true);
           ids.addLiveRecord(eventTime, logAppendTime, kind);
         },
         horizon -> {

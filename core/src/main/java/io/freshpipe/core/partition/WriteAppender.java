@@ -139,6 +139,7 @@ final class WriteAppender {
         }
         continue;
       }
+      recentIds.selectOffset(entry.getNextOffset(), /* hasExactTime= */ true);
       recentIds.addRecord(
           cursor.getTimeMillis(), isLive, logAppendTime, entry.computeBatchIdOrTag(write));
       if (isLive) {

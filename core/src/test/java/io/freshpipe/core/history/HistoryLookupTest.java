@@ -139,7 +139,7 @@ class HistoryLookupTest {
         /* jobId= */ 0,
         Long.MAX_VALUE,
         minTime,
-        (_, _, key, keyStart, keyLength, id, idStart, idLength, _, _, logAppendTime, _) ->
+        (_, _, key, keyStart, keyLength, id, idStart, idLength, _, _, logAppendTime, _, _) ->
             yielded.add(
                 String.join(
                     " ",

@@ -28,11 +28,11 @@ class StoredCopyTest {
     }
 
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 5L), true))
-        .isEqualTo(new StoredCopy(false, 0));
+        .usingRecursiveComparison().ignoringFields("event").isEqualTo(new StoredCopy(false, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 6L), true))
-        .isEqualTo(new StoredCopy(true, 0));
+        .usingRecursiveComparison().ignoringFields("event").isEqualTo(new StoredCopy(true, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START), false))
-        .isEqualTo(new StoredCopy(true, 0));
+        .usingRecursiveComparison().ignoringFields("event").isEqualTo(new StoredCopy(true, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), false))
         .isNotNull();
     assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), true)).isNotNull();
@@ -60,7 +60,7 @@ class StoredCopyTest {
         0,
         /* throughOffset= */ 1,
         START_MILLIS,
-        (_, _, _, _, _, _, _, _, _, eventTime, _, _) -> eventTimes.add(eventTime),
+        (_, _, _, _, _, _, _, _, _, eventTime, _, _, _) -> eventTimes.add(eventTime),
         result::complete,
         result::completeExceptionally);
     replica.awaitResult(result);
@@ -102,7 +102,7 @@ class StoredCopyTest {
 
     for (long amount = 1; amount <= 2; amount++) {
       assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START, amount, null), true))
-          .isEqualTo(new StoredCopy(false, START_MILLIS + amount));
+          .usingRecursiveComparison().ignoringFields("event").isEqualTo(new StoredCopy(false, START_MILLIS + amount));
     }
     assertThat(
             replica.findCopy(TestEvent.create("a", "1", SECOND_START, 1L, 0L), true).isConflict())
@@ -126,7 +126,7 @@ class StoredCopyTest {
         /* jobId= */ 0,
         Long.MAX_VALUE,
         0,
-        (_, _, _, _, _, _, _, _, hash, _, _, _) -> hashes.add(hash),
+        (_, _, _, _, _, _, _, _, hash, _, _, _, _) -> hashes.add(hash),
         result::complete,
         result::completeExceptionally);
     replica.awaitResult(result);

@@ -28,8 +28,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.freshpipe.core.node.NodeInspector;
 
 /** Which duplicates get the position of their stored copy, and which get a latest read. */
 class DecisionPositionTest {
@@ -93,19 +93,40 @@ class DecisionPositionTest {
     assertThat(result.offset()).isEqualTo(observedOffset).isEqualTo(3);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A leader stores no offset for an event id, so a duplicate reports the log's end",
-      withExceptions = AssertionFailedError.class)
-  void duplicateReportsTheOffsetOfItsStoredCopy() {
+  /** The copy is in the leader's ids, in a follower's, in those of a restart, and in history. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "0, 3", "100, 3", "300, 0"})
+  void duplicateReportsTheOffsetOfItsStoredCopy(int delaySeconds, int restartCount) {
     Map<String, Object> payment = createPayment("a");
     WriteResult first = nodes.writeEvents(producer, "payments", List.of(payment)).getFirst();
     nodes.writeEvents(producer, "payments", List.of(createPayment("b")));
+    nodes.timeline.runFor(delaySeconds * SECOND + 7 * MILLISECOND);
+    int leaderId = NodeInspector.findGroup(nodes.cluster.findProcess(1).getNode(), 0).getLeaderId();
+    for (int i = 0; i < restartCount; i++) {
+      SimulatedMachine machine = nodes.cluster.getMachines().get((leaderId - 1 + i) % 3);
+      machine.killProcess();
+      machine.startProcess();
+    }
 
     WriteResult resend = nodes.writeEvents(producer, "payments", List.of(payment)).getFirst();
 
     assertThat(resend).matches(result -> result.status() == WriteStatus.DUPLICATE);
     assertThat(resend.offsets()).isEqualTo(first.offsets());
+    assertThat(resend.sourceTime()).isEqualTo(first.sourceTime());
+  }
+
+  @Test
+  void resendsWithANewTimeReportTheFirstCopyAndNotItsAlias() {
+    WriteResult first =
+        nodes.writeEvents(producer, "payments", List.of(createPayment("a"))).getFirst();
+    Map<String, Object> payment = createPayment("a");
+
+    for (int i = 0; i < 2; i++) {
+      WriteResult resend = nodes.writeEvents(producer, "payments", List.of(payment)).getFirst();
+
+      assertThat(resend.offsets()).isEqualTo(first.offsets());
+      assertThat(resend.sourceTime()).isEqualTo(first.sourceTime());
+    }
   }
 
   @Test

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 class OverloadTest {
   private static final int BATCH_EVENT_COUNT = 50;
-  private static final long HEAP_BYTES = 4 << 20;
+  private static final long HEAP_BYTES = (4 << 20) * 6 / 5;
 
   private DirectedCluster test;
   private Timeline timeline;

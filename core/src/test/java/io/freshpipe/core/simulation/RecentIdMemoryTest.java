@@ -28,7 +28,7 @@ class RecentIdMemoryTest {
 
   @Test
   void idleLogReleasesItsBackfillIdsOnceTheyAreSealed() {
-    startCluster(160_000, 2 * SECOND);
+    startCluster(192_000, 2 * SECOND);
     SimulatedClient client = fixture.connectClient();
     List<EncodedEvent> events = createEvents(client, 1000);
 
@@ -79,7 +79,7 @@ class RecentIdMemoryTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 600})
   void restartGrantsNoSecondBurst(int sealAgeSeconds) {
-    startCluster(32 << 20, sealAgeSeconds * SECOND);
+    startCluster((32 << 20) * 6 / 5, sealAgeSeconds * SECOND);
     startFlood(fixture.connectClient());
 
     for (int round = 0; round < 4; round++) {

@@ -25,7 +25,7 @@ class WriteFairnessTest {
   /** What the ids' share of a 32 MiB heap sustains. */
   private static final int MAX_RECORDS_PER_SECOND = 639;
 
-  private final DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT, 32 << 20);
+  private final DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT, (32 << 20) * 6 / 5);
   private int eventCount;
 
   @BeforeEach

@@ -88,7 +88,11 @@ public sealed interface Response {
    * @param ageMillis how long ago the copy was appended, or {@link Long#MAX_VALUE} if it has no log
    *     append time. It is a lower bound, which for a backfilled copy is at most 1 s too low
    */
-  record Duplicate(boolean conflict, long ageMillis) {}
+  record Duplicate(boolean conflict, long ageMillis, StoredEvent event) {
+    public Duplicate(boolean conflict, long ageMillis) {
+      this(conflict, ageMillis, StoredEvent.UNKNOWN);
+    }
+  }
 
   /**
    * One key's features.

@@ -9,6 +9,7 @@ import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.rejected.RejectedPage;
 import io.freshpipe.protocol.rejected.RejectedQuery;
 import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,7 @@ public final class WireCodec {
   private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
   private static final int WRITTEN_DEFERRED_TAG = 2;
   private static final int WRITTEN_APPEND_ROUND_TAG = 3;
+  private static final int WRITTEN_STORED_EVENTS_TAG = 4;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
   private static final int WRITE_DROPS_FIELDS_TAG = 1;
   private static final int WRITE_ALLOWS_DEFERRAL_TAG = 2;
@@ -308,6 +310,39 @@ public final class WireCodec {
     writer.endDelimited(start);
   }
 
+  private static void writeStoredEvents(Response.Written written, ByteWriter writer) {
+    for (Response.Duplicate duplicate : written.duplicateDetails()) {
+      writer.writeVarLong(duplicate.event().offset());
+      writer.writeVarLong(duplicate.event().logAppendTime());
+    }
+  }
+
+  private static Response.Written readWritten(long requestId, ByteReader reader) {
+    long lastOffset = reader.readVarLong();
+    long logAppendTime = reader.readVarLong();
+    BitSet duplicates = BitSet.valueOf(reader.readBytes());
+    List<Response.Duplicate> details =
+        reader.seekField(WRITTEN_DUPLICATE_DETAILS_TAG)
+            ? reader.readList(
+                () -> new Response.Duplicate(reader.readBoolean(), reader.readVarLong()))
+            : List.of();
+    BitSet deferred =
+        reader.seekField(WRITTEN_DEFERRED_TAG) ? BitSet.valueOf(reader.readBytes()) : new BitSet();
+    AppendRound round =
+        reader.seekField(WRITTEN_APPEND_ROUND_TAG) ? AppendRound.readFrom(reader) : null;
+    if (reader.seekField(WRITTEN_STORED_EVENTS_TAG)) {
+      details = new ArrayList<>(details);
+      details.replaceAll(
+          each ->
+              new Response.Duplicate(
+                  each.conflict(),
+                  each.ageMillis(),
+                  new StoredEvent(reader.readVarLong(), reader.readVarLong())));
+    }
+    return new Response.Written(
+        requestId, lastOffset, logAppendTime, duplicates, details, deferred, round);
+  }
+
   private static void writeDuplicate(Response.Duplicate duplicate, ByteWriter writer) {
     writer.writeBoolean(duplicate.conflict());
     writer.writeVarLong(duplicate.ageMillis());
@@ -331,6 +366,9 @@ public final class WireCodec {
       AppendRound round = written.appendRound();
       if (round != null) {
         writer.writeField(WRITTEN_APPEND_ROUND_TAG, () -> round.writeTo(writer));
+      }
+      if (written.duplicateDetails().stream().anyMatch(each -> each.event().isKnown())) {
+        writer.writeField(WRITTEN_STORED_EVENTS_TAG, () -> writeStoredEvents(written, writer));
       }
     } else if (response instanceof Response.Failure failure
         && failure.code() != failure.code().getGeneralError()) {
@@ -435,20 +473,7 @@ public final class WireCodec {
     long requestId = reader.readVarLong();
     return switch (type) {
       case CONTEXT -> readContext(requestId, reader);
-      case WRITTEN ->
-          new Response.Written(
-              requestId,
-              reader.readVarLong(),
-              reader.readVarLong(),
-              BitSet.valueOf(reader.readBytes()),
-              reader.seekField(WRITTEN_DUPLICATE_DETAILS_TAG)
-                  ? reader.readList(
-                      () -> new Response.Duplicate(reader.readBoolean(), reader.readVarLong()))
-                  : List.of(),
-              reader.seekField(WRITTEN_DEFERRED_TAG)
-                  ? BitSet.valueOf(reader.readBytes())
-                  : new BitSet(),
-              reader.seekField(WRITTEN_APPEND_ROUND_TAG) ? AppendRound.readFrom(reader) : null);
+      case WRITTEN -> readWritten(requestId, reader);
       case FAILURE -> readFailure(requestId, reader);
       case SEQUENCE_POSITION ->
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
