@@ -18,6 +18,8 @@ The monotonic prefix is one of the five promises, and a decision already had a m
 `DeliveryOrder` and Python's `ordering.py` make that rare: a result waits for the session's lower ones of its key, for at most 100 ms plus its own duration. The Java client does not wait for a decision whose partition has been stalled for 100 ms.
 Calls that wait for each other overtake an ordinary result before a position. A header keeps a Python client's decisions on one of a node's clients, so that all logs have them in one order.
 
+The simulator (seed 132) found one more case: after a split or a reset, a session omits partitions that it had read. A retry of a send that it does not remember then gets a `latest` read.
+
 **Failed attempt.** A waiter's edge outlived the answer that it had awaited, and closed false cycles. That cost 24% of the positions on one card and merchant.
 
 **Cost.** Single runs of 4 to 6 s, with three nodes and the client on four CPUs of a busy machine. The earlier Java client is that of 0.3.0.

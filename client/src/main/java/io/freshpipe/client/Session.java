@@ -52,6 +52,8 @@ public final class Session {
   // Those of the session's token, by their numbers there.
   private final Map<Integer, Long> importedFirstSends = new LinkedHashMap<>();
   private boolean hasOmittedPartitions;
+  // Whether a split or a reset has made it omit offsets that it had delivered.
+  private boolean hasDroppedOffsets;
   // The count under which the partitions are numbered, or 0.
   private int partitionCount;
   private HistoryId historyId = HistoryId.INITIAL;
@@ -269,6 +271,10 @@ public final class Session {
     long observedOffset =
         getOffset(partition).orElse(omittedWriteOffsets.getOrDefault(partition, 0L));
     if (isRetry) {
+      if (hasDroppedOffsets && !offsets.containsKey(partition)) {
+        // Any position may be below a result that the session has delivered.
+        observedOffset = Long.MAX_VALUE;
+      }
       FirstSend firstSend = firstSends.get(record);
       observedOffset =
           firstSend == null
@@ -346,16 +352,21 @@ public final class Session {
     if (partitionCount == 0) {
       partitionCount = tableCount;
     } else if (partitionCount % tableCount != 0) {
-      hasOmittedPartitions |= !offsets.isEmpty();
+      omitPartitions();
       partitionCount = tableCount;
     }
     return partitionCount;
   }
 
+  private void omitPartitions() {
+    hasDroppedOffsets |= !offsets.isEmpty();
+    hasOmittedPartitions |= hasDroppedOffsets;
+  }
+
   private void discardOffsets() {
     uncheckedOffsets = null;
     partitionCount = 0;
-    hasOmittedPartitions |= !offsets.isEmpty();
+    omitPartitions();
     hasUnreportedReset |= hasOmittedPartitions;
     offsets.clear();
     omittedWriteOffsets.clear();

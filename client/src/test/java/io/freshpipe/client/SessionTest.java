@@ -127,6 +127,19 @@ class SessionTest {
   }
 
   @Test
+  void retryOfAnUnknownSendGetsNoPositionBelowAResultFromBeforeASplit() {
+    Session session = new Session();
+    session.enterPartitionCount(2);
+    session.beginRead(1, "c-1").recordDelivery(1, 179);
+    session.enterPartitionCount(4);
+    Session.DecisionRecord record = new Session.DecisionRecord(1, 1, "c-1", "a");
+
+    assertThat(session.beginDecision(record, 3, /* isRetry= */ true, 0))
+        .isGreaterThanOrEqualTo(179);
+    assertThat(session.beginDecision(record, 3, /* isRetry= */ false, 0)).isZero();
+  }
+
+  @Test
   void splitMakesTheNewPartitionsOmitted() {
     Session session = new Session();
     session.enterPartitionCount(2);

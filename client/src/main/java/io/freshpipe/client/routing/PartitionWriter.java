@@ -1,6 +1,5 @@
 package io.freshpipe.client.routing;
 
-import io.freshpipe.protocol.message.StoredEvent;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.routing.NodeQueues.NodeQueue;
@@ -11,6 +10,7 @@ import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.StoredEvent;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordOrigin;
 import java.nio.ByteBuffer;

@@ -261,7 +261,11 @@ final class WriteOperation {
     }
 
     void acknowledge(
-        long newOffset, long newEventOffset, long newSourceTime, RecordOutcome newOutcome, HistoryId attemptId) {
+        long newOffset,
+        long newEventOffset,
+        long newSourceTime,
+        RecordOutcome newOutcome,
+        HistoryId attemptId) {
       KeyListener listener = options.keyListener();
       if (listener != null && !isComplete) {
         listener.onKeyAcknowledged(eventIndex, record.entity());

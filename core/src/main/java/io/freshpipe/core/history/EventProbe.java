@@ -1,8 +1,8 @@
 package io.freshpipe.core.history;
 
-import io.freshpipe.protocol.message.StoredEvent;
 import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.StoredEvent;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordTimes;
@@ -193,7 +193,9 @@ final class EventProbe {
                   RecordBatch.NO_BATCH_ID,
                   !record.isAlias(),
                   isInResendWindow,
- record.isAlias() ? StoredEvent.UNKNOWN : new StoredEvent(record.getOffset(), record.getLogAppendTimeMillis())));
+                  record.isAlias()
+                      ? StoredEvent.UNKNOWN
+                      : new StoredEvent(record.getOffset(), record.getLogAppendTimeMillis())));
     }
   }
 }

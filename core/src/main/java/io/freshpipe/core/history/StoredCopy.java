@@ -24,7 +24,14 @@ public record StoredCopy(
     boolean isInResendWindow,
     StoredEvent event) {
   public StoredCopy(boolean isConflict, long maxLogAppendTime) {
-    this(isConflict, maxLogAppendTime, false, RecordBatch.NO_BATCH_ID, true, false, StoredEvent.UNKNOWN);
+    this(
+        isConflict,
+        maxLogAppendTime,
+        false,
+        RecordBatch.NO_BATCH_ID,
+        true,
+        false,
+        StoredEvent.UNKNOWN);
   }
 
   /** Returns a copy with equal fields if there is one, and otherwise any. */

@@ -49,7 +49,8 @@ final class DuplicateSet {
               copy.hasExactLiveCopy(),
               copy.batchId(),
               copy.hasEvent(),
-              copy.isInResendWindow(), copy.event());
+              copy.isInResendWindow(),
+              copy.event());
     }
     if (copy != null) {
       long ageMillis =

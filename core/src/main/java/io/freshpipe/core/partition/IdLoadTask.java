@@ -43,7 +43,11 @@ final class IdLoadTask implements SlicedTask<RecentIds> {
               cursor.getTimeMillis(), batch.recordLogAppendTime(), batch.logAppendTime());
         } else {
           ids.bufferRecord(
-              cursor, !batch.backfill(), batch.logAppendTime(), batch.getBatchIdOrTag(i), batch.firstOffset() + i);
+              cursor,
+              !batch.backfill(),
+              batch.logAppendTime(),
+              batch.getBatchIdOrTag(i),
+              batch.firstOffset() + i);
         }
       }
       recordCount += batch.recordCount();

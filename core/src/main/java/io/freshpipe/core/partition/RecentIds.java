@@ -274,9 +274,7 @@ final class RecentIds {
     sendTime = timeMillis;
   }
 
-  /**
-   * Sets the offset of the next added event, and whether its slots get its own log append time.
-   */
+  /** Sets the offset of the next added event, and whether its slots get its own log append time. */
   void selectOffset(long eventOffset, boolean hasExactTime) {
     offset = eventOffset;
     this.hasExactTime = hasExactTime;
@@ -406,8 +404,8 @@ final class RecentIds {
                     isLive(slots[slot + 1]) && hasEventTime(slots[slot + 1], eventTime),
                     batchId,
                     isEvent,
- /* isInResendWindow= */ false,
- isEvent ? decodeEvent(detail, slots[slot + 1]) : StoredEvent.UNKNOWN));
+                    /* isInResendWindow= */ false,
+                    isEvent ? decodeEvent(detail, slots[slot + 1]) : StoredEvent.UNKNOWN));
       }
     }
     return copy;
@@ -602,7 +600,8 @@ final class RecentIds {
     details[shardIndex][slot / SLOT_LONGS] =
         (offset << OFFSET_SHIFT)
             | ((hasExactTime ? logAppendTime % 1000 : UNKNOWN_MILLISECOND) << MILLISECOND_SHIFT)
-            | (fieldsHash & FIELDS_HASH_MASK) | (isAlias ? ALIAS_FLAG : 0);
+            | (fieldsHash & FIELDS_HASH_MASK)
+            | (isAlias ? ALIAS_FLAG : 0);
     storeSendSecond(shardIndex, slot, (int) (sendTime / 1000));
     storeLateTag(shardIndex, slot, isLive && !isPacked ? batchId : RecordBatch.NO_BATCH_ID);
     if (!isLive) {
@@ -621,7 +620,8 @@ final class RecentIds {
    * Adds a follower's record, which {@link #flushBuffer} makes visible. Entries are small, so only
    * a buffer across entries lets the cache misses of their records overlap.
    */
-  void bufferRecord(RecordCursor record, boolean isLive, long logAppendTime, int batchId, long recordOffset) {
+  void bufferRecord(
+      RecordCursor record, boolean isLive, long logAppendTime, int batchId, long recordOffset) {
     bufferedOffsets[bufferedCount] = recordOffset;
     bufferedBatchIds[bufferedCount] = record.getKind().isConflict() ? CONFLICT_TAG : batchId;
     hashRecord(record, buffer, bufferedCount);

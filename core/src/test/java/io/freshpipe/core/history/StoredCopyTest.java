@@ -28,11 +28,17 @@ class StoredCopyTest {
     }
 
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 5L), true))
-        .usingRecursiveComparison().ignoringFields("event").isEqualTo(new StoredCopy(false, 0));
+        .usingRecursiveComparison()
+        .ignoringFields("event")
+        .isEqualTo(new StoredCopy(false, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 6L), true))
-        .usingRecursiveComparison().ignoringFields("event").isEqualTo(new StoredCopy(true, 0));
+        .usingRecursiveComparison()
+        .ignoringFields("event")
+        .isEqualTo(new StoredCopy(true, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START), false))
-        .usingRecursiveComparison().ignoringFields("event").isEqualTo(new StoredCopy(true, 0));
+        .usingRecursiveComparison()
+        .ignoringFields("event")
+        .isEqualTo(new StoredCopy(true, 0));
     assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), false))
         .isNotNull();
     assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), true)).isNotNull();
@@ -102,7 +108,9 @@ class StoredCopyTest {
 
     for (long amount = 1; amount <= 2; amount++) {
       assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START, amount, null), true))
-          .usingRecursiveComparison().ignoringFields("event").isEqualTo(new StoredCopy(false, START_MILLIS + amount));
+          .usingRecursiveComparison()
+          .ignoringFields("event")
+          .isEqualTo(new StoredCopy(false, START_MILLIS + amount));
     }
     assertThat(
             replica.findCopy(TestEvent.create("a", "1", SECOND_START, 1L, 0L), true).isConflict())

@@ -41,7 +41,12 @@ class ProducerMonitorTest {
     for (int i = 0; i <= 100; i++) {
       monitor.recordBlockedProducer(
           new BlockedProducer(
-              BlockedProducer.Protocol.KAFKA, "p-" + i, i < 100 ? "logins" : "payments", 2000, "", 7));
+              BlockedProducer.Protocol.KAFKA,
+              "p-" + i,
+              i < 100 ? "logins" : "payments",
+              2000,
+              "",
+              7));
     }
 
     assertThat(monitor.listBlockedProducers())

@@ -15,6 +15,7 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.SourceProgress;
@@ -27,9 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.freshpipe.core.node.NodeInspector;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which duplicates get the position of their stored copy, and which get a latest read. */
 class DecisionPositionTest {
