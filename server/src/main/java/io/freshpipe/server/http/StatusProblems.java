@@ -2,7 +2,10 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.MachineNames;
+import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeHealth;
+import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
@@ -16,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -61,6 +65,9 @@ final class StatusProblems {
     status.views().forEach(collector::addView);
     collector.addTopics(status);
     sources.forEach(collector::addSource);
+    if (!sources.isEmpty()) {
+      collector.addMissingSecondClock(status.nodes());
+    }
     collector.problems.sort(Comparator.comparing(Problem::severity));
     return collector.problems;
   }
@@ -214,6 +221,34 @@ final class StatusProblems {
             "Topic %s of stream %s has loaded %d of its %d initial records; the stream's views are stale until it has all"
                 .formatted(topic.topic(), topic.stream(), loadedCount, initialCount));
       }
+    }
+  }
+
+  /** A source's age needs the clocks of two machines that have a replica node. */
+  private void addMissingSecondClock(List<ClusterStatus.Node> nodes) {
+    MachineNames names =
+        new MachineNames(
+            nodes.stream().map(node -> new NodeEntry(node.info(), node.state())).toList());
+    Set<String> replicaMachines =
+        nodes.stream()
+            .filter(node -> node.info().role() == NodeRole.REPLICA)
+            .map(node -> names.getName(node.info()))
+            .collect(Collectors.toSet());
+    Map<String, List<Integer>> runningIdsByMachine = new TreeMap<>();
+    for (ClusterStatus.Node node : nodes) {
+      String machine = names.getName(node.info());
+      boolean isStopped =
+          node.state() == NodeState.REMOVED
+              || (node.state() == NodeState.DOWN && node.health() == null);
+      if (!isStopped && replicaMachines.contains(machine)) {
+        runningIdsByMachine.computeIfAbsent(machine, _ -> new ArrayList<>()).add(node.id());
+      }
+    }
+    if (replicaMachines.size() > 1 && runningIdsByMachine.size() == 1) {
+      addProblem(
+          Severity.CRITICAL,
+          "Views of topics and declared sources are stale, since only one machine or kernel runs, with %s; start a replica node on another"
+              .formatted(formatIds("node", runningIdsByMachine.values().iterator().next())));
     }
   }
 

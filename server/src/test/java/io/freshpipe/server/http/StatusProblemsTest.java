@@ -7,13 +7,17 @@ import io.freshpipe.core.control.NodeActivity;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusProblemsTest {
   @Test
@@ -53,6 +57,37 @@ class StatusProblemsTest {
             new StatusProblems.Problem(
                 StatusProblems.Severity.CRITICAL,
                 "Partition 0: over budget in the index of node 2"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "aac, DOWN, true, true",
+    "aac, DOWN, false, false",
+    "aac, UP, true, false",
+    "abc, DOWN, true, false",
+    "aaa, DOWN, true, false"
+  })
+  void sourceWithoutASecondClockIsCritical(
+      String bootIds, NodeState thirdState, boolean hasSource, boolean isCritical) {
+    List<ClusterStatus.Node> nodes = new ArrayList<>();
+    for (int id = 1; id <= 3; id++) {
+      NodeInfo info =
+          new NodeInfo(new NodeAddress(id, "", "", "", ""), "machine-" + id, "zone")
+              .withBootId(bootIds.substring(id - 1, id));
+      NodeState state = id == 3 ? thirdState : NodeState.UP;
+      nodes.add(
+          new ClusterStatus.Node(
+              info, state, 0, 0, 0, 0, 0, state == NodeState.UP ? NodeHealth.HEALTHY : null));
+    }
+    var source = new SourceWatermarks.Status("payments", "gateway", null, 14L, false, List.of());
+
+    assertThat(
+            StatusProblems.listProblems(
+                new ClusterStatus("test", 1, 4, 1, null, nodes, List.of(), List.of()),
+                hasSource ? List.of(source) : List.of()))
+        .filteredOn(problem -> problem.severity() == StatusProblems.Severity.CRITICAL)
+        .hasSize(isCritical ? 1 : 0)
+        .allMatch(problem -> problem.message().contains("kernel runs, with nodes 1, 2;"));
   }
 
   @Test
