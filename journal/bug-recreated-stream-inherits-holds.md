@@ -6,6 +6,7 @@
 
 **Cause.** The client kept a source's holds by the stream's name.
 
-**Fix.** It keeps them by the stream's id.
+**Fix.** It keeps them only while the stream has the id for which the source last reported.
+The first fix used the id at the time of opening. Another tester then showed that a source which stayed open across the recreation lost its later holds at the next `openSource`.
 
-**Test.** `DeclaredSourceTest.sourceOfARecreatedStreamHasNoEarlierHold`.
+**Test.** `DeclaredSourceTest.sourceOfARecreatedStreamHasNoEarlierHold` and `sourceThatOutlivedItsStreamKeepsItsLaterHolds`.

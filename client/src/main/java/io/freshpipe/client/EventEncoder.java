@@ -257,12 +257,15 @@ public final class EventEncoder {
 
   /**
    * Returns the start of the stream's current retention, which may have changed since {@code
-   * schema}.
+   * schema}. It is never before 1970, since replicas delete what precedes their horizon, which
+   * starts at 0.
    */
   long computeExpiryTime(StreamSchema schema, long timeMillis) {
     Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
-    return Objects.requireNonNullElse(catalog.findStream(schema.name()), schema)
-        .computeExpiryTime(timeMillis);
+    return Math.max(
+        0,
+        Objects.requireNonNullElse(catalog.findStream(schema.name()), schema)
+            .computeExpiryTime(timeMillis));
   }
 
   private @Nullable StreamSchema findStream(String name) {

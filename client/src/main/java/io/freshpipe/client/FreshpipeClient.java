@@ -69,11 +69,11 @@ public final class FreshpipeClient implements AutoCloseable {
   private final WriteBuffer backfillBuffer = new WriteBuffer(BACKFILL_BUFFER_BYTES);
   private final long maxBlockNanos;
   private final Duration connectTimeout;
-  private final Map<SourceId, SourceTracker> trackersBySource = new ConcurrentHashMap<>();
+  private final Map<SourceName, SourceTracker> trackersBySource = new ConcurrentHashMap<>();
   private final Map<Object, CompletableFuture<Boolean>> pendingDecisions =
       new ConcurrentHashMap<>();
 
-  private record SourceId(int streamId, String source) {}
+  private record SourceName(String stream, String source) {}
 
   /** The settings of a client. Only {@link #bootstrap} is required. */
   public static final class Builder {
@@ -367,8 +367,13 @@ public final class FreshpipeClient implements AutoCloseable {
     if (current == null) {
       throw new IllegalArgumentException("unknown stream '" + stream + "'");
     }
+    newTracker.setStreamId(current.id());
+    // The holds of a dropped stream's source do not apply to a new stream of that name.
     SourceTracker tracker =
-        trackersBySource.computeIfAbsent(new SourceId(current.id(), source), id -> newTracker);
+        trackersBySource.merge(
+            new SourceName(stream, source),
+            newTracker,
+            (earlier, created) -> earlier.getStreamId() == current.id() ? earlier : created);
     tracker.reopenSource(maxDisorder);
     SourceReporter reporter =
         awaitResult(

@@ -69,6 +69,10 @@ class DeclaredSourceTest {
 
   @Test
   void reopenedSourceKeepsTheHoldsOfItsEarlierInstance() throws InterruptedException {
+    assertReopenedSourceKeepsHolds();
+  }
+
+  private void assertReopenedSourceKeepsHolds() throws InterruptedException {
     node.ignoresWrites = true;
     source.write(List.of(client.encode("payments", EVENT)), SHORT_TIMEOUT).join();
     Barrier heldBarrier = awaitCurrentReport().getBarrier(getPartition(0));
@@ -79,6 +83,14 @@ class DeclaredSourceTest {
     assertThat(awaitCurrentReport().getBarrier(getPartition(0))).isEqualTo(heldBarrier);
     source.abandonEvent(client.encode("payments", EVENT));
     assertThat(awaitCurrentReport().olderBarriers()).isEmpty();
+  }
+
+  @Test
+  void sourceThatOutlivedItsStreamKeepsItsLaterHolds() throws InterruptedException {
+    defineStream(2, FieldType.STRING, CARD);
+    client.refreshRouting().join();
+
+    assertReopenedSourceKeepsHolds();
   }
 
   @Test

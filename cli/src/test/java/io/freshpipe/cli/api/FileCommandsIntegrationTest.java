@@ -46,6 +46,7 @@ class FileCommandsIntegrationTest {
               fields: {card: string, event_id: string}
               keys: {card: card}
             cases: {retention: 9d, event_id_field: id, fields: {card: string, ID: string}, keys: {card: card}}
+            archive: {retention: 36500d, fields: {card: string}, keys: {card: card}}
             visits: {retention: 9d, fields: {card: string}, keys: {card: card}}
           views:
             cards: {version: 1, entity: card, features: {total: {stream: payments, function: count, window: 1d}}}
@@ -147,6 +148,21 @@ class FileCommandsIntegrationTest {
 
     assertThat(formatColumns(readRows(output), "event_id", "field_event_id"))
         .isEqualTo("['o-1'] ['concert']");
+  }
+
+  @Test
+  void exportHasEveryAcceptedEventAround1970() throws Exception {
+    String event = "{'event_id': 'old', 'event_time': 'TIME', 'card': 'c'}".replace('\'', '"');
+    String earlyEvent = event.replace("TIME", "1969-12-31T23:59:59Z");
+    assertThat(
+            fixture
+                .callRoute(1, "POST", "/v1/streams/archive/events", earlyEvent)
+                .json()
+                .toString())
+        .contains("REJECTED", "starts at 1970-01-01");
+    writeEvent("archive", event.replace("TIME", "1970-01-01T00:00:01Z"));
+
+    assertThat(formatColumns(exportRows("archive"), "event_id")).isEqualTo("['old']");
   }
 
   @Test

@@ -60,6 +60,9 @@ public final class SourceReporter {
       recordResult("unknown stream '" + stream + "'");
       return;
     }
+    if (!isStopped) {
+      tracker.setStreamId(schema.id());
+    }
     core.reportSource(
         schema.id(),
         source,

@@ -45,6 +45,7 @@ public final class SourceTracker {
   private final BarrierQueue barriers = new BarrierQueue();
   // The unencoded events whose writes have ended as UNKNOWN.
   private final List<EncodedEvent> unsentEvents = new ArrayList<>();
+  private volatile int streamId;
   private long encodedVersion;
   private long encodedMillis;
   private long maxDisorderMillis;
@@ -59,6 +60,15 @@ public final class SourceTracker {
   public SourceTracker(Duration maxDisorder, LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
     setMaxDisorder(maxDisorder);
+  }
+
+  /** Returns the id of the stream for which the source last reported. */
+  public int getStreamId() {
+    return streamId;
+  }
+
+  public void setStreamId(int streamId) {
+    this.streamId = streamId;
   }
 
   /** Starts another instance of the source. The earlier instances' events keep their holds. */

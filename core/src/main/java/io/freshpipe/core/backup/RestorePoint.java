@@ -162,6 +162,18 @@ public record RestorePoint(
     List<TopicState> newTopics = new ArrayList<>();
     Catalog later = Catalog.EMPTY.withStreams(List.copyOf(laterStreamsById.values()));
     topics.forEach(state -> newTopics.add(AddedFieldHold.holdTopic(state, catalog, later)));
+    for (StreamSchema stream : catalog.streams()) {
+      TopicKey key = TopicKey.of(stream);
+      if (stream.getTopic().hasReader()
+          && topics.stream().noneMatch(state -> state.key().equals(key))) {
+        TopicState unread = TopicState.createUnread(key, stream.getTopic().start());
+        TopicState held = AddedFieldHold.holdTopic(unread, catalog, later);
+        if (!held.equals(unread)) {
+          newTopics.removeIf(state -> state.key().streamId() == stream.id());
+          newTopics.add(held);
+        }
+      }
+    }
     for (StreamSchema laterStream : later.streams()) {
       StreamSchema stream = catalog.findStream(laterStream.id());
       StreamTopic topic = stream == null ? StreamTopic.NONE : stream.getTopic();

@@ -1,5 +1,6 @@
 package io.freshpipe.core.topic;
 
+import io.freshpipe.protocol.catalog.StreamTopic;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +52,12 @@ public record TopicState(
   /** Returns the state of a topic that may have started at offsets which a backup lacks. */
   public static TopicState createUnknownStart(TopicKey key) {
     return new TopicState(key, UNKNOWN_START_ID, Map.of(), Map.of(), UNKNOWN_START_LOSS);
+  }
+
+  /** Returns the state of a topic that no reader had claimed when a backup was made. */
+  public static TopicState createUnread(TopicKey key, StreamTopic.Start start) {
+    TopicState state = createUnknownStart(key);
+    return start == StreamTopic.Start.LATEST ? state : state.withLoss(null);
   }
 
   public boolean hasUnknownStart() {

@@ -379,10 +379,12 @@ class OnlineBackupTest {
         .isEqualTo(createTopic(7));
   }
 
-  @Test
-  void restoreHoldsATopicWhoseStreamGotAKeyAfterTheBackup() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoreHoldsATopicWhoseStreamGotAKeyAfterTheBackup(boolean isClaimed) throws IOException {
     addTopic();
-    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
+    String id =
+        store.tryBackup(original.test.cluster, isClaimed ? List.of(createTopic(7)) : List.of(), 8);
     original.test.applyPipeline(
         1,
         "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card, holder: card},"
