@@ -8,8 +8,8 @@
 
 Dating the erasure at the logs' time would need no wait. But those times stand still until the clocks reach them, so it would also erase the key's later events.
 
-**Limit.** Reports are about 500 ms old, and more in a large cluster. An erasure within that time after a step can still miss events, if no report was ahead yet.
+Reports are about 500 ms old. So for 3 s after its own time has stepped back, the metadata leader also assumes that a log has the former time.
 
 **Cost.** No erasure for as long as the clocks were ahead, during which those partitions [refuse reads](limits-of-clocks.md) too.
 
-**Test.** `CorrectedClocksTest#erasureSucceedsOnlyIfItCoversTheEventsOfTheFastClocks`; `scripts/mutate corrected-clocks`.
+**Tests.** `CorrectedClocksTest#erasureSucceedsOnlyIfItCoversTheEventsOfTheFastClocks` and `erasureRightAfterAStepAwaitsTheReportsOfTheLogs`; `scripts/mutate corrected-clocks`.

@@ -34,6 +34,10 @@ final class CommandQueue {
 
   private static final long PROPAGATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(7);
   private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** After cluster time has stepped back, the nodes report their logs' times within this period. */
+  private static final long STEP_REPORT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final int MAX_PENDING_COUNT = 32;
 
   private final ControlChannel channel;
@@ -41,6 +45,9 @@ final class CommandQueue {
   private final NodeTracker tracker;
   private final Map<Long, PendingCommand> commands = new LinkedHashMap<>();
   private boolean isCompiling;
+  // The highest recent cluster time, which an unreported record may have.
+  private long peakTimeMillis;
+  private long peakTimeNanos;
 
   private static final class PendingCommand {
     final int originId;
@@ -78,6 +85,14 @@ final class CommandQueue {
                 command -> command.committedNanos == 0 && catalog.equals(command.compiledCatalog));
   }
 
+  /** Must be called at each pass, also while no command waits. */
+  void recordTime(long timeMillis, long nowNanos) {
+    if (timeMillis >= peakTimeMillis || nowNanos - peakTimeNanos > STEP_REPORT_NANOS) {
+      peakTimeMillis = timeMillis;
+      peakTimeNanos = nowNanos;
+    }
+  }
+
   boolean isEmpty() {
     return commands.isEmpty();
   }
@@ -109,7 +124,7 @@ final class CommandQueue {
       }
       if (command.request.command() instanceof AdminCommand.Erase && timeMillis != 0) {
         // An erasure with an earlier time would miss records that arrived before it.
-        long logTime = findMaxLogAppendTime();
+        long logTime = Math.max(peakTimeMillis, findMaxLogAppendTime());
         boolean isLogAhead = logTime > timeMillis + ErasureCommand.TIME_MARGIN_MILLIS;
         if (nowNanos - command.receivedNanos <= CATCH_UP_TIMEOUT_NANOS
             && (isLogAhead || !tracker.hasAllReports(metadata, nowNanos))) {

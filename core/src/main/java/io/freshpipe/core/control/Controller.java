@@ -171,6 +171,7 @@ final class Controller {
       relay.sendDownstream(
           tracker.findNodesBelowVersion(metadata, pushedVersion, nowNanos), update);
     }
+    commands.recordTime(timeMillis, nowNanos);
     commands.sendReplies(metadata, nowNanos);
     if (nowNanos >= measurementDeadlineNanos) {
       measurementDeadlineNanos =

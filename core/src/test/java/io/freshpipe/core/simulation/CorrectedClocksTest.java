@@ -97,6 +97,22 @@ class CorrectedClocksTest {
     assertThat(status).isEqualTo(expectedStatus);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "170", "340"})
+  void erasureRightAfterAStepAwaitsTheReportsOfTheLogs(long phaseMillis) {
+    nodes.applyPipeline(1, STREAM);
+    applyView(1, "status");
+    nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(30_000));
+    nodes.timeline.runFor(3 * SECOND + phaseMillis * MILLISECOND);
+    writeEvent("open", 30_000);
+    nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(0));
+    nodes.timeline.runFor(100 * MILLISECOND);
+
+    AdminResult result = nodes.runCommand(1, new AdminCommand.Erase("card", "c", true, 1, 2));
+
+    assertThat(result.status()).isEqualTo(AdminResult.Status.UNAVAILABLE);
+  }
+
   @Test
   void olderBackfillRowLosesToAFutureDatedEventAfterTheCorrection() {
     runWithFastClocks(() -> nodes.applyPipeline(1, STREAM));
