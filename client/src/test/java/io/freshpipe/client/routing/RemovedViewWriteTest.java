@@ -31,6 +31,16 @@ class RemovedViewWriteTest {
   }
 
   @Test
+  void eventIsNotSentAgainAfterAnUnansweredAttempt() {
+    cluster.getNode(1).isPaused = true;
+    cluster.leaderId = 2;
+    cluster.term++;
+
+    assertThat(decideAfterRemoval(ErrorCode.STALE_CATALOG)).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(cluster.logs).isEmpty();
+  }
+
+  @Test
   void eventIsCompletedIfOneLeaderHasStoredIt() {
     assertThat(decideAfterRemoval(null)).isEqualTo(WriteStatus.ACCEPTED);
     assertThat(cluster.logs).hasSize(2);
