@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,46 +35,43 @@ final class CommandQueue {
 
   private static final long PROPAGATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(7);
   private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** After cluster time has stepped back, the nodes report their logs' times within this period. */
-  private static final long STEP_REPORT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   private static final int MAX_PENDING_COUNT = 32;
 
   private final ControlChannel channel;
   private final TaskExecutor executor;
   private final NodeTracker tracker;
+  private final LongSupplier startRound;
   private final Map<Long, PendingCommand> commands = new LinkedHashMap<>();
   private boolean isCompiling;
-  // The highest recent cluster time, which an unreported record may have.
-  private long peakTimeMillis;
-  private long peakTimeNanos;
 
   private static final class PendingCommand {
     final int originId;
     final AdminRequest request;
     final long receivedNanos;
+    final @Nullable ErasureTiming erasureTiming;
     long committedNanos;
     @Nullable Catalog compiledCatalog;
     @Nullable CommandEffect compiledEffect;
 
-    PendingCommand(int originId, AdminRequest request, long receivedNanos) {
+    PendingCommand(int originId, AdminRequest request, NodeTracker tracker, long receivedNanos) {
       this.originId = originId;
       this.request = request;
       this.receivedNanos = receivedNanos;
+      erasureTiming = request.command() instanceof AdminCommand.Erase erase ? new ErasureTiming(tracker, erase) : null;
     }
   }
 
-  CommandQueue(ControlChannel channel, TaskExecutor executor, NodeTracker tracker) {
+  CommandQueue(ControlChannel channel, TaskExecutor executor, NodeTracker tracker, LongSupplier startRound) {
     this.channel = channel;
     this.executor = executor;
     this.tracker = tracker;
+    this.startRound = startRound;
   }
 
   /** Queues a command. If the queue is full, it is dropped, and its origin sends it again. */
   void addCommand(int originId, AdminRequest request, long nowNanos) {
     if (commands.size() < MAX_PENDING_COUNT) {
-      commands.putIfAbsent(request.requestId(), new PendingCommand(originId, request, nowNanos));
+      commands.putIfAbsent(request.requestId(), new PendingCommand(originId, request, tracker, nowNanos));
     }
   }
 
@@ -83,14 +81,6 @@ final class CommandQueue {
         || commands.values().stream()
             .anyMatch(
                 command -> command.committedNanos == 0 && catalog.equals(command.compiledCatalog));
-  }
-
-  /** Must be called at each pass, also while no command waits. */
-  void recordTime(long timeMillis, long nowNanos) {
-    if (timeMillis >= peakTimeMillis || nowNanos - peakTimeNanos > STEP_REPORT_NANOS) {
-      peakTimeMillis = timeMillis;
-      peakTimeNanos = nowNanos;
-    }
   }
 
   boolean isEmpty() {
@@ -122,12 +112,13 @@ final class CommandQueue {
           && command.request.command() instanceof AdminCommand.FinalizeUpgrade) {
         lag = "the metadata leader does not know the cluster time yet; check the wall clocks";
       }
-      if (command.request.command() instanceof AdminCommand.Erase && timeMillis != 0) {
+      if (command.erasureTiming != null && timeMillis != 0) {
         // An erasure with an earlier time would miss records that arrived before it.
-        long logTime = Math.max(peakTimeMillis, findMaxLogAppendTime());
+        boolean hasReports = command.erasureTiming.pollReports(metadata, startRound, nowNanos);
+        long logTime = command.erasureTiming.getMaxLogAppendTime();
         boolean isLogAhead = logTime > timeMillis + ErasureCommand.TIME_MARGIN_MILLIS;
         if (nowNanos - command.receivedNanos <= CATCH_UP_TIMEOUT_NANOS
-            && (isLogAhead || !tracker.hasAllReports(metadata, nowNanos))) {
+            && (isLogAhead || !hasReports)) {
           continue;
         }
         if (isLogAhead) {
@@ -168,13 +159,6 @@ final class CommandQueue {
     return silentIds.isEmpty()
         ? null
         : "nodes " + silentIds + " do not answer; start them, or drain them";
-  }
-
-  private long findMaxLogAppendTime() {
-    return tracker.getReports().values().stream()
-        .mapToLong(report -> report.getReport().health().maxLogAppendTime())
-        .max()
-        .orElse(0);
   }
 
   /** Returns why a promotion must wait for its version's groups to catch up, or null. */
@@ -245,6 +229,12 @@ final class CommandQueue {
     }
     if (command.committedNanos == 0) {
       command.committedNanos = nowNanos;
+    }
+    // A node whose time is before the erasure's would drop the key's later events.
+    if (command.erasureTiming != null
+        && nowNanos - command.receivedNanos <= CHECK_TIMEOUT_NANOS
+        && !command.erasureTiming.haveNodesReachedErasure(metadata, nowNanos)) {
+      return false;
     }
     boolean isFinished =
         !needsPropagation(command.request.command(), outcome)

@@ -103,7 +103,7 @@ final class Controller {
             Objects.requireNonNull(store.getMetadata()),
             downtimes.computeDowntimeNanos(nowNanos),
             nowNanos);
-    commands = new CommandQueue(channel, executor, tracker);
+    commands = new CommandQueue(channel, executor, tracker, () -> ++round);
     readiness = new ReadinessTracker(tracker, progress, () -> ++round);
     regrouper = new Regrouper(tracker, readiness, () -> ++round);
     rekeys = new RekeyCoordinator(tracker);
@@ -133,6 +133,7 @@ final class Controller {
         tracker.recordStoredVersion(senderId, report.storedVersion());
         tracker.recordRelease(senderId, report.featureLevels(), nowNanos);
         tracker.recordReport(senderId, report.term() == term ? report.round() : 0, report.report());
+        tracker.recordClusterTime(senderId, report.report().health().clusterTimeMillis(), nowNanos);
         topology.recordReport(report.report(), metadata);
       }
       case VersionAck ack -> tracker.recordStoredVersion(senderId, ack.storedVersion());
@@ -171,7 +172,6 @@ final class Controller {
       relay.sendDownstream(
           tracker.findNodesBelowVersion(metadata, pushedVersion, nowNanos), update);
     }
-    commands.recordTime(timeMillis, nowNanos);
     commands.sendReplies(metadata, nowNanos);
     if (nowNanos >= measurementDeadlineNanos) {
       measurementDeadlineNanos =

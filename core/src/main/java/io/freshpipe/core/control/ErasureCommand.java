@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 public final class ErasureCommand {
   /**
    * An erasure's time is this far from both its request and its reply, since nodes' cluster times
-   * differ.
+   * differ. {@link ErasureTiming} waits for a larger difference.
    */
   public static final long TIME_MARGIN_MILLIS = 100;
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     null
  * @param purge null from a node of release 0.3.0
  * @param maxLogAppendTime the highest of the node's replicas; 0 from a node of release 0.3.0
+ * @param clusterTimeMillis 0 unless it is trusted, and from a node of release 0.3.0
  */
 public record NodeHealth(
     @Nullable String startingReason,
@@ -31,7 +32,8 @@ public record NodeHealth(
     List<RekeyReport> rekeys,
     @Nullable String storeProblem,
     @Nullable PurgeReport purge,
-    long maxLogAppendTime) {
+    long maxLogAppendTime,
+    long clusterTimeMillis) {
   /** Creates the health of a node that reports nothing on its unused files. */
   public NodeHealth(
       @Nullable String startingReason,
@@ -56,6 +58,7 @@ public record NodeHealth(
         rekeys,
         storeProblem,
         null,
+        0,
         0);
   }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,8 @@ final class NodeTracker {
     long storedVersion;
     long reportRound;
     long reportVersion;
+    long clusterTimeMillis;
+    long clusterTimeNanos;
     @Nullable VersionRange featureLevels;
     long featureLevelsNanos;
     // The starts since the node was last ready, and the time from its failure to the last of them.
@@ -105,6 +108,12 @@ final class NodeTracker {
       getContact(nodeId).startCount = 0;
     }
     reports.put(nodeId, new IndexedReport(report));
+  }
+
+  /** Stores the time of a report, or 0 if the node has no trusted time. */
+  void recordClusterTime(int nodeId, long timeMillis, long nowNanos) {
+    getContact(nodeId).clusterTimeMillis = timeMillis;
+    getContact(nodeId).clusterTimeNanos = nowNanos;
   }
 
   /** Excludes from every node's silence a period in which this leader could not listen. */
@@ -199,6 +208,17 @@ final class NodeTracker {
   /** Returns the running nodes that have not answered {@code round} with a report. */
   List<Integer> findNodesBelowRound(ClusterMetadata metadata, long round, long nowNanos) {
     return findRunningNodes(metadata, contact -> contact.reportRound < round, nowNanos);
+  }
+
+  /** Returns the running nodes whose cluster time may be before {@code timeMillis}. */
+  List<Integer> findNodesBeforeTime(ClusterMetadata metadata, long timeMillis, long nowNanos) {
+    return findRunningNodes(
+        metadata,
+        contact ->
+            contact.reportRound == 0
+                || (contact.clusterTimeMillis != 0
+                    && contact.clusterTimeMillis + TimeUnit.NANOSECONDS.toMillis(nowNanos - contact.clusterTimeNanos) < timeMillis),
+        nowNanos);
   }
 
   /** Returns whether every running node has reported in this term. */

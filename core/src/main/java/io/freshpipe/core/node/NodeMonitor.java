@@ -292,7 +292,8 @@ final class NodeMonitor {
         rekeyReports.get(),
         findStoreProblem(),
         purger.pollReport(),
-        findMaxLogAppendTime());
+        findMaxLogAppendTime(),
+        context.getTrustedTimeMillis());
   }
 
   private long findMaxLogAppendTime() {

@@ -92,7 +92,8 @@ final class ShardReports {
             .filter(Objects::nonNull)
             .reduce(PurgeReport::mergeReport)
             .orElse(null),
-        parts.stream().mapToLong(NodeHealth::maxLogAppendTime).max().orElse(0));
+        parts.stream().mapToLong(NodeHealth::maxLogAppendTime).max().orElse(0),
+        parts.stream().mapToLong(NodeHealth::clusterTimeMillis).min().orElse(0));
   }
 
   private static IngestStatistics.Sample mergeStreams(
