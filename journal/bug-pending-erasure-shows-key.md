@@ -17,9 +17,14 @@ That left three errors, which a second fix removed:
 
 Storing the key until the rebuild would also correct the count, but not for a replica that restarts and folds rewritten segments into its old rows.
 
+A third fix masks computed strings, such as `lower(email)` and `card || ':' || country`. `EmbeddedVariables` derives from the expression where the key can be, and `EmbeddedKeySearch` hashes those parts of each value.
+The erasure also records a hash of the key in lower case, since a change of case cannot be undone. A match replaces the whole value, and names the feature as incomplete.
+Without a separator in the expression, a longer key that contains the erased one matches too. So do all older values once an answer has hashed 2 MiB.
+
 **What remains.** `min`, `max` and `top_k` merge the occurrences of a value, so they have the surrogate for later events too, and are named as incomplete. The exact answer needs a fold of the row's whole history, mostly from the object store, for each such read.
-A computed value has no trace of its key. Hashing the expression's result at acceptance would also mask every other key with the same prefix, and no expression with a second field. Rows would have to store the key's hash beside each such value, which changes their format and size. That was not built.
+A part of the key, or a number that is computed from it, cannot be traced to it. Hashing the expression's result at acceptance would also mask every other key with the same prefix, and masking all such values would empty the feature for as long as any erasure is pending.
+A computed group can be shared by several keys, so a fold of only its later records would drop theirs. Rows would have to store the key's hash beside each such value, which changes their format and size. That was not built.
 
-**Costs.** One SHA-256 for each returned key, and for each group that is a key, while an erasure is pending. During a batch, a read opens its row once more for each `count_distinct` of a key field. 8 bytes more in each erasure, from feature level 4. Until the batch, late events put the key into other entities' files.
+**Costs.** One SHA-256 for each returned key, and for each group that is a key, while an erasure is pending. During a batch, a read opens its row once more for each `count_distinct` of a key field. One SHA-256 for each possible position of a key in a computed string. From feature level 4, each erasure has one more hash, and a third if its key has upper case. Until the batch, late events put the key into other entities' files.
 
-**Tests.** `PendingErasureTest`, `ErasureTest.otherEntitiesShowOneSurrogateBeforeTheBatch`, `selectedLongKeyIsMaskedBeforeTheBatch`, `ReturnedVariablesTest`; expected failures in `ErasureLimitsTest`.
+**Tests.** `PendingErasureTest`, `ErasureTest.otherEntitiesShowOneSurrogateBeforeTheBatch`, `selectedLongKeyIsMaskedBeforeTheBatch`, `ReturnedVariablesTest`, `EmbeddedVariablesTest`; expected failures in `ErasureLimitsTest`.

@@ -57,11 +57,15 @@ final class CommandQueue {
       this.originId = originId;
       this.request = request;
       this.receivedNanos = receivedNanos;
-      erasureTiming = request.command() instanceof AdminCommand.Erase erase ? new ErasureTiming(tracker, erase) : null;
+      erasureTiming =
+          request.command() instanceof AdminCommand.Erase erase
+              ? new ErasureTiming(tracker, erase)
+              : null;
     }
   }
 
-  CommandQueue(ControlChannel channel, TaskExecutor executor, NodeTracker tracker, LongSupplier startRound) {
+  CommandQueue(
+      ControlChannel channel, TaskExecutor executor, NodeTracker tracker, LongSupplier startRound) {
     this.channel = channel;
     this.executor = executor;
     this.tracker = tracker;
@@ -71,7 +75,8 @@ final class CommandQueue {
   /** Queues a command. If the queue is full, it is dropped, and its origin sends it again. */
   void addCommand(int originId, AdminRequest request, long nowNanos) {
     if (commands.size() < MAX_PENDING_COUNT) {
-      commands.putIfAbsent(request.requestId(), new PendingCommand(originId, request, tracker, nowNanos));
+      commands.putIfAbsent(
+          request.requestId(), new PendingCommand(originId, request, tracker, nowNanos));
     }
   }
 

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.FoldedKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
@@ -52,18 +53,20 @@ public final class ErasureCommand {
               + " erasures within the longest retention");
     }
     long secret = erasures.secrets().isEmpty() ? command.secret() : erasures.secrets().getFirst();
+    long keyHash = Erasure.hashKey(secret, key, 0, key.length);
+    boolean hasFourthLevel = metadata.featureLevel() >= FeatureLevels.FOURTH;
+    FoldedKey foldedKey = FoldedKey.hashKey(secret, new String(key, StandardCharsets.UTF_8));
     Erasure erasure =
         new Erasure(
             0,
             command.entity(),
             secret,
-            Erasure.hashKey(secret, key, 0, key.length),
+            keyHash,
             key.length,
             timeMillis + TIME_MARGIN_MILLIS,
             command.surrogate(),
-            metadata.featureLevel() >= FeatureLevels.FOURTH
-                ? Erasure.hashFingerprint(secret, Fingerprints.hashText(key))
-                : 0);
+            hasFourthLevel ? Erasure.hashFingerprint(secret, Fingerprints.hashText(key)) : 0,
+            hasFourthLevel && foldedKey.hash() != keyHash ? foldedKey : null);
     erasures = erasures.addErasures(List.of(erasure), 0);
     if (command.isUrgent()) {
       erasures = erasures.withProgress(erasures.progress().withUrgentId(erasures.lastId()));

@@ -217,7 +217,9 @@ final class NodeTracker {
         contact ->
             contact.reportRound == 0
                 || (contact.clusterTimeMillis != 0
-                    && contact.clusterTimeMillis + TimeUnit.NANOSECONDS.toMillis(nowNanos - contact.clusterTimeNanos) < timeMillis),
+                    && contact.clusterTimeMillis
+                            + TimeUnit.NANOSECONDS.toMillis(nowNanos - contact.clusterTimeNanos)
+                        < timeMillis),
         nowNanos);
   }
 

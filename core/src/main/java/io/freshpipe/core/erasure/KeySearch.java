@@ -16,9 +16,9 @@ import java.util.regex.Pattern;
  * Finds erased keys in bytes that belong to no known field. It hashes each candidate, so it is too
  * slow for a seal. Each method returns the indexes of the matching bytes.
  */
-final class KeySearch {
+public final class KeySearch {
   /** A shorter key would match binary data by chance. */
-  static final int MIN_SUBSTRING_KEY_BYTES = 8;
+  public static final int MIN_SUBSTRING_KEY_BYTES = 8;
 
   private static final int MAX_VARINT_BYTES = 10;
   private static final Pattern JSON_ESCAPE =
@@ -123,7 +123,7 @@ final class KeySearch {
     return text.toString();
   }
 
-  private static boolean isDelimiter(byte[] text, int index) {
+  public static boolean isDelimiter(byte[] text, int index) {
     return index < 0 || index == text.length || !Character.isLetterOrDigit(text[index]);
   }
 }

@@ -30,11 +30,11 @@ public final class ReturnedVariables {
   private boolean testExpression(Expression expression) {
     return expression instanceof Column column
         ? syntax.getText(column.getColumnName()).equalsIgnoreCase(variableName)
-        : listResults(expression).stream().anyMatch(this::testExpression);
+        : listResults(syntax, expression).stream().anyMatch(this::testExpression);
   }
 
   /** Returns the operands of which one is the value of {@code expression}. */
-  private List<? extends Expression> listResults(Expression expression) {
+  static List<? extends Expression> listResults(SqlSyntax syntax, Expression expression) {
     return switch (expression) {
       case ParenthesedExpressionList<?> list -> list;
       case CastExpression cast -> List.of(cast.getLeftExpression());

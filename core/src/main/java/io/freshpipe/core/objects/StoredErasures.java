@@ -6,6 +6,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.FoldedKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -38,8 +39,13 @@ public final class StoredErasures {
               writer.writeVarLong(erasure.keyLength());
               writer.writeVarLong(erasure.timeMillis());
               writer.writeLong(erasure.surrogate());
-              if (erasure.fingerprintHash() != 0) {
+              FoldedKey foldedKey = erasure.foldedKey();
+              if (erasure.fingerprintHash() != 0 || foldedKey != null) {
                 writer.writeLong(erasure.fingerprintHash());
+              }
+              if (foldedKey != null) {
+                writer.writeLong(foldedKey.hash());
+                writer.writeVarLong(foldedKey.length());
               }
             }));
   }
@@ -86,7 +92,8 @@ public final class StoredErasures {
         reader.readVarInt(),
         reader.readVarLong(),
         reader.readLong(),
-        reader.hasRemaining() ? reader.readLong() : 0);
+        reader.hasRemaining() ? reader.readLong() : 0,
+        reader.hasRemaining() ? new FoldedKey(reader.readLong(), reader.readVarInt()) : null);
   }
 
   /**

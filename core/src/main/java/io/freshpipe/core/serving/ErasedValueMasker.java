@@ -2,6 +2,8 @@ package io.freshpipe.core.serving;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshpipe.core.expression.EmbeddedVariables;
+import io.freshpipe.core.expression.EmbeddedVariables.Embedding;
 import io.freshpipe.core.expression.ReturnedVariables;
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteReader;
@@ -14,10 +16,12 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.ValueTag;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,8 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces other entities' erased keys in one group's features by their surrogates, until a batch
- * has rebuilt the group, and marks those features as incomplete. During the batch, it also counts a
- * key and its surrogate as one distinct value.
+ * has rebuilt the group, and marks those features as incomplete. A computed string that has such a
+ * key is replaced whole. During the batch, it also counts a key and its surrogate as one distinct
+ * value.
  */
 public final class ErasedValueMasker {
   private static final Set<FeatureFunction> SELECTING_FUNCTIONS =
@@ -46,7 +51,10 @@ public final class ErasedValueMasker {
   private final List<ViewDefinition.Feature> definitions;
   // For each feature, the entities whose keys it can return or count.
   private final List<Set<String>> entitiesByFeature;
+  // For each feature, the entities whose keys its string functions can put into a value.
+  private final List<Map<String, Embedding>> embeddingsByFeature;
   private final Map<Long, Erasure> erasuresBySurrogate;
+  private final @Nullable EmbeddedKeySearch keySearch;
 
   private ErasedValueMasker(
       Catalog catalog, ViewDefinition group, long appliedId, BatchSurrogates surrogates) {
@@ -66,6 +74,14 @@ public final class ErasedValueMasker {
                         ? findEntities(catalog.findStream(feature.streamId()), group, feature)
                         : Set.<String>of())
             .toList();
+    embeddingsByFeature =
+        definitions.stream()
+            .map(feature -> findEmbeddings(catalog.findStream(feature.streamId()), group, feature))
+            .toList();
+    keySearch =
+        embeddingsByFeature.stream().allMatch(Map::isEmpty)
+            ? null
+            : new EmbeddedKeySearch(erasures, appliedId);
   }
 
   /** Returns null if the group's rows have applied all erasures, or can have no such key. */
@@ -77,13 +93,18 @@ public final class ErasedValueMasker {
     }
     ViewDefinition group = Objects.requireNonNull(catalog.findGroup(groupId)).definition();
     ErasedValueMasker masker = new ErasedValueMasker(catalog, group, appliedId, surrogates);
-    return masker.entitiesByFeature.stream().allMatch(Set::isEmpty) ? null : masker;
+    return masker.keySearch == null && masker.entitiesByFeature.stream().allMatch(Set::isEmpty)
+        ? null
+        : masker;
   }
 
   /**
    * Rewrites the features of {@code row}, which are those in {@code features} from {@code start}.
    */
   public void maskFeatures(EvaluatedRow row, ByteWriter features, int start) {
+    if (keySearch != null) {
+      keySearch.startAnswer();
+    }
     Masking masking =
         new Masking(row, new ByteReader(features.getArray(), start, features.getSize() - start));
     if (masking.copyFeatures()) {
@@ -127,7 +148,9 @@ public final class ErasedValueMasker {
     }
 
     private void copyValue(int elementIndex) {
-      boolean mayHaveKey = !entitiesByFeature.get(featureIndex).isEmpty();
+      boolean mayHaveKey =
+          !entitiesByFeature.get(featureIndex).isEmpty()
+              || !embeddingsByFeature.get(featureIndex).isEmpty();
       int start = input.getPosition();
       int tag = input.getArray()[start];
       if (tag == ValueTag.LIST && mayHaveKey) {
@@ -157,9 +180,13 @@ public final class ErasedValueMasker {
     }
 
     private boolean tryReplaceKey(int tag, int elementIndex) {
+      List<Erasure> candidates = new ArrayList<>(findErasures(tag, value));
+      candidates.removeIf(candidate -> !isPending(candidate));
+      if (keySearch != null && tag == ValueTag.STRING) {
+        addEmbeddedKeys(keySearch, candidates);
+      }
       Erasure erasure =
-          findErasures(tag, value).stream()
-              .filter(this::isPending)
+          candidates.stream()
               .filter(candidate -> mayCover(candidate, elementIndex))
               .min(Comparator.comparingLong(Erasure::id))
               .orElse(null);
@@ -174,6 +201,17 @@ public final class ErasedValueMasker {
         output.writeString(erasure.formatSurrogate());
       }
       return true;
+    }
+
+    private void addEmbeddedKeys(EmbeddedKeySearch search, List<Erasure> candidates) {
+      for (Map.Entry<String, Embedding> entry : embeddingsByFeature.get(featureIndex).entrySet()) {
+        String text =
+            new String(
+                value.getStringArray(), value.getStringStart(), value.getStringLength(), UTF_8);
+        search.findErasures(text, entry.getValue()).stream()
+            .filter(erasure -> erasure.entity().equals(entry.getKey()))
+            .forEach(candidates::add);
+      }
     }
 
     private boolean mayCover(Erasure erasure, int elementIndex) {
@@ -252,12 +290,36 @@ public final class ErasedValueMasker {
         .collect(Collectors.toSet());
   }
 
+  private static Map<String, Embedding> findEmbeddings(
+      @Nullable StreamSchema stream, ViewDefinition group, ViewDefinition.Feature feature) {
+    String expression = feature.value();
+    if (stream == null || expression == null || !SELECTING_FUNCTIONS.contains(feature.function())) {
+      return Map.of();
+    }
+    Map<String, Embedding> embeddingsByEntity = new HashMap<>();
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      StreamSchema.Field field = stream.fields().get(key.fieldIndex());
+      if (key.entityId() != group.entityId()
+          && hasFieldName(expression, field)
+          && !isField(expression, field)) {
+        Embedding embedding = EmbeddedVariables.findEmbedding(expression, field.name());
+        if (embedding.compareTo(Embedding.UNCHANGED) > 0) {
+          embeddingsByEntity.merge(key.entity(), embedding, EmbeddedVariables::selectWider);
+        }
+      }
+    }
+    return embeddingsByEntity;
+  }
+
+  private static boolean hasFieldName(String expression, StreamSchema.Field field) {
+    return Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(field.name()) + "(?!\\w)")
+        .matcher(expression.replace("\"", "").strip())
+        .find();
+  }
+
   /** A computed number can equal a key by chance, so a long must be selected or cast. */
   private static boolean mayReturnField(String expression, StreamSchema.Field field) {
-    String text = expression.replace("\"", "").strip();
-    return Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(field.name()) + "(?!\\w)")
-            .matcher(text)
-            .find()
+    return hasFieldName(expression, field)
         && (field.type() != FieldType.LONG
             || isField(expression, field)
             || ReturnedVariables.mayReturnVariable(expression, field.name()));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.rejected.RejectedCommand;
@@ -69,21 +70,45 @@ class ErasureLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "Only a value that equals the key is masked",
+      value = "Only a value that has the whole key is masked",
       withExceptions = AssertionFailedError.class)
-  void computedValueLosesTheKeyBeforeTheBatch() {
+  void partOfTheKeyIsMaskedBeforeTheBatch() {
     cluster.test.applyPipeline(
         1,
         """
         views:
-          labels: {version: 1, entity: merchant, features: {label: {stream: payments, function: last, value: "upper(card)"}}}
+          labels: {version: 1, entity: merchant, features: {label: {stream: payments, function: last, value: "substring(card, 6)"}}}
         """);
     cluster.test.waitUntilReady("labels", 1);
     cluster.postponeBatches();
     cluster.writePayments(1);
     cluster.eraseKey("card", CARD, false);
-    assertThat(cluster.readFeature("labels", "7", "label").toString().contains("FORGOTTEN"))
+    assertThat(cluster.readFeature("labels", "7", "label").toString().contains("forgotten"))
         .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a group of the key field itself is folded from later events",
+      withExceptions = AssertionFailedError.class)
+  void computedGroupLosesTheKeysEventsBeforeTheBatch() {
+    cluster.test.applyPipeline(
+        1,
+        """
+        views:
+          pairs:
+            version: 1
+            entity: merchant
+            group_by: ["lower(card)"]
+            features: {total: {stream: payments, function: sum, value: amount, window: 1d}}
+        """);
+    cluster.test.waitUntilReady("pairs", 1);
+    cluster.postponeBatches();
+    cluster.writePayments(1);
+    cluster.eraseKey("card", CARD, false);
+    KeyRead read = new KeyRead("pairs", 1, "7").withGroup(CARD);
+    assertThat(cluster.test.readKey(cluster.client, read).features().getValue("total"))
+        .isEqualTo(0L);
   }
 
   @Test

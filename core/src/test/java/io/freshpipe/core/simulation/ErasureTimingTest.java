@@ -15,7 +15,8 @@ class ErasureTimingTest {
   @ParameterizedTest
   @ValueSource(longs = {-400, 400})
   void erasureCoversExactlyTheEventsBeforeItsRequest(long clockErrorMillis) {
-    try (ErasureFixture cluster = new ErasureFixture(0, 0, StoreFixture.createStorage(false), null)) {
+    try (ErasureFixture cluster =
+        new ErasureFixture(0, 0, StoreFixture.createStorage(false), null)) {
       cluster.postponeBatches();
       List<SimulatedMachine> machines = cluster.test.cluster.getMachines();
       machines.get(2).killProcess();
@@ -41,7 +42,15 @@ class ErasureTimingTest {
   private static void writePayment(ErasureFixture cluster, String card, long amount) {
     long eventTime = cluster.test.timeline.getWallMillis() + 5000;
     Map<String, Object> event =
-        Map.of("event_id", card + "-" + amount, "event_time", eventTime, "card", card, "amount", amount);
+        Map.of(
+            "event_id",
+            card + "-" + amount,
+            "event_time",
+            eventTime,
+            "card",
+            card,
+            "amount",
+            amount);
     assertThat(cluster.test.writeEvents(cluster.client, "payments", List.of(event)))
         .allMatch(WriteResult::isAcknowledged);
   }

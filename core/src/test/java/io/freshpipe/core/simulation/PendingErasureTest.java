@@ -8,6 +8,7 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,19 @@ class PendingErasureTest {
           group_by: [card]
           features: {total: {stream: payments, function: sum, value: amount, window: 1d}}
         shops: {version: 1, entity: card, features: {merchants: {stream: payments, function: count_distinct, value: merchant, window: 1d}}}
+      """;
+  private static final String COMPUTED_VIEWS =
+      """
+      views:
+        labels:
+          version: 1
+          entity: merchant
+          features:
+            converted: {stream: payments, function: last_n, n: 9, value: "lower(card)", window: 1d}
+            delimited: {stream: payments, function: last_n, n: 9, value: "upper(card) || ':' || amount", window: 1d}
+            joined: {stream: payments, function: last_n, n: 9, value: "concat(amount, card)", window: 1d}
+            frequent: {stream: payments, function: top_k, n: 9, value: "upper(card)", window: 1d}
+        visits: {version: 1, entity: card, features: {shops: {stream: payments, function: last_n, n: 9, value: "'shop ' || merchant", window: 1d}}}
       """;
 
   @ParameterizedTest
@@ -58,6 +72,58 @@ class PendingErasureTest {
       cluster.waitUntilComplete();
       assertThat(cluster.readFeature("recent", "7", "cards")).isEqualTo(cards);
       assertThat(readPairTotal(cluster, CARD)).isEqualTo(20L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void computedStringsWithTheKeyAreMasked(int indexNodeCount) {
+    String card = "Cus_Größe17";
+    try (ErasureFixture cluster = createCluster(indexNodeCount)) {
+      cluster.test.applyPipeline(1, COMPUTED_VIEWS);
+      List.of("labels", "visits").forEach(view -> cluster.test.waitUntilReady(view, 1));
+      cluster.postponeBatches();
+      writePayment(cluster, "erased", 0, card, 7, 1);
+      writePayment(cluster, "longer-key", 0, card + "0", 7, 1);
+      writePayment(cluster, "other", 0, OTHER_CARD, 7, 1);
+      writePayment(cluster, "other-merchant", 0, OTHER_CARD, 70, 1);
+      cluster.eraseKey("card", card, false);
+      cluster.runSeconds(2);
+      writePayment(cluster, "later", 0, card, 7, 2);
+
+      assertThat(cluster.readFeature("labels", "7", "converted").toString())
+          .matches("\\[cus_größe17, 5500-other-card, cus_größe170, erased-\\w+]");
+      assertThat(cluster.readFeature("labels", "7", "delimited").toString())
+          .matches("\\[CUS_GRÖẞE17:2, 5500-OTHER-CARD:1, CUS_GRÖẞE170:1, erased-\\w+]");
+      assertThat(cluster.readFeature("labels", "7", "joined").toString())
+          .matches("\\[2Cus_Größe17, 15500-other-card, erased-\\w+, erased-\\w+]");
+      assertThat(cluster.readFeature("labels", "7", "frequent").toString())
+          .contains("5500-OTHER-CARD", "CUS_GRÖẞE170")
+          .doesNotContainPattern("17\\b(?<!erased-\\w{16})");
+      assertThat(readIncompleteFeatures(cluster, "labels", "7")).hasSize(4);
+      assertThat(readIncompleteFeatures(cluster, "labels", "70")).isEmpty();
+
+      cluster.eraseKey("merchant", "7", false);
+      assertThat(cluster.readFeature("visits", OTHER_CARD, "shops").toString())
+          .matches("\\[shop 70, erased-\\w+]");
+    }
+  }
+
+  @Test
+  void valuesBeyondTheLimitOfTheSearchAreMasked() {
+    try (ErasureFixture cluster = createCluster(0)) {
+      cluster.test.applyPipeline(1, COMPUTED_VIEWS);
+      cluster.test.waitUntilReady("labels", 1);
+      cluster.postponeBatches();
+      writePayment(cluster, "erased", 0, CARD, 7, 1);
+      writePayment(cluster, "long-key", 0, "x".repeat(1000), 7, 1);
+      for (int length = 100; length < 140; length++) {
+        cluster.eraseKey("card", "y".repeat(length), false);
+      }
+      cluster.eraseKey("card", CARD, false);
+
+      assertThat(cluster.readFeature("labels", "7", "joined").toString())
+          .matches("\\[erased-\\w+, erased-\\w+]");
     }
   }
 
@@ -127,6 +193,15 @@ class PendingErasureTest {
     assertThat(cluster.test.writeEvents(cluster.client, "payments", List.of(event)))
         .allMatch(WriteResult::isAcknowledged);
     cluster.test.timeline.runFor(10 * Timeline.MILLISECOND);
+  }
+
+  private static Collection<String> readIncompleteFeatures(
+      ErasureFixture cluster, String view, String key) {
+    return cluster
+        .test
+        .readKey(cluster.client, new KeyRead(view, 1, key))
+        .features()
+        .getIncompleteFeatures();
   }
 
   private static Object readPairTotal(ErasureFixture cluster, String card) {

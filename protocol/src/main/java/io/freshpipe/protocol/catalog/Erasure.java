@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The erasure of one key. It covers each record whose event time or log append time is at most
@@ -14,6 +15,7 @@ import java.util.HexFormat;
  * @param surrogate the random number that replaces the key under other entities
  * @param fingerprintHash the {@link #hashFingerprint} of the key as a string in a {@code
  *     count_distinct}, or 0 for an erasure from before feature level 4
+ * @param foldedKey null if folding does not change the key, and before feature level 4
  */
 public record Erasure(
     long id,
@@ -23,11 +25,12 @@ public record Erasure(
     int keyLength,
     long timeMillis,
     long surrogate,
-    long fingerprintHash) {
+    long fingerprintHash,
+    @Nullable FoldedKey foldedKey) {
   private static final ThreadLocal<MessageDigest> DIGEST =
       ThreadLocal.withInitial(Erasure::createDigest);
 
-  /** Creates an erasure without a {@code fingerprintHash}. */
+  /** Creates an erasure as before feature level 4. */
   public Erasure(
       long id,
       String entity,
@@ -36,7 +39,11 @@ public record Erasure(
       int keyLength,
       long timeMillis,
       long surrogate) {
-    this(id, entity, secret, keyHash, keyLength, timeMillis, surrogate, 0);
+    this(id, entity, secret, keyHash, keyLength, timeMillis, surrogate, 0, null);
+  }
+
+  public FoldedKey getFoldedKey() {
+    return foldedKey == null ? new FoldedKey(keyHash, keyLength) : foldedKey;
   }
 
   public static long hashFingerprint(long secret, long fingerprint) {
@@ -65,7 +72,15 @@ public record Erasure(
 
   Erasure withId(long newId) {
     return new Erasure(
-        newId, entity, secret, keyHash, keyLength, timeMillis, surrogate, fingerprintHash);
+        newId,
+        entity,
+        secret,
+        keyHash,
+        keyLength,
+        timeMillis,
+        surrogate,
+        fingerprintHash,
+        foldedKey);
   }
 
   private static MessageDigest createDigest() {
