@@ -13,7 +13,8 @@ from harness import LAUNCHER, REPOSITORY_ROOT, Json, wait_until
 WARM_UP_SECONDS = 10
 LOAD_FIGURES = (
     "decision_count", "not_fresh_count", "not_fresh_late_count", "context_age_p999_ms", "ack_p999_ms",
-    "longest_ack_gap_ms", "acknowledged_event_count", "refused_write_count", "violation_count", "replay_multiple",
+    "longest_ack_gap_ms", "acknowledged_event_count", "refused_write_count", "refused_late_write_count",
+    "refused_behind_late_write_count", "violation_count", "replay_multiple",
     "backfill_events_per_second", "generator_lateness_max_ms", "not_fresh_by_second",
 )
 

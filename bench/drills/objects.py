@@ -1,6 +1,7 @@
 """A drill with an S3 server: an outage, kills during uploads, an emptied node, and restores without the original disks."""
 
 import json
+import math
 import shutil
 import signal
 import subprocess
@@ -107,6 +108,18 @@ def run_outage(cluster: LocalCluster, load: Load, server: "subprocess.Popen[byte
     server.send_signal(signal.SIGCONT)
 
 
+def check_load(load: Load) -> None:
+    """Only the paused store may refuse a write: a late event that needs a lookup there, or a later event of its key."""
+    drill, result = load.drill, load.collect_result()
+    drill.check_condition(result["not_fresh_count"] == 0, "every decision is fresh")
+    drill.check_condition(
+        result["refused_write_count"] == result["refused_late_write_count"] + result["refused_behind_late_write_count"],
+        "only late events, and the writes behind them, are refused")
+    for name in load.phase_starts:
+        if not name.startswith("store paused"):
+            drill.check_condition(drill.figures[f"phase {name}"]["ack_max_ms"] != math.inf, f"{name}: no write is refused")
+
+
 def check_restore(drill: Drill, config_file: Path, backup_id: str, producer: MarkProducer, required_time: float) -> None:
     """Restores onto four new nodes, which must have every mark that was acknowledged before required_time."""
     copy_drill = replace(drill, directory=drill.directory / backup_id)
@@ -148,7 +161,7 @@ def run_object_store(drill: Drill) -> None:
                 backup_id = cluster.fetch_json(1, "/v1/backups", "")["backup_id"]
                 drill.record_figure("backup_s", time.time() - backup_time)
                 cluster.start_nodes(2)
-                load.collect_result(must_be_running=False)
+                check_load(load)
             cluster.check_nodes_running()
             end_time = time.time()
         producer.stop_event.set()

@@ -50,7 +50,7 @@ def run_split(drill: Drill) -> None:
         load.begin_phase("add a node")
         cluster.run_cluster_command("add-node")
         wait_until_settled(cluster, [1, 2, 3, 4], "add")
-        result = load.collect_result(must_be_running=False)
+        result = load.collect_result()
         drill.check_condition(result["refused_write_count"] == 0, "no write is refused")
         for name, phase in drill.figures.items():
             if name.startswith("phase split"):

@@ -1,5 +1,6 @@
 package io.freshpipe.bench.report;
 
+import io.freshpipe.bench.workload.GeneratedEvent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,7 @@ public final class Measurements {
   private final Map<Integer, Histogram> agesByNode = new HashMap<>();
   private final Map<String, Histogram> agesByClient = new HashMap<>();
   private final Map<String, Long> notFreshCounts = new TreeMap<>();
+  private final RefusedWrites refusedWrites = new RefusedWrites();
   private final long[] lastAckNanosByPartition;
   private long longestAckGapNanos;
   private long notFreshCount;
@@ -177,6 +179,14 @@ public final class Measurements {
     refusedCount += schedule.isMeasured(dueNanos) ? 1 : 0;
   }
 
+  /** Records a write that was sent, and ended without an acknowledgment at {@code receivedNanos}. */
+  public void recordRefusedWrite(GeneratedEvent event, long dueNanos, long receivedNanos) {
+    recordRefusedWrite(dueNanos);
+    if (schedule.isMeasured(dueNanos)) {
+      refusedWrites.addRefusal(event, dueNanos, receivedNanos, System.currentTimeMillis());
+    }
+  }
+
   private void recordLatency(Histogram histogram, long dueNanos, long completedNanos) {
     if (schedule.isMeasured(dueNanos)) {
       histogram.recordValue(Math.clamp((completedNanos - dueNanos) / 1000, 0, INFINITE));
@@ -219,6 +229,8 @@ public final class Measurements {
     counts.put(Validity.ARRIVED_COUNT, arrivedAcknowledgmentCount);
     counts.put("duplicate_event_count", duplicateCount);
     counts.put("refused_write_count", refusedCount);
+    counts.put("refused_late_write_count", refusedWrites.getLateCount());
+    counts.put("refused_behind_late_write_count", refusedWrites.countBehindLate());
     counts.put("probe_count", visibleLatencies.getTotalCount());
   }
 }

@@ -247,7 +247,7 @@ final class ProducerDriver {
           partitioner.applyAsInt(outcome.write().getEvent()),
           outcome.status() == WriteOutcome.Status.DUPLICATE);
     } else {
-      measurements.recordRefusedWrite(dueNanos);
+      measurements.recordRefusedWrite(outcome.write().getEvent(), dueNanos, receivedNanos);
     }
   }
 }
