@@ -19,7 +19,7 @@ CURRENT_BUILD = "current-build"
 NEXT_BUILD = "next-build"
 # The next build's changes, as (file name, regular expression, replacement).
 NEXT_BUILD_PATCHES = (
-    ("FeatureLevels.java", r"(SUPPORTED = new VersionRange\(BASELINE, \d+)", r"\1 + 1"),
+    ("FeatureLevels.java", r"(SUPPORTED = new VersionRange\(BASELINE, \w+)", r"\1 + 1"),
     # At any level: an optional field in each client and peer message, and a component in control messages.
     ("WireCodec.java", r"writer\.endDelimited\(start\);", r"writer.writeField(99, () -> writer.writeLong(1)); \g<0>"),
     ("PeerLink.java", r"messages\.endDelimited\(", r"messages.writeField(99, () -> messages.writeByte(1)); \g<0>"),
