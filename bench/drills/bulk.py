@@ -1,6 +1,7 @@
 """The drills that time a backfill and a training set, alone and beside the live load."""
 
 import itertools
+import json
 import os
 import random
 import re
@@ -69,8 +70,8 @@ def measure_node_cpu_seconds(cluster: LocalCluster) -> float:
     return sum(int(fields[13]) + int(fields[14]) for fields in statistics) / os.sysconf("SC_CLK_TCK")
 
 
-def time_command(cluster: LocalCluster, name: str, min_row_count: int, *arguments: object) -> None:
-    """Records the rate and the CPU time from the command's start to its exit."""
+def time_command(cluster: LocalCluster, name: str, *arguments: object) -> int:
+    """Records the rate and the CPU time from the command's start to its exit. Returns the command's row count."""
     start, command_start, node_start = time.monotonic(), measure_child_cpu_seconds(), measure_node_cpu_seconds(cluster)
     output = cluster.run_command(*arguments, "--url", cluster.get_url(1))
     seconds = time.monotonic() - start
@@ -79,7 +80,26 @@ def time_command(cluster: LocalCluster, name: str, min_row_count: int, *argument
         "seconds": round(seconds, 1), "rows_per_second": int(row_count / seconds),
         "node_cpu_s": round(measure_node_cpu_seconds(cluster) - node_start),
         "command_cpu_s": round(measure_child_cpu_seconds() - command_start)})
-    cluster.drill.check_condition(row_count >= min_row_count, f"{name} has at least {min_row_count} rows, not {row_count}")
+    return row_count
+
+
+def check_row_count(drill: Drill, name: str, row_count: int, expected_row_count: int) -> None:
+    drill.check_condition(row_count == expected_row_count, f"{name} has {expected_row_count} rows, not {row_count}")
+
+
+def check_training_rows(cluster: LocalCluster, files: list[Path], row_count: int) -> None:
+    """Checks that the training set, which also has the load's events, repeats no event and has every row of files."""
+    drill = cluster.drill
+    # A training set has one row for each label, so this converts the ids of the Parquet file to JSON.
+    json_file = files[0].with_name("rows.jsonl")
+    cluster.run_command(
+        "training-set", "payments", f"--view={VIEWS[0]}", "--events", files[0].with_name("rows.parquet"),
+        "--output", json_file, "--url", cluster.get_url(1))
+    with json_file.open() as lines:
+        event_ids = {json.loads(line)["event_id"] for line in lines}
+    check_row_count(drill, "training_set", row_count, len(event_ids))
+    missing_count = sum(line.split(",")[0] not in event_ids for file in files for line in file.read_text().splitlines()[1:])
+    drill.check_condition(missing_count == 0, f"training_set has every imported row, but lacks {missing_count}")
 
 
 def list_training_arguments(drill: Drill) -> list[str]:
@@ -95,10 +115,13 @@ def run_bulk(drill: Drill) -> None:
     pipeline_file.write_text(pipeline.replace("      entity:", "      version: 1\n      entity:"))
     with run_cluster(drill) as cluster:
         cluster.run_command("apply", pipeline_file, "--wait", "--url", cluster.get_url(1))
-        time_command(cluster, "small_backfill", day_row_count, "backfill", "payments", files[0])
-        time_command(cluster, "small_training_set", day_row_count, *list_training_arguments(drill))
-        time_command(cluster, "backfill", (DAY_COUNT - 1) * day_row_count, "backfill", "payments", *files[1:])
-        time_command(cluster, "training_set", DAY_COUNT * day_row_count, *list_training_arguments(drill))
+        for name, day_count, arguments in (
+            ("small_backfill", 1, ["backfill", "payments", files[0]]),
+            ("small_training_set", 1, list_training_arguments(drill)),
+            ("backfill", DAY_COUNT - 1, ["backfill", "payments", *files[1:]]),
+            ("training_set", DAY_COUNT, list_training_arguments(drill)),
+        ):
+            check_row_count(drill, name, time_command(cluster, name, *arguments), day_count * day_row_count)
     shutil.rmtree(files[0].parent)
 
 
@@ -108,13 +131,14 @@ def run_bulk_live(drill: Drill) -> None:
     row_count = drill.history_event_count // DAY_COUNT * DAY_COUNT
     drill.history_event_count = 30_000
     cpus = sorted(os.sched_getaffinity(0))
+    row_counts: dict[str, int] = {}
 
     def measure_age(name: str, warm_up_seconds: int, *arguments: object) -> float:
         os.sched_setaffinity(0, cpus[:GENERATOR_CPU_COUNT])
         with run_load(cluster, LOAD_SECONDS, "--replay-rate", 0, warm_up_seconds=warm_up_seconds) as load:
             os.sched_setaffinity(0, cpus[GENERATOR_CPU_COUNT:] or cpus)
             if arguments:
-                time_command(cluster, name, row_count, *arguments)
+                row_counts[name] = time_command(cluster, name, *arguments)
             result = load.collect_result(must_be_running=False)
         drill.record_figure(f"{name}_load", {key: result[key] for key in ("context_age_p999_ms", "read_p99_ms", "not_fresh_count")})
         return float(result["context_age_p999_ms"])
@@ -123,6 +147,8 @@ def run_bulk_live(drill: Drill) -> None:
         max_age = MAX_AGE_RATIO * measure_age("baseline", 25)
         for name, arguments in {"backfill": ["backfill", "payments", *files], "training_set": list_training_arguments(drill)}.items():
             drill.check_condition(measure_age(name, 6, *arguments) <= max_age, f"{name} keeps context age p99.9 within {max_age:.0f} ms")
+        check_row_count(drill, "backfill", row_counts["backfill"], row_count)
+        check_training_rows(cluster, files, row_counts["training_set"])
     shutil.rmtree(files[0].parent)
 
 
