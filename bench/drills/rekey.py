@@ -17,6 +17,7 @@ from freshpipe import Client, KeyRead
 
 TIMEOUT_SECONDS = 3600
 READS_PER_CALL = 50
+MAX_WRITE_SECONDS = 1
 TIED_KEYS: dict[str, str | int] = {"ip": "ip-tied", "shop": -1}
 STREAM = """
 streams:
@@ -116,7 +117,9 @@ def add_key(drill: Drill, cluster: LocalCluster, entity: str, writes: list[tuple
     drill.check_condition(
         features["ties"] == list(reversed(range(features["count"])))[:1000], f"ties under {entity} follow the order of the writes")
     if not has_faults:
-        drill.record_figure("slowest_write_seconds", max(end - sent for sent, end in list(writes) if end > start))
+        slowest_write_seconds = max(end - sent for sent, end in list(writes) if end > start)
+        drill.record_figure("slowest_write_seconds", slowest_write_seconds)
+        drill.check_condition(slowest_write_seconds <= MAX_WRITE_SECONDS, f"acknowledgments within {MAX_WRITE_SECONDS} s")
 
 
 def count_wrong_keys(client: Client, payments: Payments) -> int:

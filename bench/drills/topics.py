@@ -17,13 +17,13 @@ NODE_FAULT_SECONDS = 8
 RECOVERY_SECONDS = 8
 BUDGET_MILLIS = 2000
 MEASURED_SECONDS = 40
-WARM_UP_SECONDS = 60
+COST_WARM_UP_SECONDS = 60
 
 
 def run_fault_drill(drill: Drill) -> None:
     """Brokers and nodes are killed, paused and cut off, while events come through topics."""
     with (run_kafka(drill) as kafka, run_cluster(drill, "--node-config", kafka.node_config_file) as cluster,
-          run_load(cluster, 220, "--topics", f"main={kafka.bootstrap_servers}", warm_up_seconds=WARM_UP_SECONDS) as load):
+          run_load(cluster, 200, "--topics", f"main={kafka.bootstrap_servers}") as load):
         load.begin_phase("no fault")
         time.sleep(RECOVERY_SECONDS)
         inject_broker_faults(kafka, cluster, load)
@@ -110,7 +110,7 @@ def measure_load(drill: Drill, kafka: Kafka, name: str, *options: object) -> tup
     run = replace(drill, directory=drill.directory / name)
     run.directory.mkdir()
     with (run_cluster(run, "--node-config", kafka.node_config_file) as cluster,
-          run_load(cluster, MEASURED_SECONDS + 2, *options, warm_up_seconds=WARM_UP_SECONDS) as load):
+          run_load(cluster, MEASURED_SECONDS + 2, *options, warm_up_seconds=COST_WARM_UP_SECONDS) as load):
         start_seconds = measure_cpu_seconds(cluster)
         time.sleep(MEASURED_SECONDS)
         core_count = (measure_cpu_seconds(cluster) - start_seconds) / MEASURED_SECONDS
