@@ -19,10 +19,7 @@ from freshpipe import AsyncClient, EventWrite, KeyRead, ReadResult, ReadStatus, 
 BURST_COUNT = 10_000
 BURST_SIZE = 20
 BURSTS_PER_SECOND = 40
-WARM_UP_SECONDS = 20
 PROCESS_COUNT = 2
-# With many more calls in flight, a Python process is too busy to end any of them within its timeout.
-MAX_PENDING_BURSTS = 5
 MAX_CALL_COUNT = 20
 FAULT_SECONDS = 3
 KEYS_PER_READ = 250
@@ -49,7 +46,9 @@ class Decision:
 
     bit: int
     calls: list[tuple[WriteResult, ReadResult]]
-    elapsed_seconds: float
+    client: AsyncClient
+    start_time: float
+    end_time: float
 
 
 async def decide_payment(client: AsyncClient, card_id: str, index: int) -> Decision:
@@ -63,7 +62,7 @@ async def decide_payment(client: AsyncClient, card_id: str, index: int) -> Decis
         assert context.write is not None
         calls.append((context.write, context.results[0]))
         if context.status is ReadStatus.FRESH and context.write.is_acknowledged:
-            return Decision(1 << index, calls, time.monotonic() - start)
+            return Decision(1 << index, calls, client, start, time.monotonic())
     raise TimeoutError(f"{event} has no fresh answer after {MAX_CALL_COUNT} calls: {calls[-1]}")
 
 
@@ -96,22 +95,27 @@ def find_violation(decisions: list[Decision]) -> str | None:
     return f"the counts are {counts}" if len(counts) == BURST_SIZE and counts != list(range(BURST_SIZE)) else None
 
 
+def is_exception_permitted(exception: Decision, decisions: list[Decision]) -> bool:
+    """Returns whether the position was too old, or the session had already received a result that has the payment."""
+    return exception.end_time - exception.start_time >= MIN_RETRY_WINDOW_SECONDS or any(
+        other.client is exception.client and other.end_time < exception.end_time
+        and other.calls[-1][1].features["payment_bits"] & exception.bit for other in decisions)
+
+
 async def send_bursts(urls: list[str], card_ids: list[str]) -> tuple[Counter[str], list[str]]:
     """Sends each card's burst through several clients. Returns the counts of the outcomes, and the violations."""
     counts: Counter[str] = Counter()
     violations = []
-    permits = asyncio.Semaphore(MAX_PENDING_BURSTS)
 
     async def send_burst(card_id: str) -> None:
         decisions = await asyncio.gather(
             *(decide_payment(clients[index % len(clients)], card_id, index) for index in range(BURST_SIZE)))
-        permits.release()
         exceptions = [decision for decision in decisions if not decision.calls[-1][1].before_write]
         counts.update(
             burst_count=1,
             exact_burst_count=int(not exceptions),
             exception_count=len(exceptions),
-            early_exception_count=sum(each.elapsed_seconds < MIN_RETRY_WINDOW_SECONDS for each in exceptions),
+            early_exception_count=sum(not is_exception_permitted(each, decisions) for each in exceptions),
             duplicate_before_write_count=sum(
                 write.status is WriteStatus.DUPLICATE and result.before_write
                 for write, result in (decision.calls[-1] for decision in decisions)))
@@ -120,12 +124,9 @@ async def send_bursts(urls: list[str], card_ids: list[str]) -> tuple[Counter[str
 
     async with AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
         clients = [await stack.enter_async_context(AsyncClient(urls[index:] + urls[:index])) for index in range(len(urls))]
-        start = due = time.monotonic()
-        for card_id in card_ids:
-            interval = PROCESS_COUNT / BURSTS_PER_SECOND / min(1, 0.1 + (due - start) / WARM_UP_SECONDS)
-            due = max(due + interval, time.monotonic())
-            await asyncio.sleep(due - time.monotonic())
-            await permits.acquire()
+        start = time.monotonic()
+        for burst_index, card_id in enumerate(card_ids):
+            await asyncio.sleep(start + burst_index * PROCESS_COUNT / BURSTS_PER_SECOND - time.monotonic())
             tasks.create_task(send_burst(card_id))
     return counts, violations
 
@@ -171,7 +172,6 @@ def run_bursts(drill: Drill) -> None:
         urls = [cluster.get_url(node_id) for node_id in cluster.get_node_ids()]
         card_ids = [f"c-{index}" for index in range(BURST_COUNT)]
         clients = [executor.submit(run_clients, urls, card_ids[index::PROCESS_COUNT]) for index in range(PROCESS_COUNT)]
-        time.sleep(WARM_UP_SECONDS)
         counts: Counter[str] = Counter()
         faults = itertools.cycle(itertools.product(cluster.get_node_ids(), [pause_node, cut_off_node, kill_node]))
         while not all(client.done() for client in clients):
@@ -190,6 +190,9 @@ def run_bursts(drill: Drill) -> None:
         drill.record_figure("violation_count", len(violations))
         drill.check_condition(not violations, f"each before_write result is exact, but {violations[:3]}")
         drill.check_condition(counts["exact_burst_count"] >= BURST_COUNT * 0.99, "99% of the bursts have no exception")
+        drill.check_condition(
+            counts["early_exception_count"] == 0,
+            f"within {MIN_RETRY_WINDOW_SECONDS} s, only an overtaken decision loses its position")
         drill.check_condition(count_incomplete_cards(cluster, card_ids) == 0, "each payment counts once")
 
 
