@@ -9,7 +9,9 @@ from harness import Drill, Json, get_time_ms, wait_until
 from load import run_load
 from monitor import Monitor, run_monitor
 
+PARTITION_COUNT = 20
 STALLED_PARTITION = 7
+WITHHELD_PARTITION = 3
 FAULT_SECONDS = 15
 KEYS = [f"probe-{index}" for index in range(200)]
 INTERFACES = ("http", "kafka")
@@ -40,6 +42,8 @@ class SourceProber:
         self.false_bound_count = 0
         self.barriers = {name: self.fetch_barrier(name) for name in INTERFACES}
         self.held_barriers: dict[int, str] = {}
+        # The HTTP source sends no event of these keys, and holds back only their partition's event_time.
+        self.withheld_keys: set[str] = set()
         self.kafka_config_file = cluster.drill.directory / "kcat.properties"
         self.kafka_config_file.touch(mode=0o600)
         self.kafka_config_file.write_text(KAFKA_PROPERTIES + (KAFKA_TLS_PROPERTIES if TOKEN else ""))
@@ -47,30 +51,39 @@ class SourceProber:
     def fetch_barrier(self, stream: str) -> str:
         return str(self.cluster.fetch_json(1, f"/v1/streams/{stream}/sources/switch/barrier")["barrier"])
 
-    def report_barrier(self, stream: str, held_barriers: dict[int, str]) -> None:
-        self.cluster.fetch_json(1, f"/v1/streams/{stream}/sources/switch/watermark", {
-            "event_time": get_time_ms(), "barrier": self.barriers[stream],
-            "partitions": [{"partition": partition, "barrier": held} for partition, held in held_barriers.items()]})
+    def report_progress(self, stream: str, report: Json) -> None:
+        self.cluster.fetch_json(
+            1, f"/v1/streams/{stream}/sources/switch/watermark", {"barrier": self.barriers[stream], **report})
 
     def write_over_http(self, new_events: list[Json], barrier: str) -> None:
-        events = self.unknown_events + new_events
+        unacknowledged_events = self.unknown_events + new_events
+        events = [event for event in unacknowledged_events if event["probe_id"] not in self.withheld_keys]
         answer = self.cluster.send_request(1, "/v1/streams/http/events?source=switch&timeout_ms=300", events)[1]
-        self.unknown_events = []
-        held_barriers: dict[int, str] = {}
+        self.unknown_events = [event for event in unacknowledged_events if event["probe_id"] in self.withheld_keys]
+        holds: dict[int, Json] = {}
+        if self.unknown_events:
+            holds[WITHHELD_PARTITION] = {"event_time": self.unknown_events[0]["event_time"] - 1, "barrier": barrier}
+        partition_count = PARTITION_COUNT
         for event, result in zip(events, json.loads(answer)["results"]):
             if result["status"] == "UNKNOWN":
                 self.unknown_events.append(event)
+                partition_count = min(partition_count, result["partition_count"])
                 for partition in result["pending_partitions"]:
-                    held_barriers[partition] = self.held_barriers.get(partition, self.barriers["http"])
-        self.barriers["http"], self.held_barriers = barrier, held_barriers
-        self.report_barrier("http", held_barriers)
+                    holds.setdefault(partition, {
+                        "event_time": event["event_time"] - 1,
+                        "barrier": self.held_barriers.get(partition, self.barriers["http"])})
+        self.barriers["http"] = barrier
+        self.held_barriers = {partition: hold["barrier"] for partition, hold in holds.items()}
+        self.report_progress("http", {
+            "event_time": self.event_times[-1], "partition_count": partition_count,
+            "partitions": [{"partition": partition, **hold} for partition, hold in holds.items()]})
 
     def write_over_kafka(self, new_events: list[Json], barrier: str) -> None:
         """Runs one kcat at a time, since it would buffer the input of a pipe."""
         self.unsent_kafka_events += new_events
         if self.kafka_producer is None or self.kafka_producer.poll() is not None:
             if self.kafka_producer and self.kafka_producer.returncode == 0:
-                self.report_barrier("kafka", {})
+                self.report_progress("kafka", {"event_time": get_time_ms()})
             self.barriers["kafka"] = barrier
             input_file = self.cluster.drill.directory / "kafka-input.jsonl"
             input_file.write_text("".join(json.dumps(event) + "\n" for event in self.unsent_kafka_events))
@@ -106,10 +119,19 @@ class SourceProber:
         return stale_keys
 
 
+def find_partition_keys(cluster: Cluster, partition: int) -> set[str]:
+    return {key for key in KEYS if cluster.fetch_json(1, f"/v1/locate?entity=probe&key={key}")["partition"] == partition}
+
+
+def check_withheld_partition(drill: Drill, prober: SourceProber, keys: set[str]) -> None:
+    """The partition's log and barrier are current, so only the report's event_time can make its keys stale."""
+    prober.withheld_keys = keys
+    drill.check_condition(prober.run_rounds(4)["http"] == keys, "a held event_time makes only its partition's keys stale")
+    prober.withheld_keys = set()
+
+
 def check_stalled_partition(drill: Drill, cluster: Cluster, prober: SourceProber, monitor: Monitor) -> None:
-    stalled_keys = {
-        key for key in KEYS
-        if cluster.fetch_json(1, f"/v1/locate?entity=probe&key={key}")["partition"] == STALLED_PARTITION}
+    stalled_keys = find_partition_keys(cluster, STALLED_PARTITION)
     for node_id in cluster.get_node_ids():
         cluster.fetch_json(node_id, "/v1/faults", {
             "stage": "log", "partition": STALLED_PARTITION, "delay_ms": FAULT_SECONDS * 1000,
@@ -132,13 +154,14 @@ def check_stalled_partition(drill: Drill, cluster: Cluster, prober: SourceProber
 
 def run_stalled_source(drill: Drill) -> None:
     """One partition's log stalls under declared sources on the Java client, HTTP and Kafka. It needs kcat."""
-    with open_cluster(drill, "--partitions", 20) as cluster, run_monitor(cluster, 1) as monitor:
+    with open_cluster(drill, "--partitions", PARTITION_COUNT) as cluster, run_monitor(cluster, 1) as monitor:
         cluster.fetch_json(1, "/v1/pipeline", PIPELINE)
         wait_until(
             lambda: all(view["state"] == "READY" for view in cluster.fetch_json(1, "/v1/views")["views"]), "the views")
+        withheld_keys = find_partition_keys(cluster, WITHHELD_PARTITION)
         prober = SourceProber(cluster)
         try:
-            with run_load(cluster, 45, workload="declared-sources.yaml") as load:
+            with run_load(cluster, 50, workload="declared-sources.yaml") as load:
                 load.begin_phase("no fault")
                 prober.run_rounds(5)
                 load.begin_phase("stalled partition")
@@ -146,6 +169,8 @@ def run_stalled_source(drill: Drill) -> None:
                 prober.run_rounds(10)
                 load.begin_phase("recovered")
                 drill.check_condition(not any(prober.run_rounds(3).values()), "every key is fresh again")
+                load.begin_phase("withheld partition")
+                check_withheld_partition(drill, prober, withheld_keys)
                 drill.record_figure("false_bound_count", prober.false_bound_count)
                 drill.check_condition(prober.false_bound_count == 0, "every bound covers event_time")
                 load.collect_result()
