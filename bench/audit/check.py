@@ -296,7 +296,7 @@ class Checker:
     def assign_capped_order_ranges(self, key: Key) -> None:
         """Orders each future-dated event at its source time, or at the latest time of the key's earlier events that are not future-dated.
 
-        The range is a single time unless the record lacks the offset or the source time of such an event.
+        The range is a single time unless the record leaves open whether such an event is earlier, or future-dated.
         """
         accepted = sorted(((event.offset, event.source_time, event) for event in key.events
                            if event.offset is not None and event.source_time is not None), key=lambda entry: entry[0])
@@ -304,13 +304,24 @@ class Checker:
             if event.event_time < source_time + MAX_ORDER_LEAD_MS:
                 continue
             min_time = max_time = source_time
+            # Each answer is a prefix of the log, so it orders the events that it has before all others.
+            earlier_mask, possibly_earlier_mask = event.earlier_mask, ~event.bit
+            for answer in key.answers:
+                if answer.mask & event.bit:
+                    possibly_earlier_mask &= answer.mask
+                else:
+                    earlier_mask |= answer.mask
             for other in key.events:
-                is_later = other.earlier_mask & event.bit or (other.offset is not None and other.offset > offset)
+                is_later = (other.earlier_mask & event.bit or not other.bit & possibly_earlier_mask
+                            or (other.offset is not None and other.offset > offset))
                 if is_later or not other.valid or other.origin == "backfill" or other.event_time >= source_time + MAX_ORDER_LEAD_MS:
                     continue
+                other_min_time, other_max_time = self.get_order_range(other)
+                if other_max_time < other.event_time:
+                    continue
                 max_time = max(max_time, other.event_time)
-                is_earlier = event.earlier_mask & other.bit or other.offset_limit < offset
-                if is_earlier and self.get_order_range(other)[0] == other.event_time:
+                is_earlier = earlier_mask & other.bit or other.offset_limit < offset
+                if is_earlier and other_min_time == other.event_time:
                     min_time = max(min_time, other.event_time)
             event.capped_order_range = min_time, max_time
             self.counts[f"future-dated events with {'an exact' if min_time == max_time else 'a bounded'} order time"] += 1
@@ -346,9 +357,9 @@ class Checker:
     def check_key(self, name: str, key: Key) -> None:
         for event in key.events:
             event.earlier_mask |= sum(other.bit for other in key.events if other.acknowledged < event.sent)
-        self.assign_capped_order_ranges(key)
         for answer in key.answers:
             self.check_contents(key, answer)
+        self.assign_capped_order_ranges(key)
         first_offsets = self.check_prefix(key)
         previous_by_client: dict[str, Answer] = {}
         highest_latest_offset = -1

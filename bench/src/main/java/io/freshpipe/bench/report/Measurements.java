@@ -179,7 +179,9 @@ public final class Measurements {
     refusedCount += schedule.isMeasured(dueNanos) ? 1 : 0;
   }
 
-  /** Records a write that was sent, and ended without an acknowledgment at {@code receivedNanos}. */
+  /**
+   * Records a write that was sent, and ended without an acknowledgment at {@code receivedNanos}.
+   */
   public void recordRefusedWrite(GeneratedEvent event, long dueNanos, long receivedNanos) {
     recordRefusedWrite(dueNanos);
     if (schedule.isMeasured(dueNanos)) {

@@ -31,6 +31,7 @@ class RefusedWritesTest {
   }
 
   private static GeneratedEvent createEvent(StreamModel stream, long ageMillis, int... keyIndexes) {
-    return new GeneratedEvent(stream, "id", NOW_MILLIS - ageMillis, false, keyIndexes, new Object[0]);
+    return new GeneratedEvent(
+        stream, "id", NOW_MILLIS - ageMillis, false, keyIndexes, new Object[0]);
   }
 }
