@@ -31,7 +31,11 @@ public final class StorageFormatter {
   private final FoundingStorage.StateSource states;
   private final @Nullable Restore restore;
 
-  private record Restore(RestoreAttempt attempt, RoleRecord role) {}
+  private record Restore(RestoreAttempt attempt, @Nullable RoleRecord role) {
+    static Restore resolveRole(RestoreAttempt attempt, RoleRecord requested) throws IOException {
+      return new Restore(attempt, attempt.resolveRole(requested));
+    }
+  }
 
   /** Computes the placement, which is the same wherever the founding nodes and the count are. */
   public StorageFormatter(NodeConfig config, int partitionCount) {
@@ -66,7 +70,7 @@ public final class StorageFormatter {
       throws IOException {
     this(
         config,
-        new Restore(
+        Restore.resolveRole(
             RestoreAttempt.selectAttempt(
                 point,
                 createMetadata(config, point.logs().size(), Catalog.EMPTY, _ -> 1),
@@ -111,6 +115,11 @@ public final class StorageFormatter {
         partitionCount,
         catalog,
         weightGetter);
+  }
+
+  /** Returns null unless this is a restore with a role; see {@link RestoreAttempt#resolveRole}. */
+  public @Nullable RoleRecord findRole() {
+    return restore == null ? null : restore.role();
   }
 
   public ClusterMetadata getMetadata() {
@@ -172,7 +181,10 @@ public final class StorageFormatter {
     }
     if (restore != null) {
       try {
-        restore.attempt().recordRole(config.getNodeId(), restore.role());
+        RoleRecord role = restore.role();
+ if (role != null) {
+ restore.attempt().recordRole(config.getNodeId(), role);
+}
         restore.attempt().recordNode(config.getNodeId());
       } catch (IOException e) {
         throw new IOException(

@@ -93,15 +93,18 @@ public final class RestoreCommand implements Callable<Integer> {
   private void restoreBackup(String id) throws IOException {
     NodeConfig config = NodeConfigFile.readConfig(configOption.path);
     RestorePoint point = ObjectStores.openBackups(config.objectStore()).readRestorePoint(id);
-    RoleRecord role = roleOption.selectRole(point);
-    new StorageFormatter(config, point, role).formatStorage(config);
+    StorageFormatter formatter = new StorageFormatter(config, point, roleOption.selectRole(point));
+    formatter.formatStorage(config);
     spec.commandLine()
         .getOut()
         .println(
             "Restored %s for node %d. %s"
                 .formatted(
                     config.dataDirectory(), config.getNodeId(), describeRestorePoint(point)));
+    RoleRecord role = formatter.findRole();
+ if (role != null) {
     spec.commandLine().getOut().println(RoleOption.describeRole(role));
+}
   }
 
   private void markColdCopy(Instant time) throws IOException {

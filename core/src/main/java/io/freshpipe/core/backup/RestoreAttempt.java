@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One restore of a {@link RestorePoint} onto a set of nodes. Their commands run separately, and
@@ -114,6 +115,19 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
         new Changes(point.metadata().catalog().streams(), point.topics()));
     new RestoreRecord(source.ids(), ancestorIds, readSourceEndMillis(point))
         .writeObject(point.store(), getFirstId(), nodeId);
+  }
+
+  /**
+   * Returns the role that a node's command records. A cluster that has started keeps its role
+   * against a default, which would count that cluster itself as a running replacement. The result
+   * is null if such a cluster has none.
+   */
+  public @Nullable RoleRecord resolveRole(RoleRecord requested) throws IOException {
+    return !requested.isDeclared()
+            && ClusterKey.listKeys(point.store(), ClusterKey.Kind.RESTORES)
+                .contains(RestoreRecord.createStartedKey(getFirstId()))
+        ? RoleRecord.findRecord(point.store(), getFirstId())
+        : requested;
   }
 
   /** Must precede {@link #recordNode}. */

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.core.backup.BackupRepository;
+import io.freshpipe.core.backup.RestoreAttempt;
 import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.backup.RoleSelector;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.ErasureOwners;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.RestoreRole;
@@ -16,12 +19,14 @@ import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.message.ClusterHistory;
+import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +104,28 @@ class RestoreRoleTest {
     repository.setRole(ObjectKey.formatId(getHistory(copy).ids().getFirst()), runningRole);
     assertThat(selectDefaultRole(repository.readRestorePoint(backupId), copy))
         .isNotEqualTo(runningRole);
+  }
+
+  @Test
+  void lateNodeTakesTheRoleOfItsRunningCluster() throws IOException {
+    StoreFixture replacement = restoreCluster(backupId);
+    HistoryId firstId = getHistory(replacement).ids().getFirst();
+    store.deleteObject(new ClusterKey(ClusterKey.Kind.RESTORES, firstId, 3).format());
+    RestorePoint point = repository.readRestorePoint(backupId);
+    ClusterMetadata founding =
+        ClusterMetadata.createInitial(
+            replacement.test.cluster.getNewestMetadata().clusterId(),
+            IntStream.rangeClosed(1, 3).mapToObj(replacement.test.cluster::createNodeInfo).toList(),
+            2);
+    RestoreAttempt attempt = RestoreAttempt.selectAttempt(point, founding, 3);
+    assertThat(attempt.metadata().history().getCurrentId()).isEqualTo(firstId);
+
+    RoleRecord defaultRole = new RoleRecord(selectDefaultRole(point, replacement), false);
+    attempt.recordRole(3, attempt.resolveRole(defaultRole));
+    attempt.recordNode(3);
+    eraseFirstCard(replacement);
+
+    assertThat(readFirstTotal(restoreCluster(backupId))).isZero();
   }
 
   @Test
