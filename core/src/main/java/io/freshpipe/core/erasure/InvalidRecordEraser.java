@@ -10,6 +10,7 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.InputRules;
+import io.freshpipe.protocol.record.KeyFields;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -193,10 +194,7 @@ public final class InvalidRecordEraser {
     /** Returns whether the record has changed. */
     boolean maskKeys() {
       if (properties == null) {
-        JsonScalars json =
-            isFirstChunk ? JsonScalars.parseValue(chunk) : new JsonScalars(List.of(), 0);
-        maskScalars(json, chunk);
-        searchRemainder(json.parsedEnd(), Set.of());
+        maskChunk(Set.of());
         return isChanged;
       }
       byte[] text = properties.getBytes(UTF_8);
@@ -205,10 +203,26 @@ public final class InvalidRecordEraser {
         // The decoders do not report which bytes of the value a property comes from.
         Arrays.fill(chunk, MASK);
         properties = null;
-      } else if (!stream.keys().stream().allMatch(key -> namedEntities.contains(key.entity()))) {
+      } else if (!isFirstChunk || !isLastChunk) {
+        // The recorded properties lack those that the stream does not know.
+        if (recordSearch != null) {
+          maskChunk(Set.copyOf(namedEntities));
+        }
+      } else if (!namesAllEntities(namedEntities)) {
         searchRemainder(0, namedEntities);
       }
       return isChanged;
+    }
+
+    private void maskChunk(Set<String> decodedEntities) {
+      JsonScalars json =
+          isFirstChunk ? JsonScalars.parseValue(chunk) : new JsonScalars(List.of(), 0);
+      maskScalars(json, chunk);
+      searchRemainder(json.parsedEnd(), decodedEntities);
+    }
+
+    private boolean namesAllEntities(Set<String> entities) {
+      return stream.keys().stream().allMatch(key -> entities.contains(key.entity()));
     }
 
     String formatReason() {
@@ -267,6 +281,7 @@ public final class InvalidRecordEraser {
         maskScalar(scalar, text);
       } else if (canonicalKey == null
           || isUnterminated
+          || scalar.text().getBytes(UTF_8).length > KeyFields.MAX_KEY_BYTES
           || !UTF_8.newEncoder().canEncode(stripped)) {
         // A value that the field refuses cannot be another key.
         searchScalar(scalar, text, erasure -> erasure.entity().equals(key.entity()));
@@ -305,7 +320,11 @@ public final class InvalidRecordEraser {
       isChanged = true;
     }
 
-    private void searchRemainder(int start, Set<String> excludedEntities) {
+    /**
+     * The keys of {@code decodedEntities} are searched only as whole words, and only in a value of
+     * several chunks.
+     */
+    private void searchRemainder(int start, Set<String> decodedEntities) {
       if (recordSearch == null || (start == chunk.length && isLastChunk)) {
         return;
       }
@@ -328,9 +347,11 @@ public final class InvalidRecordEraser {
         text.writeRaw(next.bytes(), 0, Math.min(edgeLength, next.bytes().length));
       }
       byte[] remainder = text.toByteArray();
-      Predicate<Erasure> filter = erasure -> !excludedEntities.contains(erasure.entity());
-      BitSet matches = recordSearch.findWords(remainder, filter);
-      if (!isFirstChunk || !isLastChunk || (start == 0 && JsonScalars.hasSchemaPrefix(chunk))) {
+      Predicate<Erasure> filter = erasure -> !decodedEntities.contains(erasure.entity());
+      boolean isDivided = !isFirstChunk || !isLastChunk;
+      BitSet matches = recordSearch.findWords(remainder, isDivided ? _ -> true : filter);
+      if (!namesAllEntities(decodedEntities)
+          && (isDivided || (start == 0 && JsonScalars.hasSchemaPrefix(chunk)))) {
         matches.or(recordSearch.findInBinary(remainder, filter));
       }
       if (properties == null && !isFirstChunk && previous == null) {

@@ -98,6 +98,34 @@ class InvalidRecordEraserTest {
         .doesNotContain("4111");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1020, false", "1021, true"})
+  void keyFieldAboveTheLengthLimitIsSearched(int paddingLength, boolean isMasked) {
+    byte[] value = "{\"card_id\":\"c-1 %s\"}".formatted("x".repeat(paddingLength)).getBytes(UTF_8);
+    String erased = new String(eraseValue(value, "reason", Long.MAX_VALUE), UTF_8);
+    assertThat(erased.contains("c-1")).isEqualTo(!isMasked);
+  }
+
+  @Test
+  void largeValueWithRecordedPropertiesLosesTheKeysOfUnknownProperties() {
+    String template =
+        "{'card_id':'card-100001','amount':1250,'first':'%s','note':'%s','last':'%s','other':'card-100002','merchant.id':7}"
+            .replace('\'', '"');
+    String note = "x".repeat(RejectedFormat.CHUNK_BYTES);
+    byte[] value = template.formatted("c-1", note, "card-10000").getBytes(UTF_8);
+    String reason =
+        RejectedFormat.appendProperties(
+            "reason", "{\"card_id\":\"card-100001\",\"amount\":1250,\"merchant.id\":7}");
+    FieldValues last = createChunk(value, reason, RejectedFormat.CHUNK_BYTES);
+    InvalidRecordEraser eraser = new InvalidRecordEraser(ERASURES, STREAM, Long.MAX_VALUE);
+
+    String erased =
+        new String(copyChunk(eraser.eraseRecord(createChunk(value, reason, 0), last)), UTF_8)
+            + new String(copyChunk(eraser.eraseRecord(last)), UTF_8);
+
+    assertThat(erased.replace(note, "")).isEqualTo(template.formatted("***", "", "**********"));
+  }
+
   @Test
   void withoutASearchOnlyKeyFieldsAreMasked() {
     byte[] value = "{\"card_id\":\"c-1\",\"url\":\"c-1\"".getBytes(UTF_8);
