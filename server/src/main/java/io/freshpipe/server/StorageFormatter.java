@@ -182,9 +182,9 @@ public final class StorageFormatter {
     if (restore != null) {
       try {
         RoleRecord role = restore.role();
- if (role != null) {
- restore.attempt().recordRole(config.getNodeId(), role);
-}
+        if (role != null) {
+          restore.attempt().recordRole(config.getNodeId(), role);
+        }
         restore.attempt().recordNode(config.getNodeId());
       } catch (IOException e) {
         throw new IOException(

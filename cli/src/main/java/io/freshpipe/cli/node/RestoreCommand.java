@@ -102,9 +102,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 .formatted(
                     config.dataDirectory(), config.getNodeId(), describeRestorePoint(point)));
     RoleRecord role = formatter.findRole();
- if (role != null) {
-    spec.commandLine().getOut().println(RoleOption.describeRole(role));
-}
+    if (role != null) {
+      spec.commandLine().getOut().println(RoleOption.describeRole(role));
+    }
   }
 
   private void markColdCopy(Instant time) throws IOException {

@@ -572,6 +572,7 @@ final class ReadQueue implements ReadHandler {
                 .formatted(view.name(), context.getRowStores().getMemory().getMaxRowBytes()));
         return true;
       }
+      plan.markUnkeyedFeatures(arguments.group(), groups, i, groupFeatures, groupStart);
       ErasedValueMasker masker = plan.findMasker(i);
       if (masker != null && groupFeatures.getSize() <= maxBytes) {
         masker.maskFeatures(

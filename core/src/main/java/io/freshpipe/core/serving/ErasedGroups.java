@@ -2,32 +2,50 @@ package io.freshpipe.core.serving;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshpipe.core.expression.Value;
 import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
-/** The parts of a view's {@code group_by} that are an entity's key field in all of its streams. */
+/** The parts of a view's {@code group_by} that are an entity's key field in any of its streams. */
 record ErasedGroups(List<Part> parts) {
-  record Part(int index, String entity) {}
+  /** {@code unkeyedStreamIds} are the view's streams in which the part is no such key. */
+  record Part(int index, String entity, List<Integer> unkeyedStreamIds) {
+    long findErasureTime(Catalog catalog, List<Object> group, RowStore[] groups) {
+      return index >= group.size()
+          ? ErasedKeyRows.NOT_ERASED
+          : ErasedKeyRows.findErasureTime(
+              catalog.getErasures(), entity, group.get(index).toString().getBytes(UTF_8), groups);
+    }
+  }
 
   static ErasedGroups findParts(Catalog catalog, ViewDefinition view) {
     List<Part> parts = new ArrayList<>();
     for (int index = 0; index < view.groupBy().size(); index++) {
       String expression = view.groupBy().get(index).expression();
-      List<List<String>> entitiesByStream =
-          view.features().stream()
-              .map(ViewDefinition.Feature::streamId)
-              .distinct()
-              .map(id -> listEntities(Objects.requireNonNull(catalog.findStream(id)), expression))
-              .toList();
-      for (String entity : entitiesByStream.stream().flatMap(List::stream).distinct().toList()) {
-        if (entitiesByStream.stream().allMatch(entities -> entities.contains(entity))) {
-          parts.add(new Part(index, entity));
-        }
+      Map<Integer, List<String>> entitiesByStreamId = new TreeMap<>();
+      for (ViewDefinition.Feature feature : view.features()) {
+        entitiesByStreamId.computeIfAbsent(
+            feature.streamId(),
+            id -> listEntities(Objects.requireNonNull(catalog.findStream(id)), expression));
+      }
+      for (String entity :
+          entitiesByStreamId.values().stream().flatMap(List::stream).distinct().toList()) {
+        List<Integer> unkeyedStreamIds =
+            entitiesByStreamId.entrySet().stream()
+                .filter(entry -> !entry.getValue().contains(entity))
+                .map(Map.Entry::getKey)
+                .toList();
+        parts.add(new Part(index, entity, unkeyedStreamIds));
       }
     }
     return new ErasedGroups(parts);
@@ -37,16 +55,43 @@ record ErasedGroups(List<Part> parts) {
   long findErasureTime(Catalog catalog, List<Object> group, RowStore[] groups) {
     long time = ErasedKeyRows.NOT_ERASED;
     for (Part part : parts) {
-      if (part.index() >= group.size()) {
-        continue;
-      }
-      byte[] key = group.get(part.index()).toString().getBytes(UTF_8);
-      time =
-          Math.max(
-              time,
-              ErasedKeyRows.findErasureTime(catalog.getErasures(), part.entity(), key, groups));
+      time = Math.max(time, part.findErasureTime(catalog, group, groups));
     }
     return time;
+  }
+
+  /**
+   * A folded row lacks all earlier records, also those that the erasure does not cover. This marks
+   * their streams' features of {@code groups[groupIndex]} as incomplete, which are those in {@code
+   * features} from {@code start}.
+   */
+  void markUnkeyedFeatures(
+      Catalog catalog,
+      List<Object> group,
+      RowStore[] groups,
+      int groupIndex,
+      ByteWriter features,
+      int start) {
+    for (Part part : parts) {
+      if (part.unkeyedStreamIds().isEmpty()
+          || part.findErasureTime(catalog, group, groups) == ErasedKeyRows.NOT_ERASED) {
+        continue;
+      }
+      List<ViewDefinition.Feature> definitions =
+          groups[groupIndex].getProgram().getDefinition().features();
+      ByteReader input = new ByteReader(features.getArray(), start, features.getSize() - start);
+      Value value = new Value();
+      BitSet incompleteFeatures = new BitSet();
+      for (int index = 0; index < definitions.size(); index++) {
+        value.readTagged(input);
+        incompleteFeatures.set(
+            index, part.unkeyedStreamIds().contains(definitions.get(index).streamId()));
+      }
+      int valuesEnd = input.getPosition();
+      IncompleteFeatures.readIndexes(input, incompleteFeatures);
+      features.truncate(valuesEnd);
+      IncompleteFeatures.writeIndexes(incompleteFeatures, features);
+    }
   }
 
   private static List<String> listEntities(StreamSchema stream, String expression) {

@@ -135,15 +135,8 @@ public final class ErasedValueMasker {
         minRecordTimes = null;
         copyValue(0);
       }
-      if (input.hasRemaining()) {
-        input.skipBytes(1);
-        input.readList(input::readVarInt).forEach(incompleteFeatures::set);
-      }
-      if (!incompleteFeatures.isEmpty()) {
-        output.writeByte(ValueTag.INCOMPLETE_FEATURES);
-        output.writeVarLong(incompleteFeatures.cardinality());
-        incompleteFeatures.stream().forEach(output::writeVarLong);
-      }
+      IncompleteFeatures.readIndexes(input, incompleteFeatures);
+      IncompleteFeatures.writeIndexes(incompleteFeatures, output);
       return isChanged;
     }
 

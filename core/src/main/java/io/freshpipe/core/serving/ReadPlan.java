@@ -3,6 +3,7 @@ package io.freshpipe.core.serving;
 import io.freshpipe.core.control.MinEventTimeRepair;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.ViewFingerprint;
@@ -48,6 +49,12 @@ public final class ReadPlan {
         ErasedKeyRows.findErasureTime(
             catalog.getErasures(), view.definition().entity(), key, groups),
         erasedGroups.findErasureTime(catalog, group, groups));
+  }
+
+  /** See {@link ErasedGroups#markUnkeyedFeatures}. */
+  public void markUnkeyedFeatures(
+      List<Object> group, RowStore[] groups, int groupIndex, ByteWriter features, int start) {
+    erasedGroups.markUnkeyedFeatures(catalog, group, groups, groupIndex, features, start);
   }
 
   public ViewEntry getView() {

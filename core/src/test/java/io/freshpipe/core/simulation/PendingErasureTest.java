@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
@@ -106,6 +107,39 @@ class PendingErasureTest {
       cluster.eraseKey("merchant", "7", false);
       assertThat(cluster.readFeature("visits", OTHER_CARD, "shops").toString())
           .matches("\\[shop 70, erased-\\w+]");
+    }
+  }
+
+  @Test
+  void groupLosesTheKeysEventsBesideAStreamWithoutThatKey() {
+    try (ErasureFixture cluster = createCluster(0)) {
+      cluster.test.applyPipeline(
+          1,
+          """
+          streams:
+            refunds: {retention: 35d, fields: {card: string, merchant: long}, keys: {merchant: merchant}}
+          views:
+            mixed:
+              version: 1
+              entity: merchant
+              group_by: [card]
+              features:
+                amounts: {stream: payments, function: last_n, n: 9, value: amount, window: 1d}
+                refund_count: {stream: refunds, function: count, window: 1d}
+          """);
+      cluster.test.waitUntilReady("mixed", 1);
+      cluster.postponeBatches();
+      cluster.writePayments(1);
+      cluster.eraseKey("card", CARD, false);
+      writePayment(cluster, "later", 0, CARD, 7, 1);
+
+      KeyRead read = new KeyRead("mixed", 1, "7");
+      Features erased = cluster.test.readKey(cluster.client, read.withGroup(CARD)).features();
+      assertThat(erased.getValue("amounts")).hasToString("[1]");
+      assertThat(erased.getIncompleteFeatures()).containsExactly("refund_count");
+      Features other = cluster.test.readKey(cluster.client, read.withGroup(OTHER_CARD)).features();
+      assertThat(other.getValue("amounts")).hasToString("[10]");
+      assertThat(other.getIncompleteFeatures()).isEmpty();
     }
   }
 
