@@ -55,7 +55,7 @@ final class DownloadTask implements SlicedTask<Segment> {
     }
     if (mode == Mode.WHOLE_COPY) {
       SegmentSummary verified = verifier.verifyFile();
-      directory.publishFile(file);
+      directory.publishSegment(name, file);
       return new Segment(directory, name, object.getSizeBytes(), verified);
     }
     return runStubSlice(file);
@@ -82,7 +82,7 @@ final class DownloadTask implements SlicedTask<Segment> {
     Stub.Span span = remainingSpans.poll();
     if (span == null) {
       try (PageEncoder encoder = new PageEncoder()) {
-        directory.publishFile(output.finishFile(summary, encoder));
+        directory.publishSegment(name, output.finishFile(summary, encoder));
       }
       return new Segment(directory, name, output.getPosition(), summary);
     }

@@ -108,7 +108,7 @@ final class FetchTask implements SlicedTask<FetchTask.Result> {
     if (summary.partitionCount() > directory.getKeys().partitionCount()) {
       throw new IOException("the segment is from after a split that this node has yet to learn of");
     }
-    directory.publishFile(destination);
+    directory.publishSegment(localName, destination);
     return new Result(
         new Segment(directory, localName, source.getSizeBytes(), summary),
         new Listing(peerId, List.copyOf(candidates)));

@@ -1,5 +1,7 @@
 package io.freshpipe.core.history;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
@@ -24,6 +26,8 @@ final class SegmentDirectory {
   private final AtomicBoolean healthChanged = new AtomicBoolean();
   // Keeps the last slice of a cancelled task from recreating a deleted partition.
   private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
+  // The files whose publication failed. They may exist, but no SegmentSet has them.
+  private final Set<String> abandonedPaths = new ConcurrentSkipListSet<>();
   private boolean deleted;
   private volatile RecordEraser eraser = RecordEraser.NONE;
 
@@ -124,9 +128,34 @@ final class SegmentDirectory {
     deletionLock.readLock().lock();
     try {
       requireNotDeleted();
+      if (abandonedPaths.contains(path)) {
+        throw new IOException(path + " awaits its deletion after a failed publication");
+      }
       return isReplacement ? files.createReplacementFile(path) : files.createFile(path);
     } finally {
       deletionLock.readLock().unlock();
+    }
+  }
+
+  /** A publication can fail after the rename, in the directory's sync. */
+  void publishSegment(SegmentName name, FileStore.Writer file) throws IOException {
+    try {
+      publishFile(file);
+    } catch (IOException e) {
+      abandonedPaths.add(getPath(name));
+      throw e;
+    }
+  }
+
+  boolean hasAbandonedFiles() {
+    return !abandonedPaths.isEmpty();
+  }
+
+  /** Deletes the files of failed publications. Only one thread at a time may call it. */
+  void deleteAbandonedFiles() throws IOException {
+    for (String path : abandonedPaths) {
+      files.deletePath(path);
+      abandonedPaths.remove(path);
     }
   }
 

@@ -94,7 +94,8 @@ final class SegmentMaintenance {
 
   private void startDeletion() {
     Segment segment = deleting ? null : segments.pollDeletable(isDiskShort());
-    if (segment == null) {
+    SegmentDirectory directory = segments.getDirectory();
+    if (deleting || (segment == null && !directory.hasAbandonedFiles())) {
       return;
     }
     deleting = true;
@@ -102,19 +103,23 @@ final class SegmentMaintenance {
         resources.getExecutor(),
         WorkClass.SEALING,
         () -> {
-          resources.getCache().removeSparseFilters(segment);
-          runtime.files().deletePath(segment.getPath());
-          return segment;
+          if (segment == null) {
+            directory.deleteAbandonedFiles();
+          } else {
+            resources.getCache().removeSparseFilters(segment);
+            runtime.files().deletePath(segment.getPath());
+          }
+          return true;
         },
         _ -> {
           deleting = false;
           startDeletion();
         },
         cause -> {
-          LOGGER.warn("Cannot delete {}: {}", segment.getPath(), cause.toString());
+          LOGGER.warn("Cannot delete {}: {}", segment == null ? "a file of " + directory.getPath() : segment.getPath(), cause.toString());
           deleting = false;
           nextDeletionNanos = getNanos() + RETRY_DELAY_NANOS;
-          segments.retryDeletion(segment);
+if (segment != null) { segments.retryDeletion(segment); }
         });
   }
 

@@ -148,6 +148,7 @@ final class SegmentSet {
   /** Returns whether a file that supplies no offsets may lack an erasure. */
   boolean hasUnerasedUnusedFiles() {
     return !damaged.isEmpty()
+        || directory.hasAbandonedFiles()
         || Stream.concat(
                 superseded.stream(), retainedBySnapshot.values().stream().flatMap(List::stream))
             .anyMatch(segment -> !segment.isIntact() || segment.needsErasure());

@@ -180,7 +180,7 @@ final class SegmentWriter implements Closeable {
                 List.copyOf(sections))
             .withPartitionCount(keys.partitionCount())
             .withErasureId(erasureId);
-    directory.publishFile(output.finishFile(summary, pageEncoder));
+    directory.publishSegment(name, output.finishFile(summary, pageEncoder));
     return new Segment(directory, name, output.getPosition(), summary);
   }
 

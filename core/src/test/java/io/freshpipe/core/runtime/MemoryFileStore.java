@@ -18,6 +18,7 @@ public final class MemoryFileStore implements FileStore {
   private final IdentityHashMap<byte[], IOException> openFailures = new IdentityHashMap<>();
 
   private long capacityBytes = 1L << 40;
+  private boolean failsAfterPublishing;
   private long usedBytes;
   private long reserveBytes;
   private long readCount;
@@ -48,6 +49,10 @@ public final class MemoryFileStore implements FileStore {
     byte[] contents = files.get(name).clone();
     contents[Math.toIntExact(position)] ^= (byte) mask;
     files.put(name, contents);
+  }
+
+  public synchronized void setFailsAfterPublishing(boolean fails) {
+    failsAfterPublishing = fails;
   }
 
   /** Sets the size beyond which writes fail. */
@@ -235,6 +240,9 @@ public final class MemoryFileStore implements FileStore {
       synchronized (MemoryFileStore.this) {
         requireSpace(0);
         putFile(name, contents.toByteArray());
+        if (failsAfterPublishing) {
+          throw new IOException("cannot sync the directory of " + name);
+        }
       }
     }
 
