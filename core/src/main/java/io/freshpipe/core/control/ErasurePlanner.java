@@ -68,14 +68,14 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
           ? catalog.withErasureProgress(progress.startBatch(filter.collectedId(), timeMillis))
           : null;
     }
-    return isBatchDue(progress, timeMillis) && canStartBatch()
+    return isBatchDue(progress, timeMillis) && canStartBatch() && !canStartSplit()
         ? catalog.withErasures(erasures.withResendFilter(filter.startCollection(erasures.lastId())))
         : removeExpiredErasures(catalog, progress, timeMillis);
   }
 
   /** Returns null unless a leader has reported a new page of erased events that is not its last. */
   private @Nullable Catalog addNextPage(Catalog catalog, ResendFilter filter) {
-    long batchId = catalog.getErasureProgress().batchId();
+    long expiredId = catalog.getErasureProgress().expiredId();
     return tracker.getReports().values().stream()
         .flatMap(report -> report.getReport().replicas().stream())
         .filter(replica -> replica.collectedErasureId() == 0)
@@ -84,7 +84,7 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
             page ->
                 page.stream()
                     .anyMatch(
-                        events -> events.erasureId() > batchId && filter.lacksFirstId(events)))
+                        events -> events.erasureId() > expiredId && filter.lacksFirstId(events)))
         .findFirst()
         .map(
             page ->
@@ -107,6 +107,12 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
     List<ErasedEvents> events = eventsByPartition.values().stream().flatMap(List::stream).toList();
     return catalog.withErasures(
         catalog.getErasures().withResendFilter(filter.addEvents(events).finishCollection()));
+  }
+
+  /** A split that has waited for a batch precedes the next, or urgent erasures would starve it. */
+  private boolean canStartSplit() {
+    return metadata.getSplit().phase() == PartitionSplit.Phase.PENDING
+        && new SplitPlanner(metadata, tracker.getReports()).createDelta() != null;
   }
 
   private boolean isBatchDue(ErasureProgress progress, long timeMillis) {

@@ -34,6 +34,7 @@ public final class ErasedIdSelector {
   private final long scanTimeMillis;
   private final List<Erasure> erasures;
   private final Set<String> entities;
+  private final Map<String, Long> addedTimesByEntity = new TreeMap<>();
   private final Map<Long, Candidates> candidatesByErasureId = new TreeMap<>();
   private byte[] key = new byte[0];
   private List<Erasure> keyErasures = List.of();
@@ -49,6 +50,9 @@ public final class ErasedIdSelector {
   public ErasedIdSelector(Catalog catalog, long scanTimeMillis) {
     this.catalog = catalog;
     this.scanTimeMillis = scanTimeMillis;
+    catalog.streams().stream()
+        .flatMap(stream -> stream.keys().stream())
+        .forEach(binding -> addedTimesByEntity.merge(binding.entity(), binding.addedTime(), Math::max));
     erasures = catalog.getErasures().entries().stream().filter(this::isInNextBatch).toList();
     entities = erasures.stream().map(Erasure::entity).collect(Collectors.toSet());
   }
@@ -176,9 +180,10 @@ public final class ErasedIdSelector {
             .toList());
   }
 
+  /** The batch that follows an added key repeats the earlier erasures of its entity. */
   private boolean isInNextBatch(Erasure erasure) {
     Erasures all = catalog.getErasures();
-    return erasure.id() > all.progress().batchId()
+    return Math.max(erasure.id(), addedTimesByEntity.getOrDefault(erasure.entity(), 0L)) > all.progress().batchId()
         && erasure.id() <= all.getResendFilter().requestedId();
   }
 }

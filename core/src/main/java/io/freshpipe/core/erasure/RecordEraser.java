@@ -14,9 +14,25 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the erasures of {@code catalog} through {@code maxId} to records. Thread-safe. */
-public record RecordEraser(Catalog catalog, long maxId) {
+/**
+ * Applies the erasures of {@code catalog} through {@code maxId} to records. Thread-safe.
+ *
+ * @param maxKeyAddedTime a stream's keys that were added later are not searched
+ */
+public record RecordEraser(Catalog catalog, long maxId, long maxKeyAddedTime) {
   public static final RecordEraser NONE = new RecordEraser(Catalog.EMPTY, 0);
+
+  public RecordEraser(Catalog catalog, long maxId) {
+    this(catalog, maxId, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the eraser for stored records. It leaves a key that was added after the batch's last
+   * erasure to the next batch, which must first collect the ids of that key's erased events.
+   */
+  public static RecordEraser forBatch(Catalog catalog, long batchId) {
+    return new RecordEraser(catalog, batchId, batchId);
+  }
 
   public static RecordEraser forAllErasures(Catalog catalog) {
     return new RecordEraser(catalog, catalog.getErasures().lastId());
@@ -28,7 +44,7 @@ public record RecordEraser(Catalog catalog, long maxId) {
    */
   public static RecordEraser forRequestedBatch(Catalog catalog) {
     Erasures erasures = catalog.getErasures();
-    return new RecordEraser(
+    return forBatch(
         catalog, Math.max(erasures.progress().batchId(), erasures.getResendFilter().requestedId()));
   }
 
@@ -72,6 +88,9 @@ public record RecordEraser(Catalog catalog, long maxId) {
     long time = Math.min(record.getTimeMillis(), logAppendTime);
     ErasedFields erased = null;
     for (StreamSchema.KeyBinding binding : stream.keys()) {
+      if (binding.addedTime() > maxKeyAddedTime) {
+        continue;
+      }
       boolean isRecordKey = binding.entityId() == entityId;
       ByteBuffer value = isRecordKey ? key : findKeyField(stream, binding.fieldIndex(), record);
       Erasure erasure = value == null ? null : findErasure(stream, binding, value, eventId, time);

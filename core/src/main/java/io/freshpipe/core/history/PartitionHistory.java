@@ -162,7 +162,7 @@ public final class PartitionHistory {
     segments
         .getDirectory()
         .setEraser(
-            new RecordEraser(context.catalog(), context.catalog().getErasureProgress().batchId()));
+            RecordEraser.forBatch(context.catalog(), context.catalog().getErasureProgress().batchId()));
     if (closed) {
       return;
     }

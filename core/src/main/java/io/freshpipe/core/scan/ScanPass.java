@@ -60,7 +60,7 @@ final class ScanPass {
     eraser = RecordEraser.forAllErasures(catalog);
     appliedEraser =
         query.kind() == ScanQuery.Kind.REKEYED_EVENTS
-            ? new RecordEraser(catalog, catalog.getErasureProgress().batchId())
+            ? RecordEraser.forBatch(catalog, catalog.getErasureProgress().batchId())
             : eraser;
     isImportPass = position.isImportPass();
     rekeyedTime = computeRekeyedTime(query, catalog);

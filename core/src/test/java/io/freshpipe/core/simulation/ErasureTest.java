@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.runtime.MemoryFileStore;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -89,6 +90,42 @@ class ErasureTest {
           .isEqualTo(3L);
       cluster.writePayments(1);
       cluster.assertPaymentCounts(1, 64);
+    }
+  }
+
+  @Test
+  void splitPrecedesTheNextUrgentBatch() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, null, null)) {
+      cluster.writePayments(5);
+      cluster.eraseKey("card", "first", true);
+      cluster.test.waitUntil(() -> cluster.getErasures().progress().isBatchRunning());
+      long firstId = cluster.getErasures().lastId();
+      cluster.test.runCommand(1, new AdminCommand.SplitPartitions(0));
+      cluster.eraseKey("card", CARD, true);
+
+      cluster.test.timeline.runUntil(
+          () -> cluster.getErasures().progress().batchId() > firstId, 120 * Timeline.SECOND);
+
+      assertThat(cluster.test.cluster.getNewestMetadata().getPartitionCount())
+          .isEqualTo(2 * ErasureFixture.PARTITION_COUNT);
+      cluster.waitUntilComplete();
+      cluster.assertPaymentCounts(0, 5);
+    }
+  }
+
+  @Test
+  void segmentWhosePublicationFailedAfterItsRenameLosesTheKey() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, null, null)) {
+      MemoryFileStore files = cluster.test.cluster.getMachines().getLast().getDisk().getFiles();
+      files.setFailsAfterPublishing(true);
+      cluster.writePayments(10);
+      files.setFailsAfterPublishing(false);
+
+      cluster.eraseKey("card", CARD, true);
+      cluster.waitUntilComplete();
+
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+      cluster.assertPaymentCounts(0, 10);
     }
   }
 

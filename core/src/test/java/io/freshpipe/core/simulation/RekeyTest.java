@@ -693,6 +693,37 @@ class RekeyTest {
         .isEqualTo(0L);
   }
 
+  /** The other address is erased last, so that the next batch does not repeat this one's entry. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendsOfAKeyThatIsErasedBeforeItIsAddedDoNotCount(boolean isBatchComplete) {
+    test.applyPipeline(1, CARD_VIEW);
+    test.applyPipeline(
+        1, "streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}");
+    Map<String, ?> futureEvent = createEvent(1, 290_000);
+    writeEvent(futureEvent);
+    writeEvent(createEvent(2, 0));
+    eraseKey("ip", IP, true);
+    Map<String, ?> retry = createEvent(2, test.timeline.getWallMillis() - startTime);
+    writeEvent(retry);
+    test.runCommand(1, new AdminCommand.Erase("ip", "other", true, 1, 3));
+    if (isBatchComplete) {
+      waitForErasures();
+    }
+
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+
+    for (int round = 0; round < 2; round++) {
+      List.of(futureEvent, retry).forEach(this::writeEvent);
+      assertThat(readAmounts()).isEqualTo(List.of());
+      waitForErasures();
+    }
+    assertThat(readCardAddresses()).isEqualTo(List.of(SURROGATE, SURROGATE));
+    assertThat(test.cluster.getNewestMetadata().catalog().getErasures().getResendFilter().entries())
+        .anySatisfy(events -> assertThat(events.idHashes()).hasSize(2));
+  }
+
   private void eraseKey(String entity, String key, boolean isUrgent) {
     test.runCommand(1, new AdminCommand.Erase(entity, key, isUrgent, 1, 2));
     test.timeline.runFor(SECOND);
