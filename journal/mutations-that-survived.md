@@ -26,10 +26,18 @@ All rules had not run together since shards, append rounds and shared folds. Aga
 | `capped-replay-is-preempted` | A build's first slice needs no permit, so the capped replays of one segment ended at once. | The test has 12 segments, and asserts that they still run. |
 | `needed-entries-exceed-memory-limit`, `full-tail-keeps-reads-fresh` | `FullTailTest` no longer needs an overflow, also with three times the burst. The cause was not traced. | `FollowerStateTest` |
 | `collection-reads-foreign-manifests` | Not traced. | `CollectionTaskTest` |
-| `position-is-not-before-the-base` | The update journal keeps the same bound. | The redundant bound is deleted. |
-| `backfill-has-its-own-job` | A pause now throttles tasks, not a job, so the job id affects only fairness. | The mutation is deleted. |
+| `position-is-not-before-the-base` | The update journal keeps the same bound. | The redundant bound is deleted. The mutation now removes the journal's, which `PastOffsetTest` detects. |
+| `backfill-has-its-own-job` | A pause now throttles tasks, not a job, so the job id affects only fairness. | `HistoryLookupTest` checks the job id. |
 
 Three other mutants no longer compiled, and `pair-keeps-leader` had to follow a changed rule.
 
-**Open.** 875 of the 880 mutations are detected. These four survive, and their causes were not traced: `own-stall-is-no-slow-leader`, `shutdown-covers-second-leader`, `campaign-waits-for-round-trip`
-and `heartbeats-before-leader-append`. Each rule only shortens an outage or a bound. `topic-compacted-batch` cannot run, since its test needs the property `registry.archive`, which only Maven sets.
+## The last survivors
+
+| mutation | why it survived | detector now |
+| --- | --- | --- |
+| `own-stall-is-no-slow-leader` | On links of 1 ms, a fresh frame cancels the pre-vote before its grants arrive. | `StalledLoopElectionTest` also delays the links by 20 to 50 ms. |
+| `shutdown-covers-second-leader` | A leader that is paused or cut off beside an unresponsive voter keeps its term, so the test had no second leader. | `RestartWithSecondFaultTest` transfers the leadership after 8 s. The removal then ends after 18 s. |
+| `campaign-waits-for-round-trip` | Late grants count for a repeated pre-vote too, so the rule saves requests and no election. | `ElectionTimerTest` |
+| `heartbeats-before-leader-append` | A write wakes an idle group, which applies the heartbeats too. The rule matters only between the ticks of a group that is not idle. | `PendingRecordsTest` measures the proof's age at each append: at most 28 ms with the rule, and 34 ms without. |
+| `topic-compacted-batch` | Its first test needed a property that only Maven sets. | `FetchedBatchesTest` |
+| `heartbeat-omits-stored-counts` | It had been deleted, since its cost stayed within a cluster test's limit. | `ReplayProgressTest` |

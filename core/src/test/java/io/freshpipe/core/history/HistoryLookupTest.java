@@ -1,5 +1,7 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
 import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -51,6 +53,18 @@ class HistoryLookupTest {
           .isEqualTo(expected.get(i) || !candidates.get(i));
     }
     assertThat(replica.files.getOpenHandleCount()).isZero();
+  }
+
+  /** A replay's job id is its group id, which can equal a partition's number. */
+  @Test
+  void backfillLookupSharesNoJobWithAReplay() {
+    TestEvent event = TestEvent.create("a", "1", START_MILLIS);
+    replica.sealBatches(log.appendBatch(START_MILLIS, false, List.of(event)));
+
+    assertThat(replica.findCopy(event, true)).isNotNull();
+
+    assertThat(replica.executor.getSubmittedClasses()).endsWith(WorkClass.REPLAY);
+    assertThat(replica.executor.getLastJobId()).isEqualTo(TaskExecutor.BACKFILL_JOB_ID);
   }
 
   @Test

@@ -15,6 +15,7 @@ public final class ManualTaskExecutor implements TaskExecutor {
 
   private final Deque<Submission<?>> queue = new ArrayDeque<>();
   private final List<WorkClass> submittedClasses = new ArrayList<>();
+  private int lastJobId;
 
   @Override
   public <T> Handle submitTask(
@@ -26,6 +27,7 @@ public final class ManualTaskExecutor implements TaskExecutor {
     Submission<T> submission = new Submission<>(task, onSuccess, onFailure);
     queue.add(submission);
     submittedClasses.add(workClass);
+    lastJobId = jobId;
     return submission;
   }
 
@@ -53,6 +55,10 @@ public final class ManualTaskExecutor implements TaskExecutor {
       }
     }
   }
+
+  public int getLastJobId() {
+ return lastJobId;
+ }
 
   /** Returns the class of every task submitted so far, in order. */
   public List<WorkClass> getSubmittedClasses() {

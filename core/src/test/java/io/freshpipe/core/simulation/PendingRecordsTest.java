@@ -1,5 +1,8 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.WriteOptions;
+import java.util.Map;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -96,6 +99,32 @@ class PendingRecordsTest {
 
     assertThat(agesMillis).hasSizeGreaterThan(50);
     assertThat(Collections.max(agesMillis)).isLessThan(40);
+  }
+
+  /** Without reads, a leader otherwise applies heartbeats only in its ticks. */
+  @Test
+  void appendTakesTheProofOfTheLastHeartbeat() {
+    RaftGroup group = fixture.getGroup(1);
+    SimulatedClient client = new SimulatedClient(fixture.cluster, 102);
+    fixture.timeline.runFor(SECOND);
+    List<Long> agesMillis = new ArrayList<>();
+
+    for (int index = 0; index < 200; index++) {
+      EncodedEvent event =
+          client.encodePayment(
+              Map.of(
+                  "event_id", "e-" + index,
+                  "event_time", fixture.timeline.getWallMillis(),
+                  "card", DirectedCluster.findKey(0, PARTITION_COUNT)));
+      long lastIndex = group.getLastIndex();
+      client.runOnLoop(() -> client.getCore().write(List.of(event), WriteOptions.DEFAULT, _ -> {}));
+      fixture.timeline.runUntil(() -> group.getLastIndex() > lastIndex, SECOND, MILLISECOND / 10);
+      agesMillis.add((process.getClock().getMonotonicNanos() - group.getProofNanos()) / MILLISECOND);
+      fixture.timeline.runFor((20 + index % 40) * MILLISECOND);
+    }
+
+    // A heartbeat interval of 25 ms, and a round trip.
+    assertThat(Collections.max(agesMillis)).isLessThan(32);
   }
 
   private void inspectUncommittedLogs(List<Long> agesMillis) {

@@ -50,6 +50,24 @@ class RestartWithSecondFaultTest {
   }
 
   @Test
+  void shutdownWaitOutlastsALateChangeOfLeader() throws TimeoutException {
+    long deadlineNanos = timeline.getNowNanos() + VoterRemovalCheck.TIMEOUT.toNanos();
+    SimulatedNode.RemovalCheck check = startShutdown(1, 3);
+    assertThat(waitForRemoval(check, 4 * SECOND)).isFalse();
+    assertThat(getGroup(1).isLeader()).isTrue();
+
+    // The new leader waits anew for node 3.
+    SimulatedProcess stopping = cluster.findProcess(1);
+    stopping.runOnLoop(stopping.getNode()::beginShutdown);
+
+    assertThat(waitForRemoval(check, deadlineNanos - timeline.getNowNanos())).isTrue();
+    assertThat(getGroup(2).isLeader()).isTrue();
+    getMachine(1).killProcess();
+    getMachine(1).startProcess();
+    waitForProof(1);
+  }
+
+  @Test
   void shutdownWaitEndsWhenTheHealthyPeerExits() {
     SimulatedNode.RemovalCheck check = startShutdown(2, 3);
 
