@@ -153,6 +153,10 @@ class DeclaredSourcesIntegrationTest {
     return answer;
   }
 
+  private static int parseIssuerId(JsonNode answer) {
+    return Barrier.fromToken(answer.path("barrier").asString()).nodeId();
+  }
+
   private boolean isIssuedByNode2(String barrier) {
     return !barrier.isEmpty() && Barrier.fromToken(barrier.replace("\"", "")).nodeId() == 2;
   }
@@ -166,7 +170,11 @@ class DeclaredSourcesIntegrationTest {
       ClusterFixture.Answer result =
           postReport("east", answer.path("barrier").toString(), eventTime);
       assertThat(result.status()).as("%s", result).isEqualTo(200);
+      int issuerId = parseIssuerId(answer);
       answer = result.json();
+      if (answer.has("warning")) {
+        assertThat(parseIssuerId(answer)).as("a hedge's answer %s", answer).isNotEqualTo(issuerId);
+      }
     } while (answer.has("warning"));
     return answer;
   }

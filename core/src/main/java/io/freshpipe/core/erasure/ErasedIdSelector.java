@@ -52,7 +52,8 @@ public final class ErasedIdSelector {
     this.scanTimeMillis = scanTimeMillis;
     catalog.streams().stream()
         .flatMap(stream -> stream.keys().stream())
-        .forEach(binding -> addedTimesByEntity.merge(binding.entity(), binding.addedTime(), Math::max));
+        .forEach(
+            binding -> addedTimesByEntity.merge(binding.entity(), binding.addedTime(), Math::max));
     erasures = catalog.getErasures().entries().stream().filter(this::isInNextBatch).toList();
     entities = erasures.stream().map(Erasure::entity).collect(Collectors.toSet());
   }
@@ -183,7 +184,8 @@ public final class ErasedIdSelector {
   /** The batch that follows an added key repeats the earlier erasures of its entity. */
   private boolean isInNextBatch(Erasure erasure) {
     Erasures all = catalog.getErasures();
-    return Math.max(erasure.id(), addedTimesByEntity.getOrDefault(erasure.entity(), 0L)) > all.progress().batchId()
+    return Math.max(erasure.id(), addedTimesByEntity.getOrDefault(erasure.entity(), 0L))
+            > all.progress().batchId()
         && erasure.id() <= all.getResendFilter().requestedId();
   }
 }

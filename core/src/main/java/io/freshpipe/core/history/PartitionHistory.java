@@ -162,7 +162,8 @@ public final class PartitionHistory {
     segments
         .getDirectory()
         .setEraser(
-            RecordEraser.forBatch(context.catalog(), context.catalog().getErasureProgress().batchId()));
+            RecordEraser.forBatch(
+                context.catalog(), context.catalog().getErasureProgress().batchId()));
     if (closed) {
       return;
     }

@@ -1,13 +1,14 @@
 package io.freshpipe.core.history;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.PartitionKeys;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -153,7 +154,7 @@ final class SegmentDirectory {
 
   /** Deletes the files of failed publications. Only one thread at a time may call it. */
   void deleteAbandonedFiles() throws IOException {
-    for (String path : abandonedPaths) {
+    for (String path : List.copyOf(abandonedPaths)) {
       files.deletePath(path);
       abandonedPaths.remove(path);
     }

@@ -116,10 +116,15 @@ final class SegmentMaintenance {
           startDeletion();
         },
         cause -> {
-          LOGGER.warn("Cannot delete {}: {}", segment == null ? "a file of " + directory.getPath() : segment.getPath(), cause.toString());
+          LOGGER.warn(
+              "Cannot delete {}: {}",
+              segment == null ? "a file of " + directory.getPath() : segment.getPath(),
+              cause.toString());
           deleting = false;
           nextDeletionNanos = getNanos() + RETRY_DELAY_NANOS;
-if (segment != null) { segments.retryDeletion(segment); }
+          if (segment != null) {
+            segments.retryDeletion(segment);
+          }
         });
   }
 

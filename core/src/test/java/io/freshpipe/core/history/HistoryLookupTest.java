@@ -1,11 +1,11 @@
 package io.freshpipe.core.history;
 
-import io.freshpipe.core.runtime.TaskExecutor;
-import io.freshpipe.core.runtime.WorkClass;
 import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

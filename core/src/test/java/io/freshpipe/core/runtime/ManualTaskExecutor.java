@@ -57,8 +57,8 @@ public final class ManualTaskExecutor implements TaskExecutor {
   }
 
   public int getLastJobId() {
- return lastJobId;
- }
+    return lastJobId;
+  }
 
   /** Returns the class of every task submitted so far, in order. */
   public List<WorkClass> getSubmittedClasses() {

@@ -25,6 +25,7 @@ class BacklogTest {
   @AutoClose private final DirectedCluster test = new DirectedCluster(3, 1);
   private SimulatedClient client;
   private int lastEventId;
+  private long firstPauseNanos;
   private long maxPauseNanos;
 
   @BeforeEach
@@ -58,6 +59,8 @@ class BacklogTest {
       assertThat(currentResults).as("the same client's event for another key").isNotEmpty();
     }
 
+    // The first 256 events pass unpaced as late ones, and take 51 ms.
+    assertThat(firstPauseNanos).isLessThan(65 * MILLISECOND);
     assertThat(maxPauseNanos).isLessThan(40 * MILLISECOND);
     assertAcceptedInOrder(results);
   }
@@ -136,8 +139,11 @@ class BacklogTest {
     SimulatedProcess leader = test.cluster.findProcess(1);
     long newOffset = getOffset(1);
     long pauseNanos = (newOffset - offset) * MILLISECOND / 5;
-    // The first events pass as late ones, and not as backlog.
-    maxPauseNanos = offset < 1000 ? 0 : Math.max(maxPauseNanos, pauseNanos);
+    if (offset == 0) {
+      firstPauseNanos = pauseNanos;
+    } else {
+      maxPauseNanos = Math.max(maxPauseNanos, pauseNanos);
+    }
     leader.pause();
     test.timeline.schedule(
         pauseNanos,

@@ -24,17 +24,23 @@ final class ClientHistory {
   private final Timeline timeline;
   private final FeatureChecker features;
   private final List<Acknowledgment> acknowledgments = new ArrayList<>();
+  private final List<Position> positions = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
   private final Map<String, Long> deliveredOffsetByKey = new HashMap<>();
   private final Map<String, Long> acknowledgedOffsetByKey = new HashMap<>();
   private final Map<String, Long> offsetByClientAndKey = new HashMap<>();
+  // A reset session has forgotten its offsets. Its other results are `latest` reads, but a position
+  // is fixed by the log.
+  private final Map<Integer, Map<String, Long>> minPositionsByClient = new HashMap<>();
+  private final Map<Integer, Integer> resetCountsByClient = new HashMap<>();
   private final Map<Integer, Integer> lastAnsweringNodeByClient = new HashMap<>();
   private IntPredicate isPartitionAvailable = _ -> false;
-  private int positionCount;
   private long availableSinceNanos = Long.MAX_VALUE;
 
   private record Acknowledgment(
       int partition, String key, String eventId, long offset, boolean isDuplicate) {}
+
+  private record Position(Map<String, Object> event, ReadResult result) {}
 
   private record Answer(ReadResult result, long deliveredNanos) {}
 
@@ -159,6 +165,7 @@ final class ClientHistory {
       latestOffsets.put(key, getAcknowledgedOffset(key));
     }
     return decision -> {
+      recordSessionReset(clientId, decision);
       recordWrite(event, encoded, decision.write(), new HashMap<>(latestOffsets));
       for (ReadResult result : decision.results()) {
         if (result.status() == ReadStatus.SKIPPED) {
@@ -176,15 +183,18 @@ final class ClientHistory {
         }
         recordRead(clientId, result, minOffset);
         if (result.beforeWrite() && observer.isChecked(result.partition())) {
-          checkPosition(event, result);
+          // A result can name a child that has yet to copy the record from its parent.
+          positions.add(new Position(event, result));
+          checkPosition(positions.getLast(), observer.findAcceptingPartition(result.partition()));
         }
       }
     };
   }
 
-  private void checkPosition(Map<String, Object> event, ReadResult result) {
-    // A result can name a child that has yet to copy the record from its parent.
-    List<TrueRecord> log = observer.getRecords(observer.findAcceptingPartition(result.partition()));
+  private void checkPosition(Position position, int partition) {
+    Map<String, Object> event = position.event();
+    ReadResult result = position.result();
+    List<TrueRecord> log = observer.getRecords(partition);
     TrueRecord next = result.offset() < log.size() ? log.get((int) result.offset()) : null;
     if (next == null
         || next.isAlias()
@@ -196,17 +206,28 @@ final class ClientHistory {
           "a decision reads just before its committed event",
           event + " got " + result + ", which precedes " + next);
     }
-    positionCount++;
   }
 
   int getPositionCount() {
-    return positionCount;
+    return positions.size();
+  }
+
+  /** Checks that each recorded loss refuses at most one decision of a client's session. */
+  void recordSessionReset(int clientId, DecisionContext decision) {
+    if (decision.results().stream().noneMatch(each -> each.cause() == ReadCause.CLUSTER_RESTORED)) {
+      return;
+    }
+    int resetCount = resetCountsByClient.merge(clientId, 1, Integer::sum);
+    if (!observer.mayHaveLostEntries() || resetCount > observer.getRecordedLossCount()) {
+      throw new InvariantViolation(
+          "only a loss of entries resets a session, and only once",
+          "reset %d of client %d follows %d recorded losses: %s"
+              .formatted(resetCount, clientId, observer.getRecordedLossCount(), decision));
+    }
+    minPositionsByClient.remove(clientId);
   }
 
   void recordRead(int clientId, ReadResult result, long requiredOffset) {
-    if (result.cause() == ReadCause.CLUSTER_RESTORED && !observer.mayHaveLostEntries()) {
-      throw new InvariantViolation("only a loss of entries resets a session", result.toString());
-    }
     if (result.status() == ReadStatus.REFUSED || !observer.isChecked(result.partition())) {
       return;
     }
@@ -222,7 +243,11 @@ final class ClientHistory {
     deliveredOffsetByKey.merge(result.key(), result.offset(), Math::max);
     long previousOffset =
         offsetByClientAndKey.merge(clientId + "/" + result.key(), result.offset(), Math::max);
-    if (result.offset() < previousOffset) {
+    long minPosition =
+        minPositionsByClient
+            .computeIfAbsent(clientId, _ -> new HashMap<>())
+            .merge(result.key(), result.offset(), Math::max);
+    if (result.offset() < (result.beforeWrite() ? minPosition : previousOffset)) {
       throw new InvariantViolation(
           "monotonic prefix",
           "client " + clientId + " saw offset " + previousOffset + " before " + result);
@@ -256,7 +281,8 @@ final class ClientHistory {
     Map<String, TrueRecord> recordByIdentity = new HashMap<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       for (TrueRecord record : observer.getRecords(partition)) {
-        if (record.computePartition(partitionCount) != partition) {
+        if (record.computePartition(partitionCount) != partition
+            || SimulatedPipeline.isTransfer(record)) {
           continue;
         }
         if (record.isAlias()) {
@@ -285,6 +311,7 @@ final class ClientHistory {
         throw new InvariantViolation("durable", acknowledgment + " is in the log as " + record);
       }
     }
+    positions.forEach(position -> checkPosition(position, position.result().partition()));
     answers.forEach(this::checkBound);
     features.checkAnswers(recordsByKey);
   }

@@ -16,14 +16,8 @@ import io.freshpipe.core.backup.RestorePoint;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ErasureCommand;
-import io.freshpipe.core.history.SegmentInspector;
-import io.freshpipe.core.objects.LogTail;
-import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.io.IOException;
@@ -208,49 +202,8 @@ final class ErasureFixture implements AutoCloseable {
     assertThat(readFeature("merchants", "7", "total")).isEqualTo(20 * otherCount);
   }
 
-  /** Returns the WALs, files and objects whose decoded contents have {@code key}. */
   List<String> findCopies(String key) throws IOException {
-    List<String> copies = new ArrayList<>();
-    for (SimulatedMachine machine : test.cluster.getMachines()) {
-      if (machine.getDisk().hasTextInWal(key)) {
-        copies.add("WAL of node " + machine.getId());
-      }
-      MemoryFileStore files = machine.getDisk().getFiles();
-      for (FileStore.FileInfo file : files.listAllFiles()) {
-        if (decodeFile(files, file).contains(key)) {
-          copies.add(file.name() + " of node " + machine.getId());
-        }
-      }
-    }
-    ObjectStore store = test.cluster.getStore().objects;
-    for (ObjectKey tail : ObjectKey.listKeys(store, ObjectKey.Kind.TAILS)) {
-      for (LogTail.Chunk chunk : LogTail.readIndex(store, tail)) {
-        if (chunk.length() > 0
-            && chunk.readBatches(store).stream()
-                .anyMatch(
-                    batch ->
-                        new String(batch.payload(), StandardCharsets.ISO_8859_1).contains(key))) {
-          copies.add(tail.format());
-        }
-      }
-    }
-    for (ObjectKey segment : ObjectKey.listKeys(store, ObjectKey.Kind.SEGMENTS)) {
-      if (SegmentInspector.collectStrings(store.readObject(segment.format())).contains(key)) {
-        copies.add(segment.format());
-      }
-    }
-    return copies;
-  }
-
-  private static String decodeFile(MemoryFileStore files, FileStore.FileInfo file)
-      throws IOException {
-    byte[] contents = new byte[(int) file.sizeBytes()];
-    try (FileStore.Reader reader = files.openFile(file.name())) {
-      reader.readFully(0, contents, 0, contents.length);
-    }
-    return file.name().endsWith(".segment")
-        ? SegmentInspector.collectStrings(contents).toString()
-        : new String(contents, StandardCharsets.ISO_8859_1);
+    return KeySearch.findCopies(test.cluster, test.cluster.getMachines(), key);
   }
 
   @Override

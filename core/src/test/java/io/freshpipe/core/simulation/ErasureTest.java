@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.runtime.MemoryFileStore;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,6 +17,7 @@ import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.PartitionKeys;

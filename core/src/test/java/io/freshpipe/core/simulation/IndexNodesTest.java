@@ -282,8 +282,8 @@ class IndexNodesTest {
     cluster.findProcess(5).runOnLoop(() -> getNode(5).onClientRequest(barrierRequest, echoBarrier));
     timeline.runFor(300 * MILLISECOND);
 
-    // The three replicas' clocks count 1.5 times the age, and the gaps between their frames.
-    assertThat(readNode(4).boundNanos()).isBetween(435 * MILLISECOND, 675 * MILLISECOND);
+    // The three replicas' clocks count 1.5 times the age, with readings up to 100 ms old.
+    assertThat(readNode(4).boundNanos()).isBetween(435 * MILLISECOND, 600 * MILLISECOND);
   }
 
   @Test

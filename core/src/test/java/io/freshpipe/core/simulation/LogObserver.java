@@ -47,6 +47,7 @@ final class LogObserver {
   private ClusterMetadata newestMetadata;
   private int partitionStride = 1;
   private boolean mayHaveLostEntries;
+  private int recordedLossCount;
 
   /** A step of the protocol just after which a fault is most likely to expose a bug. */
   enum Milestone {
@@ -98,6 +99,11 @@ final class LogObserver {
   /** Returns whether a rollback or {@link #trustDisk} has run. */
   boolean mayHaveLostEntries() {
     return mayHaveLostEntries;
+  }
+
+  /** Returns how often the metadata's history has invalidated all sessions. */
+  int getRecordedLossCount() {
+    return recordedLossCount;
   }
 
   /** Runs an operator's {@code recover}, after which sessions are refused once. */
@@ -162,6 +168,7 @@ final class LogObserver {
       mayHaveLostEntries = true;
       truth.manifest = manifest;
       if (partition == ClusterMetadata.METADATA_GROUP) {
+        recordedLossCount += metadata.history().equals(newestMetadata.history()) ? 0 : 1;
         newestMetadata = metadata;
       }
       truth.leaderByTerm.keySet().retainAll(terms);
@@ -183,6 +190,10 @@ final class LogObserver {
     if (metadata != null
         && (newestMetadata == null || metadata.version() > newestMetadata.version())) {
       foundChildren(metadata.getSplit());
+      if (newestMetadata != null
+          && !metadata.history().isValid(newestMetadata.history().getCurrentId())) {
+        recordedLossCount++;
+      }
       newestMetadata = metadata;
       views.observeCatalog(metadata.catalog(), timeline.getWallMillis());
     }

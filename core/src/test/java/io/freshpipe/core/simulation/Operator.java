@@ -3,6 +3,7 @@ package io.freshpipe.core.simulation;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,7 +11,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
-/** Adds fields, and applies, pauses, promotes and drops view versions with random features. */
+/**
+ * Adds fields and a key, erases keys, and applies, pauses, promotes and drops view versions with
+ * random features.
+ */
 final class Operator {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -42,6 +46,48 @@ final class Operator {
             confirmedFieldCount = Math.max(confirmedFieldCount, fieldCount);
           }
         });
+  }
+
+  /** Does nothing once the key exists. The command is refused during a split. */
+  void addKey() {
+    if (cluster.getNewestMetadata().catalog().findView("ip", 1) == null) {
+      cluster.sendAdminCommand(
+          cluster.pickMachine(),
+          new AdminCommand.Apply(SimulatedPipeline.NEW_KEY_FILE, 0),
+          _ -> {});
+    }
+  }
+
+  void eraseKey(TransferWorkload transfers, boolean isUrgent) {
+    String entity = random.nextInt(3) == 0 ? "ip" : "account";
+    AdminCommand.Erase command =
+        new AdminCommand.Erase(
+            entity,
+            transfers.pickKeyToErase(entity),
+            isUrgent,
+            random.nextLong(),
+            random.nextLong());
+    Runnable recordSuccess = transfers.getHistory().beginErasure(command);
+    cluster.sendAdminCommand(
+        cluster.pickMachine(),
+        command,
+        result -> {
+          if (result.status() == AdminResult.Status.OK) {
+            recordSuccess.run();
+          }
+        });
+  }
+
+  /** An erasure's batch waits for a paused replay. */
+  void resumePausedViews() {
+    for (ViewEntry view : cluster.getNewestMetadata().catalog().views()) {
+      if (view.state() == ViewState.PAUSED) {
+        cluster.sendAdminCommand(
+            cluster.pickMachine(),
+            new AdminCommand.Resume(view.definition().name(), view.definition().version()),
+            _ -> {});
+      }
+    }
   }
 
   /** From now on, each version adds two short features, and keeps one of the previous two. */

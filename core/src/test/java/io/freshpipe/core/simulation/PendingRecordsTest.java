@@ -1,12 +1,11 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.client.WriteOptions;
-import java.util.Map;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
@@ -19,6 +18,7 @@ import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -119,7 +119,8 @@ class PendingRecordsTest {
       long lastIndex = group.getLastIndex();
       client.runOnLoop(() -> client.getCore().write(List.of(event), WriteOptions.DEFAULT, _ -> {}));
       fixture.timeline.runUntil(() -> group.getLastIndex() > lastIndex, SECOND, MILLISECOND / 10);
-      agesMillis.add((process.getClock().getMonotonicNanos() - group.getProofNanos()) / MILLISECOND);
+      agesMillis.add(
+          (process.getClock().getMonotonicNanos() - group.getProofNanos()) / MILLISECOND);
       fixture.timeline.runFor((20 + index % 40) * MILLISECOND);
     }
 

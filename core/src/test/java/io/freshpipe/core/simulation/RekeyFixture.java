@@ -1,7 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
-
 import io.freshpipe.core.rekey.RekeyWorker;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -9,9 +7,7 @@ import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.scan.RekeyRange;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** A cluster whose nodes rekey, with a stream that can gain the key {@code ip}. */
 final class RekeyFixture implements AutoCloseable {
@@ -35,12 +31,9 @@ final class RekeyFixture implements AutoCloseable {
   final Timeline timeline;
   final List<RekeyRange> startedRanges = new ArrayList<>();
   boolean areLastCopiesStalled;
-  private final Set<SimulatedProcess> workerProcesses = new HashSet<>();
-  private final long rangeOffsets;
 
   RekeyFixture(DirectedCluster test, long rangeOffsets) {
     this.test = test;
-    this.rangeOffsets = rangeOffsets;
     cluster = test.cluster;
     timeline = test.timeline;
     test.applyPipeline(
@@ -52,7 +45,7 @@ final class RekeyFixture implements AutoCloseable {
             fields: {amount: long, card: string, device: string, ip: string}
             keys: {card: card, device: device}
         """);
-    startWorkers();
+    new SimulatedRekeyWorkers(cluster, rangeOffsets, this::wrapCopier).startWorkers();
   }
 
   StreamSchema.KeyBinding findKey() {
@@ -74,26 +67,14 @@ final class RekeyFixture implements AutoCloseable {
     test.close();
   }
 
-  private void startWorkers() {
-    for (SimulatedMachine machine : cluster.getMachines()) {
-      SimulatedProcess process = machine.getProcess();
-      if (process != null && workerProcesses.add(process)) {
-        SimulatedClient client = new SimulatedClient(cluster, machine.getId());
-        client.moveToProcess(process);
-        RekeyWorker.Copier copier =
-            (range, callback) -> {
-              startedRanges.add(range);
-              Runnable copy =
-                  () -> client.runOnLoop(() -> client.getCore().copyRange(range, callback));
-              if (areLastCopiesStalled && isInPhase(RekeyProgress.Phase.FINISHING)) {
-                timeline.schedule(3 * Timeline.SECOND, copy);
-              } else {
-                copy.run();
-              }
-            };
-        process.runOnLoop(() -> process.getNode().startRekeyWorker(copier, rangeOffsets));
+  private RekeyWorker.Copier wrapCopier(RekeyWorker.Copier copier) {
+    return (range, callback) -> {
+      startedRanges.add(range);
+      if (areLastCopiesStalled && isInPhase(RekeyProgress.Phase.FINISHING)) {
+        timeline.schedule(3 * Timeline.SECOND, () -> copier.copyRange(range, callback));
+      } else {
+        copier.copyRange(range, callback);
       }
-    }
-    timeline.schedule(50 * MILLISECOND, this::startWorkers);
+    };
   }
 }

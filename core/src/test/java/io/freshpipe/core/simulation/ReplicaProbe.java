@@ -19,11 +19,32 @@ import java.util.function.Consumer;
 final class ReplicaProbe {
   private ReplicaProbe() {}
 
+  interface Listener {
+    void onAnswer(int nodeId, ViewDefinition view, Response.Context context, Features features);
+  }
+
   /**
    * Sends a read for the given version, or else for each one, and passes the answers to {@code
    * checker}.
    */
   static void readAllReplicas(SimulatedCluster cluster, KeyRead read, FeatureChecker checker) {
+    readAllReplicas(
+        cluster,
+        read,
+        (nodeId, view, context, features) ->
+            checker.addAnswer(
+                view.name(),
+                view.version(),
+                new FeatureChecker.Answer(
+                    nodeId,
+                    read.key(),
+                    read.group(),
+                    context.offset(),
+                    context.evaluatedAt(),
+                    features)));
+  }
+
+  static void readAllReplicas(SimulatedCluster cluster, KeyRead read, Listener listener) {
     byte[] key = read.key().getBytes(UTF_8);
     for (ViewEntry entry : cluster.getNewestMetadata().catalog().views()) {
       ViewDefinition view = entry.definition();
@@ -42,16 +63,8 @@ final class ReplicaProbe {
         Consumer<Response> reply =
             response -> {
               if (response instanceof Response.Context context) {
-                checker.addAnswer(
-                    view.name(),
-                    view.version(),
-                    new FeatureChecker.Answer(
-                        machine.getId(),
-                        read.key(),
-                        read.group(),
-                        context.offset(),
-                        context.evaluatedAt(),
-                        new Features(view, context.features())));
+                listener.onAnswer(
+                    machine.getId(), view, context, new Features(view, context.features()));
               }
             };
         SimulatedProcess process = machine.getProcess();

@@ -109,6 +109,23 @@ enum Scenario {
         createTuning(random));
   }
 
+  /** Returns whether the operator also erases keys and adds one, in one of seven seeds. */
+  boolean changesKeys(long seed) {
+    return switch (this) {
+      case RANDOM_FAULTS,
+          OBJECT_STORE,
+          DEAD_NODE,
+          TRUSTED_DISK,
+          OUTDATED_CATALOG,
+          SPLIT,
+          SPLIT_WITH_OBJECT_STORE,
+          INTERRUPTED_SWITCH,
+          RECOVERY_DURING_SPLIT ->
+          seed % 7 == 1;
+      default -> false;
+    };
+  }
+
   /** Returns null if the nodes have no object store. */
   ObjectStorage createObjectStorage(RandomGenerator random) {
     return this == OBJECT_STORE || this == SPLIT_WITH_OBJECT_STORE

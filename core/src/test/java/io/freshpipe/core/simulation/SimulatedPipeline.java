@@ -27,7 +27,30 @@ final class SimulatedPipeline {
   static final List<String> ADDED_FIELDS =
       IntStream.range(0, 8).mapToObj(index -> "added_" + index).toList();
 
+  /** A stream whose keys an operator erases, and which gains the key {@code ip}. */
+  static final String TRANSFERS = "transfers";
+
+  static final List<String> TRANSFER_ENTITIES = List.of("account", "device", "ip");
+
+  /** With {@code logins}, an address can be erased before it is a key of {@link #TRANSFERS}. */
+  static final String TRANSFERS_FILE =
+      """
+      streams:
+        transfers:
+          retention: 2h
+          fields: {amount: long, account: string, device: string, ip: string}
+          keys: {account: account, device: device}
+        logins: {retention: 2h, fields: {ip: string}, keys: {ip: ip}}
+      views:
+      """
+          + formatTransferView("account")
+          + formatTransferView("device");
+
+  static final String NEW_KEY_FILE =
+      "streams: {transfers: {keys: {ip: ip}}}\nviews:\n" + formatTransferView("ip");
+
   private static final int PAYMENTS_ID = 1;
+  private static final int TRANSFERS_ID = 3;
   private static final long HOUR_MILLIS = 3_600_000;
   private static final List<String> PAYMENT_FIELDS = List.of("amount", "card", "merchant");
   private static final List<String> PING_FIELDS =
@@ -144,8 +167,27 @@ final class SimulatedPipeline {
             && group.equals(List.of(amount % GROUP_COUNT)));
   }
 
+  static boolean isTransfer(TrueRecord record) {
+    return record.streamId() == TRANSFERS_ID;
+  }
+
   static boolean isPayment(TrueRecord record) {
     return record.streamId() == PAYMENTS_ID;
+  }
+
+  private static String formatTransferView(String entity) {
+    return """
+      %1$s:
+        version: 1
+        entity: %1$s
+        features:
+          count: {stream: transfers, function: count, window: 1h}
+          amounts: {stream: transfers, function: last_n, n: 1000, value: amount, window: 1h}
+          account_amounts: {stream: transfers, function: last_n, n: 1000, value: amount, window: 1h, where: "account != ''"}
+          accounts: {stream: transfers, function: last_n, n: 1000, value: account, window: 1h}
+          account_count: {stream: transfers, function: count_distinct, value: account, window: 1h}
+    """
+        .formatted(entity);
   }
 
   private static FeatureModel drawFeature(

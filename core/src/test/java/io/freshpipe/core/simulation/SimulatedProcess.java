@@ -18,11 +18,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -31,6 +33,8 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private static final int WORKER_COUNT = 2;
 
   private final SimulatedCluster cluster;
+  private final Set<SimulatedProcess> connectedPeers =
+      Collections.newSetFromMap(new WeakHashMap<>());
   private final SimulatedMachine machine;
   private final Timeline timeline;
   private final SimulatedClock clock;
@@ -238,7 +242,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
             nodeId,
             () -> {
               SimulatedProcess peer = findPeer(nodeId);
-              if (peer != null) {
+              if (peer != null && tryConnect(peer)) {
                 peer.traffic.recordReceivedFrame(frame);
                 int index = PeerNetwork.readSenderShard(frame).index() % peer.loops.size();
                 peer.loops
@@ -264,6 +268,12 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   private SimulatedProcess findPeer(int nodeId) {
     return cluster.getMachines().get(nodeId - 1).findProcessFor(getNodeId());
+  }
+
+  /** Runs the handshake until it succeeds. The connection then lasts as long as both processes. */
+  private boolean tryConnect(SimulatedProcess peer) {
+    return connectedPeers.contains(peer)
+        || (!peer.refusesPeer(this) && !refusesPeer(peer) && connectedPeers.add(peer));
   }
 
   private boolean refusesPeer(SimulatedProcess peer) {

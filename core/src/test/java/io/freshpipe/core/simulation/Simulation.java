@@ -30,18 +30,21 @@ final class Simulation {
 
   private static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
 
+  /** A split can wait for a batch of erasures, which takes 30 s, and then for a rekey. */
+  private static final long KEY_CHANGES_TIMEOUT_NANOS = 180 * SECOND;
+
   private final SimulatedCluster cluster;
   private final Timeline timeline;
   private final Consumer<String> trace;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final ClientHistory history;
   private final Workload workload;
+  private final boolean changesKeys;
   private int loadPositionCount;
-  private boolean wasSessionReset;
 
   /**
    * How much a run did. Equal seeds give equal summaries. {@code loadPositionCount} omits the
-   * decision after the recovery.
+   * decisions from more than 1 s after the faults.
    */
   record Summary(
       long actionCount,
@@ -50,7 +53,8 @@ final class Simulation {
       int positionCount,
       int loadPositionCount) {}
 
-  private Simulation(SimulatedCluster cluster, Consumer<String> output) {
+  private Simulation(SimulatedCluster cluster, boolean changesKeys, Consumer<String> output) {
+    this.changesKeys = changesKeys;
     this.cluster = cluster;
     timeline = cluster.getTimeline();
     trace = line -> output.accept(timeline.getNowNanos() / MILLISECOND + " ms: " + line);
@@ -67,7 +71,14 @@ final class Simulation {
     RandomGenerator random = new SplittableRandom(seed);
     SimulatedCluster.Shape shape = scenario.createShape(random, seed % 5 == 0);
     int maxShardCount = Integer.getInteger("shards", seed % 3 == 0 ? 3 : 0);
-    output.accept(scenario + " with up to " + maxShardCount + " shards on " + shape);
+    boolean changesKeys = Boolean.getBoolean("keyChanges") || scenario.changesKeys(seed);
+    output.accept(
+        scenario
+            + (changesKeys ? " and key changes" : "")
+            + " with up to "
+            + maxShardCount
+            + " shards on "
+            + shape);
     try (SimulatedCluster cluster =
         new SimulatedCluster(
             random,
@@ -76,7 +87,7 @@ final class Simulation {
             _ -> maxShardCount == 0 ? 0 : random.nextInt(maxShardCount + 1),
             scenario.createObjectStorage(random),
             null)) {
-      return new Simulation(cluster, output).run(scenario);
+      return new Simulation(cluster, changesKeys, output).run(scenario);
     }
   }
 
@@ -92,17 +103,41 @@ final class Simulation {
               cluster.getNewestMetadata().catalog().findView(entity, 1) != null
                   && areReplaysFinished());
     }
+    KeyChanges keyChanges =
+        changesKeys
+            ? new KeyChanges(cluster, clients, workload, history, this::requireProgress)
+            : null;
+    if (keyChanges != null) {
+      keyChanges.applyPipeline();
+    }
     clients.addAll(List.of(new SimulatedClient(cluster, 101), new SimulatedClient(cluster, 102)));
     timeline.runFor(300 * MILLISECOND);
     workload.start();
+    if (keyChanges != null) {
+      keyChanges.start();
+    }
     ScenarioContext context =
         new ScenarioContext(cluster, clients, workload, history, trace, this::requireProgress);
     scenario.runFaults(context);
     context.endAllFaults();
     trace.accept("the faults are over");
     timeline.runFor(SECOND);
+    loadPositionCount = history.getPositionCount();
+    if (loadPositionCount == 0) {
+      // The faults can last for the whole workload, which then continues.
+      workload.setPaused(false);
+      workload.setPingBackfillOnly(false);
+      requireProgress(
+          "a decision gets its position under load", () -> history.getPositionCount() > 0);
+    }
     workload.stop();
+    if (keyChanges != null) {
+      keyChanges.finishChanges();
+    }
     checkProgress();
+    if (keyChanges != null) {
+      keyChanges.checkFinalState();
+    }
     cluster.getObserver().checkWatermarks();
     history.checkAgainstLog(cluster.getNewestMetadata().getPartitionCount());
     return new Summary(
@@ -135,8 +170,6 @@ final class Simulation {
     List<KeyRead> reads = workload.listAllReads();
     reads.forEach(read -> requireFreshRead(read, () -> successCount[0]++));
     requireProgress("reads are answered", () -> successCount[0] == reads.size());
-    loadPositionCount = history.getPositionCount();
-    // The faults may have kept every earlier decision from its position.
     workload.decideOnNewPayment();
     requireProgress("a decision is answered", () -> !workload.hasPendingWrites());
     workload.probeAllReplicas();
@@ -172,10 +205,7 @@ final class Simulation {
         .noneMatch(view -> view.state() == ViewState.REPLAYING);
   }
 
-  /**
-   * A recorded loss refuses a session once. {@link ClientHistory} checks that there may have been
-   * one.
-   */
+  /** A recorded loss refuses a session once, which {@link ClientHistory} checks. */
   private void requireFreshRead(KeyRead read, Runnable onSuccess) {
     workload.readKeys(
         clients.getFirst(),
@@ -184,8 +214,7 @@ final class Simulation {
         result -> {
           if (result.status() == ReadStatus.FRESH) {
             onSuccess.run();
-          } else if (result.cause() == ReadCause.CLUSTER_RESTORED && !wasSessionReset) {
-            wasSessionReset = true;
+          } else if (result.cause() == ReadCause.CLUSTER_RESTORED) {
             requireFreshRead(read, onSuccess);
           } else {
             throw new InvariantViolation("progress", "after the faults, a read gave " + result);
@@ -194,7 +223,8 @@ final class Simulation {
   }
 
   private void requireProgress(String goal, BooleanSupplier condition) {
-    if (!timeline.runUntil(condition, PROGRESS_TIMEOUT_NANOS)) {
+    if (!timeline.runUntil(
+        condition, changesKeys ? KEY_CHANGES_TIMEOUT_NANOS : PROGRESS_TIMEOUT_NANOS)) {
       ClusterMetadata metadata = cluster.getNewestMetadata();
       trace.accept(
           "metadata "
@@ -206,7 +236,9 @@ final class Simulation {
               + " "
               + metadata.partitions()
               + " "
-              + metadata.getSplit());
+              + metadata.getSplit()
+              + " "
+              + metadata.catalog().getErasures().progress());
       for (SimulatedMachine machine : cluster.getMachines()) {
         trace.accept(
             "node "

@@ -1,7 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.raft.RaftGroup;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stall of a node's own event loop is no evidence that a peer has failed. */
 class StalledLoopElectionTest {
@@ -48,7 +48,10 @@ class StalledLoopElectionTest {
         for (int toId : test.listNodesExcept(List.of(fromId))) {
           test.cluster
               .getNetwork()
-              .delayLink(new SimulatedNetwork.Link(fromId, toId), linkDelayMillis * MILLISECOND, 100 * SECOND);
+              .delayLink(
+                  new SimulatedNetwork.Link(fromId, toId),
+                  linkDelayMillis * MILLISECOND,
+                  100 * SECOND);
         }
       }
 
@@ -59,7 +62,9 @@ class StalledLoopElectionTest {
 
         assertThat(
                 test.timeline.runUntil(
-                    () -> !listLeaderIds(processes).equals(leaderIds), 300 * MILLISECOND, MILLISECOND))
+                    () -> !listLeaderIds(processes).equals(leaderIds),
+                    300 * MILLISECOND,
+                    MILLISECOND))
             .as("a replica has lost its leader after stall %d", stall)
             .isFalse();
       }

@@ -6,12 +6,16 @@ import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ValueTag;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A committed record. {@code values} has one element for each field that the producer encoded. */
+/**
+ * A committed record. {@code values} has one element for each field that the producer encoded. The
+ * key of a masked alias is no text, so only {@code keyBytes} gives its partition.
+ */
 record TrueRecord(
     long offset,
     long acceptedNanos,
@@ -22,6 +26,7 @@ record TrueRecord(
     int streamId,
     int entityId,
     String key,
+    ByteBuffer keyBytes,
     String eventId,
     long eventTime,
     List<Object> values) {
@@ -47,6 +52,7 @@ record TrueRecord(
               cursor.getStreamId(),
               cursor.getEntityId(),
               new String(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength(), UTF_8),
+              ByteBuffer.wrap(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength()),
               new String(
                   cursor.getArray(), cursor.getEventIdStart(), cursor.getEventIdLength(), UTF_8),
               cursor.getTimeMillis(),
@@ -58,7 +64,12 @@ record TrueRecord(
   }
 
   int computePartition(int partitionCount) {
-    return Partitioner.computePartition(entityId, key.getBytes(UTF_8), partitionCount);
+    return Partitioner.computePartition(
+        entityId,
+        keyBytes.array(),
+        keyBytes.arrayOffset() + keyBytes.position(),
+        keyBytes.remaining(),
+        partitionCount);
   }
 
   long getOrderTime() {

@@ -82,6 +82,17 @@ final class Workload {
     repeatAction(100 * MILLISECOND, () -> probeReplicas(cluster.pickOne(listAllReads())));
   }
 
+  /** Adds {@code transfers}, and an operator who erases their keys and adds one. */
+  void startKeyChanges(TransferWorkload transfers) {
+    repeatAction(random.nextLong(30, 120) * MILLISECOND, transfers::writeNewTransfer);
+    repeatAction(random.nextLong(60, 400) * MILLISECOND, transfers::resendTransfer);
+    repeatAction(random.nextLong(20, 80) * MILLISECOND, transfers::readRandomKey);
+    repeatAction(random.nextLong(1000, 6000) * MILLISECOND, operator::addKey);
+    repeatAction(
+        random.nextLong(1000, 5000) * MILLISECOND,
+        () -> operator.eraseKey(transfers, random.nextBoolean()));
+  }
+
   void stop() {
     isStopped = true;
   }
@@ -162,6 +173,7 @@ final class Workload {
                     reads,
                     options,
                     decision -> {
+                      history.recordSessionReset(client.getId(), decision);
                       for (int i = 0; i < reads.size(); i++) {
                         history.recordRead(
                             client.getId(), decision.results().get(i), requiredOffsets.get(i));

@@ -25,8 +25,8 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,13 +87,14 @@ class ListenerFuzzTest {
       socket.getOutputStream().write(conversation);
       assertThat(Handshake.readReply(new ByteReader(readFrame(socket)))).isNull();
       // The read can overtake the write, and share its frame.
-      Set<Long> unansweredIds = new HashSet<>(Set.of(1L, 2L));
-      while (!unansweredIds.isEmpty()) {
+      List<Long> requestIds = new ArrayList<>();
+      while (requestIds.size() < 2) {
         ByteReader frame = new ByteReader(readFrame(socket));
         while (frame.hasRemaining()) {
-          unansweredIds.remove(WireCodec.readResponse(frame).requestId());
+          requestIds.add(WireCodec.readResponse(frame).requestId());
         }
       }
+      assertThat(requestIds).containsExactlyInAnyOrder(1L, 2L);
     }
   }
 
