@@ -25,6 +25,7 @@ A voter does not wait for one such peer, if the other voters are a quorum with i
 **Cost.** `restore` reads the tokens file. No message changes.
 
 **Limit.** A node that is revoked only after `restore`, or two revoked voters of one group, still need `recover`.
+So do copies of nodes that stopped over a second apart, unless the revoked one stopped first: the voters are then a pair with it, and one of a pair is no quorum. An independent tester (a model) found that, and `RevokedNodeRestoreTest#copiesOfNodesThatStoppedInTurnResume` is expected to fail.
 
 **On three processes**, the two restored nodes were ready within 7 s, and took writes.
 

@@ -141,6 +141,7 @@ final class CsvColumns {
   private static List<String> parseNames(List<@Nullable String> cells) {
     return cells.stream()
         .map(cell -> Objects.toString(cell, "").replace("\uFEFF", "").replace("\"", "").strip())
+        .map(name -> name.lines().collect(Collectors.joining("\n")))
         .toList();
   }
 

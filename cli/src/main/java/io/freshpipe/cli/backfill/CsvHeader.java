@@ -66,7 +66,10 @@ record CsvHeader(
     return Math.min(prefix.length(), endIndex);
   }
 
-  /** Returns how many lines the first record has. A stray quote must not join rows to it. */
+  /**
+   * Returns how many lines the first record has. A stray quote must not join rows, which have a
+   * time, to it.
+   */
   private static int countRecordLines(List<String> lines, char delimiter) {
     String text = "";
     for (int index = 0; index < lines.size(); index++) {
@@ -76,6 +79,7 @@ record CsvHeader(
         boolean hasRow =
             Arrays.stream(cells)
                 .flatMap(String::lines)
+                .filter(line -> line.chars().anyMatch(Character::isDigit))
                 .anyMatch(line -> splitUnquoted(line, delimiter).length >= cells.length);
         return hasRow ? 1 : index + 1;
       }

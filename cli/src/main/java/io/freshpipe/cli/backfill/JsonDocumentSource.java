@@ -12,8 +12,8 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
 
 /**
- * Reads labels from JSON arrays, or from objects that span lines. Unlike in JSON Lines, no row can
- * be found after a syntax error, so an import does not use this.
+ * Reads labels from JSON objects or arrays, whatever their line breaks. Unlike in JSON Lines, no
+ * row can be found after a syntax error, so an import does not use this.
  */
 final class JsonDocumentSource implements RowSource {
   private final DoubleSupplier progress;

@@ -20,7 +20,10 @@ import tools.jackson.databind.json.JsonMapper;
 final class JsonRows {
   private static final int MAX_WARNING_COUNT = 20;
   static final ObjectReader LABEL_READER =
-      JsonMapper.shared().reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+      JsonMapper.shared()
+          .reader()
+          .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .with(JsonReadFeature.ALLOW_TRAILING_COMMA);
 
   private final InputOptions options;
   private final Consumer<String> warningSink;
@@ -48,9 +51,7 @@ final class JsonRows {
     }
     RowSources.checkDecoded(text, options);
     Map<String, @Nullable Object> properties =
-        switch (options.isLookup
-            ? EventParser.parseEventWithNonFiniteNumbers(text)
-            : EventParser.parseEvent(text)) {
+        switch (options.isLookup ? EventParser.parseLabel(text) : EventParser.parseEvent(text)) {
           case ParsedEvent.Valid valid -> valid.properties();
           case ParsedEvent.Invalid invalid -> throw new InvalidInputException(invalid.error());
         };

@@ -14,7 +14,6 @@ import java.nio.CharBuffer;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
 
@@ -129,7 +128,9 @@ final class RowSources {
     }
     String content = prefix.replaceFirst("^[\\p{javaWhitespace}\\uFEFF]+", "");
     boolean isArray = content.matches("(?s)\\[\\s*[{\\]].*");
-    if (options.isLookup && (isArray || (content.startsWith("{") && !hasObjectLines(content)))) {
+    boolean isExport =
+        content.lines().anyMatch(line -> line.endsWith("}" + ExportMarkers.JSON_LINE_SUFFIX));
+    if (options.isLookup && (isArray || (content.startsWith("{") && !isExport))) {
       return new JsonDocumentSource(new ByteOrderMarkFilter(reader, null), progress, file);
     }
     if (isArray) {
@@ -144,18 +145,6 @@ final class RowSources {
       return new JsonLinesSource(new ByteOrderMarkFilter(reader, null), progress, file);
     }
     return new CsvSource(reader, prefix, progress, file);
-  }
-
-  /** Returns whether the lines of {@code prefix} are in braces. Its last line may be cut off. */
-  private static boolean hasObjectLines(String prefix) {
-    List<String> lines =
-        prefix
-            .lines()
-            .map(line -> ByteOrderMarkFilter.removeMarks(line).strip())
-            .filter(line -> !line.isEmpty())
-            .toList();
-    return lines.subList(0, lines.size() - 1).stream()
-        .allMatch(line -> line.startsWith("{") && line.endsWith("}"));
   }
 
   private static boolean startsWith(InputStream input, String magic) throws IOException {

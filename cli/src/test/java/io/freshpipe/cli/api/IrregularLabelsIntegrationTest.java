@@ -148,6 +148,21 @@ class IrregularLabelsIntegrationTest {
   }
 
   @Test
+  void repeatedHeadingWithALineBreakIsOneColumn() throws Exception {
+    String part = CSV_HEADER + ",'fraud\r\n(a, b, c, d)'\r\n" + CSV_ROW + ",1\r\n";
+    assertThat(buildRows(writeLabels(part + part)))
+        .map(row -> row.path("fraud\n(a, b, c, d)").toString())
+        .containsExactly("1", "1");
+  }
+
+  @Test
+  void jsonObjectsOnOneLineWithTrailingCommasAreRead() throws Exception {
+    assertThat(buildRows(writeLabels((JSON_ROW + ", 'tags': [1,],}").repeat(2))))
+        .map(row -> row.path("tags").toString())
+        .containsExactly("[1]", "[1]");
+  }
+
+  @Test
   void strayQuoteInAHeadingHidesNoRow() throws Exception {
     String text = CSV_HEADER + ",'size\n" + CSV_ROW + ",5'\n" + CSV_ROW + ",6\n";
     assertThat(buildRows(writeLabels(text))).hasSize(2);

@@ -5,6 +5,7 @@ import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ClusterHistory;
 import java.io.IOException;
@@ -23,12 +24,16 @@ final class ManifestFence {
   private static final Comparator<StoredObject> UPLOAD_ORDER =
       Comparator.comparingLong(StoredObject::term).thenComparingLong(StoredObject::sequence);
 
+  /** A manifest counts as corrupt after this many listings in a row that could not read it. */
+  private static final int MAX_READ_FAILURE_COUNT = 20;
+
   private final RaftGroup group;
   private final PartitionHost host;
   private long listedTerm;
   private long listedNanos;
   private @Nullable ObjectKey conflict;
   private boolean isLossReported;
+  private int readFailureCount;
 
   ManifestFence(RaftGroup group, PartitionHost host) {
     this.group = group;
@@ -38,8 +43,28 @@ final class ManifestFence {
   /** The newest manifest of the history in the store, if any, and its objects. */
   record Listing(@Nullable ObjectKey newest, ObjectManifest manifest) {}
 
-  /** Blocks on the store. */
-  static Listing readListing(ObjectStore store, int partition, ClusterHistory history)
+  /** The store has listed the newest manifest, but failed to read it. */
+  private static final class UnreadableManifestException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableManifestException(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  /** Returns the task that blocks on the store. */
+  SlicedTask<Listing> createListingTask(ObjectStore store, ClusterHistory history) {
+    int partition = group.getGroupId();
+    boolean skipsUnreadable = readFailureCount >= MAX_READ_FAILURE_COUNT;
+    return () -> readListing(store, partition, history, skipsUnreadable);
+  }
+
+  void recordListingFailure(Exception cause) {
+    readFailureCount = cause instanceof UnreadableManifestException ? readFailureCount + 1 : 0;
+  }
+
+  private static Listing readListing(
+      ObjectStore store, int partition, ClusterHistory history, boolean skipsUnreadable)
       throws IOException {
     ObjectKey newest =
         ObjectKey.findNewest(
@@ -50,6 +75,11 @@ final class ManifestFence {
     } catch (MalformedDataException _) {
       // Only a leader that passes the fence replaces a corrupt manifest.
       return new Listing(newest, ObjectManifest.EMPTY);
+    } catch (IOException e) {
+      if (!skipsUnreadable) {
+        throw new UnreadableManifestException(e);
+      }
+      return new Listing(newest, ObjectManifest.EMPTY);
     }
   }
 
@@ -59,6 +89,7 @@ final class ManifestFence {
 
   /** Takes a listing from before the leader of {@code term} stored a manifest. */
   void recordListing(long term, Listing listing, ObjectManifest committed, ClusterHistory history) {
+    readFailureCount = 0;
     if (term != group.getTerm() || !group.isLeader()) {
       return;
     }

@@ -235,8 +235,9 @@ final class StoreMaintenance {
     long term = group.getTerm();
     forgetRelatedManifests();
     submitTask(
-        () -> ManifestFence.readListing(storage.store(), group.getGroupId(), history),
-        listing -> fence.recordListing(term, listing, committed, history));
+        fence.createListingTask(storage.store(), history),
+        listing -> fence.recordListing(term, listing, committed, history),
+        fence::recordListingFailure);
   }
 
   private void readRelatedManifests(ObjectManifest manifest, StoredMetadata metadata) {

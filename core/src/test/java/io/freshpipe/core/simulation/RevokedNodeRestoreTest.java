@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 1 and 2 restore cold copies from before the revocation of node 3. */
 class RevokedNodeRestoreTest {
@@ -35,6 +36,22 @@ class RevokedNodeRestoreTest {
     ReadResult result = fixture.readKey(fixture.test.connectClient(), new Session(), KEY);
     assertThat(result.status()).isEqualTo(ReadStatus.FRESH);
     assertThat(result.features().getValue("total")).isEqualTo(11L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Once the first node has stopped, the voters are a pair with the revoked node",
+      withExceptions = AssertionError.class)
+  void copiesOfNodesThatStoppedInTurnResume() throws IOException {
+    fixture.writeEvents(new Session(), KEY, 5);
+    fixture.stopNodes(List.of(2));
+    fixture.test.timeline.runFor(15 * SECOND);
+    fixture.stopNodes(List.of(1, 3));
+    fixture.markRestored(RESTORED_IDS, 1);
+
+    startNodes(RESTORED_IDS);
+
+    assertThat(fixture.getGroup(1, 0).getBlockedReason()).isNull();
   }
 
   @Test

@@ -82,10 +82,17 @@ public final class EventParser {
     }
   }
 
-  /** Like {@link #parseEvent}, but accepts the bare NaN and Infinity that Python writes. */
-  public static ParsedEvent parseEventWithNonFiniteNumbers(String text) {
+  /**
+   * Like {@link #parseEvent}, but accepts the bare NaN and Infinity that Python writes, and
+   * trailing commas.
+   */
+  public static ParsedEvent parseLabel(String text) {
     try (JsonParser parser =
-        Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).createParser(text)) {
+        Json.MAPPER
+            .reader()
+            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .with(JsonReadFeature.ALLOW_TRAILING_COMMA)
+            .createParser(text)) {
       return new EventParser(null, 0, _ -> {}).readOnlyEvent(parser);
     }
   }
