@@ -134,7 +134,8 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
               }
               if (Objects.equals(readValue(stored), readValue(retry.openSource()))) {
                 unchangedOffsets.add(retry.row().offset());
-              } else if (!origin.kind().isAlias()) {
+              } else if (!origin.kind().matchesOnlyItsTime()) {
+                // The live copy of a backfill row is an alias, and starts a window too.
                 changedOffsets.add(retry.row().offset());
               }
             }

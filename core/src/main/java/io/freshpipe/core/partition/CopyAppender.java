@@ -8,6 +8,7 @@ import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -54,7 +55,9 @@ final class CopyAppender {
       recentIds.selectIdentity(identities, i);
       RecordOrigin origin = write.request.origins().get(i);
       FieldValues fields = eraser.eraseLogRecord(record, origin.logAppendTime());
-      if (fields != null) {
+      if (hasExpired(origin)) {
+        write.duplicates.addErasedRecord(i);
+      } else if (fields != null) {
         FieldValues storedFields =
             fields instanceof ErasedFields
                 ? Objects.requireNonNull(batchEraser.eraseLogRecord(record, origin.logAppendTime()))
@@ -72,6 +75,18 @@ final class CopyAppender {
     }
     entry.addWrite(write);
     entry.close(commitQueue);
+  }
+
+  /**
+   * Returns whether the event expired after its scan, and before a longer retention. Nothing would
+   * count its copy, which would still make the event's backfill a duplicate.
+   */
+  private boolean hasExpired(RecordOrigin origin) {
+    StreamSchema stream = eraser.catalog().findStream(record.getStreamId());
+    return stream != null
+        && stream
+            .getExpiredRecords()
+            .containsRecord(record.getTimeMillis(), origin.logAppendTime());
   }
 
   /** Returns whether a resend of the erased record can have a time that no erasure covers. */

@@ -128,7 +128,8 @@ public final class PipelineCompiler {
     if (!stream.getTopic().equals(previous.getTopic())) {
       changes.add(TopicCompiler.describeTopic(stream));
     }
-    if (stream.retentionMillis() != previous.retentionMillis()) {
+    if (stream.retentionMillis() != previous.retentionMillis()
+        || !Objects.equals(stream.retentionGrowth(), previous.retentionGrowth())) {
       changes.add(
           "changed the retention of stream "
               + stream.name()

@@ -21,7 +21,16 @@ final class RetentionChange {
     long retentionMillis = value.readDurationMillis();
     RetentionGrowth growth = stream.retentionGrowth();
     if (retentionMillis == stream.retentionMillis()) {
-      return stream;
+      if (growth == null) {
+        return stream;
+      }
+      // The reason for which an earlier extension was limited may have ended.
+      StreamSchema extended =
+          extendRetention(stream, retentionMillis, growth.formerMillis(), catalog, options);
+      long timeMillis = options.timeMillis();
+      return extended.computeExpiryTime(timeMillis) < stream.computeExpiryTime(timeMillis)
+          ? extended
+          : stream;
     }
     if (retentionMillis > stream.retentionMillis()) {
       Set<Long> formerMillis = new TreeSet<>(growth == null ? List.of() : growth.formerMillis());

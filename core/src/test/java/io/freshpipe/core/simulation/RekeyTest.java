@@ -257,6 +257,21 @@ class RekeyTest {
   }
 
   @Test
+  void retryWithAnotherValueCountsIfItsLiveOriginalFollowedABackfillRow() {
+    Map<String, Object> original = new HashMap<>(createEvent(1, -100));
+    original.put("ip", "other");
+    writeRow(original);
+    for (Map<String, ?> resend : List.of(original, createEvent(1, 3000))) {
+      assertThat(test.writeEvents(client, STREAM, List.of(resend)).getFirst().status())
+          .isEqualTo(WriteStatus.DUPLICATE);
+    }
+
+    test.applyPipeline(1, NEW_KEY);
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
   void clientThatKnowsTheKeyWritesItOnlyAfterTheRekey() {
     writeEvent(createEvent(1, 0));
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));

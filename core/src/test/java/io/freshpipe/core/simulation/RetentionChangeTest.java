@@ -82,6 +82,27 @@ class RetentionChangeTest {
   }
 
   @Test
+  void repeatedApplyEndsALimitWhoseReasonHasEnded() {
+    applyVersion("20s", 1, COUNT.formatted("10s"));
+    test.timeline.runFor(40 * SECOND);
+    applyVersion("20s", 2, "total: {stream: payments, function: last, value: card}");
+    applyVersion("1h", 1, COUNT.formatted("10s"));
+    long eventTime = test.timeline.getWallMillis() - TimeUnit.MINUTES.toMillis(30);
+    assertThat(tryWriteEvent(eventTime)).isFalse();
+    test.runCommand(1, new AdminCommand.Drop("totals", 2));
+    test.timeline.runFor(5 * SECOND);
+
+    applyVersion("1h", 1, COUNT.formatted("10s"));
+
+    assertThat(tryWriteEvent(eventTime)).isTrue();
+    Catalog extended = getCatalog();
+    applyVersion("1h", 3, COUNT.formatted("1h"));
+    assertThat(readTotal(3)).isEqualTo(1L);
+    assertThat(getCatalog().findStream("payments").retentionGrowth())
+        .isEqualTo(extended.findStream("payments").retentionGrowth());
+  }
+
+  @Test
   void versionKeepsTheWindowThatItTookFromTheRetention() {
     String feature = "upper: {stream: payments, function: last, value: upper(card)}";
     applyVersion("1h", 1, feature);
