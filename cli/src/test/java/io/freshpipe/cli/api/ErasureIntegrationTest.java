@@ -6,6 +6,9 @@ import io.freshpipe.cli.Main;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
+import io.freshpipe.core.objects.StoredErasures;
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.server.disk.DirectoryStore;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -114,6 +118,38 @@ class ErasureIntegrationTest {
       assertThat(restored.readFeatures(CARD).path("count_1d").asInt()).isZero();
       assertThat(restored.writePayments(futureEvent)).containsExactly("DUPLICATE");
       assertThat(restored.readFeatures(CARD).path("count_1d").asInt()).isZero();
+    }
+  }
+
+  @Test
+  void erasureDuringARekeyStoresTheIdOfAFutureDatedEvent() throws Exception {
+    Path store = directory.resolve("store");
+    try (ClusterFixture cluster =
+        new ClusterFixture(directory.resolve("cluster"), "object_store: {url: 'file://" + store + "'}\n")) {
+      cluster.startNodes();
+      String stream =
+          "streams: {payments: {retention: 35d, fields: {card_id: string, device_id: string}, keys: {card: card_id%s}}}\n";
+      cluster.runSuccessfully("apply", cluster.writeFile("first.yaml", stream.formatted("")));
+      long nowMillis = System.currentTimeMillis();
+      cluster.writePayments(
+          IntStream.range(0, 2000)
+              .mapToObj(index -> ClusterFixture.createPayment("e" + index, nowMillis, "c" + index).put("device_id", "d0"))
+              .toArray());
+      String view =
+          "views: {devices: {version: 1, entity: device, features: {total: {stream: payments, function: count, window: 1d}}}}";
+      cluster.runSuccessfully(
+          "apply", cluster.writeFile("second.yaml", stream.formatted(", device: device_id") + view), "--max-rate", "1");
+      cluster.writePayments(
+          ClusterFixture.createPayment("future", nowMillis + 280_000, CARD).put("device_id", "d1"),
+          ClusterFixture.createPayment("other", nowMillis + 280_000, CARD).put("device_id", "d2"));
+
+      cluster.runSuccessfully("erase", "device", "d1");
+
+      assertThat(cluster.runSuccessfully("status", "--json").parseJson().path("rekeys")).hasSize(1);
+      ObjectStore objects = new DirectoryStore(store);
+      List<String> keys = StoredErasures.listEventsKeys(objects).values().stream().flatMap(List::stream).toList();
+      assertThat(keys).hasSize(1);
+      assertThat(StoredErasures.readEvents(objects, keys.getFirst()).idHashes()).hasSize(1);
     }
   }
 

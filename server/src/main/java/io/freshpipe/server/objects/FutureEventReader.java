@@ -7,12 +7,15 @@ import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordTimes;
+import io.freshpipe.protocol.record.ScalarValues;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -43,23 +46,53 @@ final class FutureEventReader {
         if (binding.entity().equals(erasure.entity())) {
           int partition =
               Partitioner.computePartition(binding.entityId(), key.toBytes(), partitionCount);
-          long startTime = RecordTimes.computeMinCopyTime(erasure.timeMillis());
-          ScanQuery query =
-              new ScanQuery(
-                      ScanQuery.Kind.EVENTS,
-                      binding.entityId(),
-                      List.of(),
-                      new EventSelection(stream.id(), startTime, Long.MAX_VALUE),
-                      List.of(key))
-                  // A repeated command must also get the events of the key's pending erasures.
-                  .withErasureId(catalog.getErasureProgress().batchId());
-          client
-              .openScan(new PartitionKeys(partition, partitionCount), query, new byte[0])
+          openScan(catalog, stream, binding, List.of(key), new PartitionKeys(partition, partitionCount))
               .forEachRow(row -> addEvent(stream, row));
+          if (binding.isRekeying()) {
+            readOtherKeys(catalog, stream, binding, partitionCount);
+          }
         }
       }
     }
     return new ErasedEvents(erasure.id(), maxTimeMillis, List.copyOf(idHashes));
+  }
+
+  /** During the rekey of {@code binding}, an event may be stored only under its other keys. */
+  private void readOtherKeys(
+      Catalog catalog, StreamSchema stream, StreamSchema.KeyBinding binding, int partitionCount)
+      throws InterruptedException {
+    String keyText = new String(key.toBytes(), StandardCharsets.UTF_8);
+    FieldType type = stream.fields().get(binding.fieldIndex()).type();
+    for (StreamSchema.KeyBinding other : stream.keys()) {
+      if (other.isRekeying()) {
+        continue;
+      }
+      for (int partition = 0; partition < partitionCount; partition++) {
+        openScan(catalog, stream, other, List.of(), new PartitionKeys(partition, partitionCount))
+            .forEachRow(
+                row -> {
+                  Object value = ScalarValues.getField(RecordCursor.openRecord(row.record()), binding.fieldIndex(), type);
+                  if (value != null && value.toString().equals(keyText)) {
+                    addEvent(stream, row);
+                  }
+                });
+      }
+    }
+  }
+
+  private HistoryScan openScan(
+      Catalog catalog, StreamSchema stream, StreamSchema.KeyBinding binding, List<ScanQuery.Key> keys, PartitionKeys partition) {
+    long startTime = RecordTimes.computeMinCopyTime(erasure.timeMillis());
+    ScanQuery query =
+        new ScanQuery(
+                ScanQuery.Kind.EVENTS,
+                binding.entityId(),
+                List.of(),
+                new EventSelection(stream.id(), startTime, Long.MAX_VALUE),
+                keys)
+            // A repeated command must also get the events of the key's pending erasures.
+            .withErasureId(catalog.getErasureProgress().batchId());
+    return client.openScan(partition, query, new byte[0]);
   }
 
   private void addEvent(StreamSchema stream, ScanRow row) {
