@@ -125,7 +125,8 @@ class ErasureIntegrationTest {
   void erasureDuringARekeyStoresTheIdOfAFutureDatedEvent() throws Exception {
     Path store = directory.resolve("store");
     try (ClusterFixture cluster =
-        new ClusterFixture(directory.resolve("cluster"), "object_store: {url: 'file://" + store + "'}\n")) {
+        new ClusterFixture(
+            directory.resolve("cluster"), "object_store: {url: 'file://" + store + "'}\n")) {
       cluster.startNodes();
       String stream =
           "streams: {payments: {retention: 35d, fields: {card_id: string, device_id: string}, keys: {card: card_id%s}}}\n";
@@ -133,12 +134,18 @@ class ErasureIntegrationTest {
       long nowMillis = System.currentTimeMillis();
       cluster.writePayments(
           IntStream.range(0, 2000)
-              .mapToObj(index -> ClusterFixture.createPayment("e" + index, nowMillis, "c" + index).put("device_id", "d0"))
+              .mapToObj(
+                  index ->
+                      ClusterFixture.createPayment("e" + index, nowMillis, "c" + index)
+                          .put("device_id", "d0"))
               .toArray());
       String view =
           "views: {devices: {version: 1, entity: device, features: {total: {stream: payments, function: count, window: 1d}}}}";
       cluster.runSuccessfully(
-          "apply", cluster.writeFile("second.yaml", stream.formatted(", device: device_id") + view), "--max-rate", "1");
+          "apply",
+          cluster.writeFile("second.yaml", stream.formatted(", device: device_id") + view),
+          "--max-rate",
+          "1");
       cluster.writePayments(
           ClusterFixture.createPayment("future", nowMillis + 280_000, CARD).put("device_id", "d1"),
           ClusterFixture.createPayment("other", nowMillis + 280_000, CARD).put("device_id", "d2"));
@@ -147,7 +154,8 @@ class ErasureIntegrationTest {
 
       assertThat(cluster.runSuccessfully("status", "--json").parseJson().path("rekeys")).hasSize(1);
       ObjectStore objects = new DirectoryStore(store);
-      List<String> keys = StoredErasures.listEventsKeys(objects).values().stream().flatMap(List::stream).toList();
+      List<String> keys =
+          StoredErasures.listEventsKeys(objects).values().stream().flatMap(List::stream).toList();
       assertThat(keys).hasSize(1);
       assertThat(StoredErasures.readEvents(objects, keys.getFirst()).idHashes()).hasSize(1);
     }

@@ -46,7 +46,12 @@ final class FutureEventReader {
         if (binding.entity().equals(erasure.entity())) {
           int partition =
               Partitioner.computePartition(binding.entityId(), key.toBytes(), partitionCount);
-          openScan(catalog, stream, binding, List.of(key), new PartitionKeys(partition, partitionCount))
+          openScan(
+                  catalog,
+                  stream,
+                  binding,
+                  List.of(key),
+                  new PartitionKeys(partition, partitionCount))
               .forEachRow(row -> addEvent(stream, row));
           if (binding.isRekeying()) {
             readOtherKeys(catalog, stream, binding, partitionCount);
@@ -71,7 +76,9 @@ final class FutureEventReader {
         openScan(catalog, stream, other, List.of(), new PartitionKeys(partition, partitionCount))
             .forEachRow(
                 row -> {
-                  Object value = ScalarValues.getField(RecordCursor.openRecord(row.record()), binding.fieldIndex(), type);
+                  Object value =
+                      ScalarValues.getField(
+                          RecordCursor.openRecord(row.record()), binding.fieldIndex(), type);
                   if (value != null && value.toString().equals(keyText)) {
                     addEvent(stream, row);
                   }
@@ -81,7 +88,11 @@ final class FutureEventReader {
   }
 
   private HistoryScan openScan(
-      Catalog catalog, StreamSchema stream, StreamSchema.KeyBinding binding, List<ScanQuery.Key> keys, PartitionKeys partition) {
+      Catalog catalog,
+      StreamSchema stream,
+      StreamSchema.KeyBinding binding,
+      List<ScanQuery.Key> keys,
+      PartitionKeys partition) {
     long startTime = RecordTimes.computeMinCopyTime(erasure.timeMillis());
     ScanQuery query =
         new ScanQuery(
