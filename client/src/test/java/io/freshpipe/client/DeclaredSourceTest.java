@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
 
 /** No report passes an event that was written to the source and is not acknowledged. */
@@ -91,6 +92,20 @@ class DeclaredSourceTest {
     client.refreshRouting().join();
 
     assertReopenedSourceKeepsHolds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A source that stays open keeps all of its holds under the new stream's id",
+      withExceptions = AssertionError.class)
+  void sourceThatOutlivedItsStreamHasNoEarlierHold() throws InterruptedException {
+    node.ignoresWrites = true;
+    source.write(List.of(client.encode("payments", EVENT)), SHORT_TIMEOUT).join();
+
+    defineStream(2, FieldType.STRING, CARD);
+    client.refreshRouting().join();
+
+    assertThat(awaitCurrentReport().olderBarriers()).isEmpty();
   }
 
   @Test

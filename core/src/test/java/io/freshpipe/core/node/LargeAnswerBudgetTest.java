@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.runtime.NodeClock;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeAnswerBudgetTest {
   private static final long MILLISECOND = 1_000_000;
@@ -44,6 +45,18 @@ class LargeAnswerBudgetTest {
     assertThat(tryEvaluateRow(2, "cheap", CHEAP_NANOS, 0)).as("another view").isTrue();
     nowNanos += 100 * MILLISECOND;
     assertThat(tryEvaluateRow(1, "cheap", CHEAP_NANOS, 0)).as("after a refill").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A row's cost is known only after its evaluation, so the whole view waits",
+      withExceptions = AssertionError.class)
+  void manyDifferentCostlyRowsDeferNoCheapRowOfTheirView() {
+    for (int index = 0; index < 1000; index++) {
+      tryEvaluateRow(1, "busy-" + index, 5 * MILLISECOND, 0);
+    }
+
+    assertThat(tryEvaluateRow(1, "cheap", CHEAP_NANOS, 0)).isTrue();
   }
 
   @Test
