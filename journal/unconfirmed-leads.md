@@ -4,24 +4,29 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 ## Loss or wrong answer
 
-- `TopicReader` may skip an expired record by an outdated catalog just after a longer `retention`.
 - A truncation in Kafka while a partition is stalled may skip intact records. Loss messages may overwrite each other.
-- Decisions lack `EventRoutes`' check for a long pause. A long-delayed original may count beside its resend, since client sockets close without `SO_LINGER 0`.
 - Seen: on data from before 0.2.0, an added key counts a whole-second row and its live copy once where other keys count two, and a retry that was a `DUPLICATE` counts after the upgrade.
-- Seen: a negative `substring`, and `date_trunc` in a repeated hour, differ from DuckDB.
 - A rebuild may discard expired values that only a migrated base had. 1,800 keys from three releases did not show it.
-- With index nodes, `READY` does not wait for the replicas, which answer decisions with `write`, and a replica's failed replay is never reported.
+- An undeclared rehearsal of a stopped cluster that never runs again counts as a replacement, so its erasures apply.
+- A replica that still has local records of an accepted lost object could rebuild with them, and differ from its peers.
+- A replica that applies a surrogate before it learns of the batch can count it as distinct for that instant.
+- Retention of a windowless `last` whose `group_by` uses a zone switches to new zone rules before the group's replacement ends. `freshpipe test` uses the local JDK's rules.
+- Under an added key, an event that reuses an id just after its first key's resend window, but within that of a retry with the same new value, counts beside that retry.
+- An abandoned partial restore may give later nodes outdated `restore_changes`.
+- Seen: `explain` gives 0.0 for a request's -0.0, and refuses an `Infinity` group that a decision returned.
 
 ## Crash or outage
 
-- Seen once: a split beside a cut link between two replicas stayed in `COPYING` for 90 s, with no problem in the status.
-- Seen once: `compare` answered 400 just after `READY`, under faults.
-- Seen twice: a recorded history with timeouts of 20 to 300 ms ended with "HTTP writes have been blocked" in the status. Release 0.3.0 was not compared.
+- Seen on busy CPUs: a topic's views were stale for 1 to 4 s after a node returned. The former reader stops after 2 s, whether or not its successor has caught up.
+- Seen, erratically: with a spent hedge budget, a timeout of 100 ms and its first two nodes cut off, the Python client does not ask the third.
+- Seen once: a decision took 4.75 s beside 40 unread answers of 8 MB, on shared CPUs.
+- Seen: `backfill` of a Parquet file with 200 columns exhausts a heap of 384 MB, but not the default. A `null` element of a JSON label array is refused.
+- Seen: a path into a Protobuf `Struct` rejects its record under `on_unknown_field: reject`.
+- The WAL can grow to about 1 GiB, twice the default `disk_reserve`.
+- A node that never ran in a first restore, and runs the second one first, must repeat its command.
+- After `finalize-upgrade`, a throttled replay delays the replacement of inexact sums.
 - Seen: with index nodes, nothing was fresh for 100 s after faults in a topic's initial load.
-- A relay that is cut off from the leader stays selected, so writes with timeouts under 250 ms may stay `UNKNOWN`.
-- An erased key's folds are never cancelled. `compare`'s examples and a scan's decoded keys count against no heap share.
-- One request for 1,000 different busy keys can hold an event loop. Code that a node runs after it has applied a metadata delta is not guarded against exceptions.
-- A split's disk check omits evicted history.
+- Code that a node runs after it has applied a metadata delta is not guarded against exceptions.
 - Seen: `Session.toToken` takes about 230 µs at 4,000 decisions a second, since it visits those of the last 2 s.
 - Seen once each: a staying replica's restart during a drain gave writes of 1.7 s, and an import stalled for 30 s during a rollback.
 - Seen once each: a cut from the clients alone delayed writes by 4.2 s, and a new leader at once transferred its leadership for slow lookups.
@@ -29,21 +34,19 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen once each, on overloaded CPUs: an emptied node, and restored nodes after `recover`, were unready for 60 s.
 - Seen: KafkaJS producers stayed blocked during a cut of one node. It refreshes no metadata after a timeout.
 - A voter that restarts behind a refusing link is still removed after 1 s.
-- A renamed directory that cannot be listed may block the deletion of its partition. A drain whose receiver fills up may wait for `replacement_delay_seconds`.
-- An idle partition does not renew a follower's allowance above its memory limit within a term.
+- A drain whose receiver fills up may wait for `replacement_delay_seconds`.
 - `nullif`, and `substring` with a negative start, count as scans of the whole string, so a view with many of them may have reads refused.
 - Small Kafka requests may starve a frame that needs nearly all permits. A costly inactive group may make another repeat its work.
 - A scrape of `/metrics`, and eviction at `memory_limit`, visit every group of every partition on the event loop.
-- At `disk_reserve`, a large segment may not fit its rewrite or truncation.
 - A large row in the middle of a coalesced block is not preloaded, so its first read may be slow.
 - Seen once, on shared CPUs: writes waited 39 s after SIGKILL of all five nodes.
 - The clock requests of `session` reads are unmeasured on a large cluster.
 
 ## Misleading reports
 
-- Seen: an emptied node with no space above `disk_reserve` says only that it is building its views.
-- Seen: the retry of a `drop` that answered 503 says that the view does not exist, which does not show that every node has received the drop.
-- `init add-node` puts the new `data_dir` beside the first node's, even if that was edited.
+- Seen: just after a restart, the status says that a topic's source is 57 years behind.
+- `ProducerMonitor` merges two isolated refusals of Java writes into one blocked period. The status gives no reason while a rekey's copies are throttled.
+- Seen once, on overloaded CPUs: `rejected_records` stayed 0 for 10 s after a restart of all nodes, which failed `KafkaIntegrationTest`.
 
 ## A source's first report
 
