@@ -9,6 +9,7 @@
 **Fix.** The status has a warning while a replica of a new partition is blocked and knows no leader.
 
 **Open.** The split still waits for that link, or for a node that fails as the copy starts. A new partition cannot be told from one whose disks are old, as for
-[a founding node](bug-start-beside-unresponsive-voter.md). Reads and writes go on meanwhile, and `--cancel` ends the split.
+[a founding node](bug-start-beside-unresponsive-voter.md). That proof does not carry over: the metadata has a leader, and could select a new partition's first voters. That was not built.
+Reads and writes go on meanwhile, and `--cancel` ends the split.
 
 **Tests.** `SplitBesideFaultTest`, `StatusProblemsTest`.

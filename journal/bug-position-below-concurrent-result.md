@@ -12,7 +12,8 @@
 | Payment A has a card on a stalled partition. Payment B follows it at the same merchant, and its partitions are healthy. | Delay B until A ends, so that a stall affects other keys, or deny A its position. Ending A early would fail a write within its timeout. |
 | Concurrent payments A and B share two keys. A is first in one log, and B in the other. | Deny one of them a position, since whichever is delivered second is lower for one key. |
 
-The monotonic prefix is one of the five promises, and a decision already had a marked fallback. So the position yields, in these histories only.
+The monotonic prefix is one of the five promises, and a decision already had a marked fallback. So the position yields.
+The histories prove that for a retry, a long stall and opposite orders. The same holds if two decisions each read a key of the other's event. The limit of 100 ms, and the retries that a session does not remember, are choices.
 
 **Fix.** A position below a delivered result for its key becomes a `latest` read. A session keeps the key's highest result for the 2 s in which a retry may follow, and a token raises its first sends by a hash of the key.
 `DeliveryOrder` and Python's `ordering.py` make that rare: a result waits for the session's lower ones of its key, for at most 100 ms plus its own duration. The Java client does not wait for a decision whose partition has been stalled for 100 ms.

@@ -16,5 +16,5 @@ Not unavoidable, and not built. A restore applies the erasure, so only a reader 
 
 ## Without a store, a restore serves the key
 
-**Unavoidable for a cold copy.** Its restore empties every disk, and puts back files from before the erasure. The cluster's state then equals that of one which never had the erasure, and that one must serve the key. The same holds for `recover metadata` once every disk with the erasure is lost.
-If such a disk survives a `recover metadata`, its erasures could be carried over. That was not built.
+**Unavoidable for a cold copy, once the later disks are gone.** Its restore empties every disk, and puts back files from before the erasure. The cluster's state then equals that of one which never had the erasure, and that one must serve the key. The same holds for `recover metadata` once every disk with the erasure is lost.
+If such a disk still exists at the restore, or survives a `recover metadata`, its erasures could be carried over. That was not built.

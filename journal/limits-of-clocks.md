@@ -11,13 +11,15 @@ A leader's clock is 140 ms slow, and each link takes 150 ms. Its `source_time` t
 | 1 | 140 ms slow | 150 ms | 150 ms |
 | 2 | right | 290 ms | 10 ms |
 
-Every node receives the same frames at the same readings of its clocks, so no node can tell them apart, or knows that another should lead. A rule that adds 140 ms in the first adds them in the second.
+Every node receives the same frames at the same readings of its clocks, so no node can tell them apart, or knows that another should lead. Only a producer's clock could, and that may be wrong too. A rule that adds 140 ms in the first adds them in the second.
 There, a future-dated event would hide its key's correct events of the next 140 ms, with no wrong clock in the cluster. **No fix keeps the event order.**
 
 ## Two machines are suspended at once
 
-Two machines have no link to the third. Either both stop for 5 s, clocks included, and resume together, or neither stops. They have the same states and readings in both executions, so they give the same bound.
-A bound that is true in the first must be infinite, since the suspension can have any length. No read could then be fresh while one of three machines is down, which the fault model requires.
+Two machines have no link to the third, which leads. Either both stop for 5 s, clocks included, and resume together, or neither stops. They have the same states and readings in both executions, so they give the same bound.
+In the first, the leader can accept an event meanwhile, and acknowledge it once the links return. So a true bound must be infinite, since the suspension can have any length.
+No read could then be fresh between a leader's failure and the election. Nor could a view of a topic or a declared source while one of three machines is down, since its events need no leader to happen.
+A review (a model) found that the argument covers no more: two suspended replicas that include the leader miss no accepted event.
 With more machines, the same holds for any two whose clocks suffice for a bound. `latest` reads stay right. **No fix exists for a read that waits for no quorum.**
 
 A client that is suspended after its last clock reading is in the same position. Its bound is still true at an instant between request and response, as promised.
