@@ -16,6 +16,12 @@ A voter does not wait for one such peer, if the other voters are a quorum with i
 3. The disk may be restored again with the same time and a newer tokens file, after it has run with the peer. A running third voter has its start id, so it waits.
    A third voter that has restarted needs its own record, which says that the peer never got its report, and so never took part.
 
+Checked by a review (a model): the argument holds for cold copies of one backup, under these conditions.
+
+- The nodes keep their `security` setting. Without it they refuse no peer, and a later start with it would trust the record.
+- In step 3, the third voter is still a voter, and was not restored again too. The rule asks only the voters that the copy and their reports name.
+- No node of the backup was still being repaired from a snapshot of its running disk. Start ids do not show that, so the events that only the revoked node had would be lost with no wait.
+
 | option | why not |
 | --- | --- |
 | Admit the revoked node | A leaked key would be let back in. |

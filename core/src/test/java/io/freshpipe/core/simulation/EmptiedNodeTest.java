@@ -105,7 +105,10 @@ class EmptiedNodeTest {
     RaftGroup group = NodeInspector.findGroup(directed.cluster.findProcess(nodeId).getNode(), 0);
     long proofNanos = group.getProofNanos();
     if (!directed.timeline.runUntil(() -> group.getProofNanos() > proofNanos, 30 * SECOND)) {
-      throw new TimeoutException(group.getBlockedReason());
+      String reason =
+          NodeInspector.findGroup(directed.cluster.findProcess(2).getNode(), 0).getBlockedReason();
+      assertThat(reason).contains("started from old or empty disks");
+      throw new TimeoutException(reason);
     }
   }
 

@@ -18,7 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The known cases in which an erasure misses its key, or changes a count. */
 class ErasureLimitsTest {
@@ -29,6 +28,11 @@ class ErasureLimitsTest {
           new ObjectStorage(StoreFixture.createStorage(false).store(), 172_800_000, false),
           null);
 
+  /** Tells the known limit from a failure of a test's setup. */
+  private static final class LimitError extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
   @AfterEach
   void closeCluster() {
     cluster.close();
@@ -37,7 +41,7 @@ class ErasureLimitsTest {
   @Test
   @ExpectedToFail(
       value = "A top_k does not tell which occurrences of a value are from before the erasure",
-      withExceptions = AssertionFailedError.class)
+      withExceptions = LimitError.class)
   void frequentValuesHaveTheKeyOfLaterEventsBeforeTheBatch() {
     cluster.test.applyPipeline(
         1,
@@ -49,13 +53,15 @@ class ErasureLimitsTest {
     cluster.postponeBatches();
     cluster.eraseKey("card", CARD, false);
     cluster.writePayments(1);
-    assertThat(cluster.readFeature("regulars", "7", "cards").toString().contains(CARD)).isTrue();
+    Object cards = cluster.readFeature("regulars", "7", "cards");
+    failIfLimitExists(cards.toString().contains("erased-") && !cards.toString().contains(CARD));
+    assertThat(cards).asString().contains(CARD);
   }
 
   @Test
   @ExpectedToFail(
       value = "Only the batch compares the partitions of an event's keys",
-      withExceptions = AssertionFailedError.class)
+      withExceptions = LimitError.class)
   void retryOfAPartialWriteDoesNotCountBeforeTheBatch() {
     cluster.postponeBatches();
     RoutingCore core = cluster.client.getCore();
@@ -63,15 +69,18 @@ class ErasureLimitsTest {
         List.of(core.getEncoder().encode("payments", createPayment()).selectEntity("merchant"));
     cluster.client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
     cluster.runSeconds(1);
+    assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(10L);
     cluster.eraseKey("card", CARD, false);
     cluster.test.writeEvents(cluster.client, "payments", List.of(createPayment()));
-    assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+    Object total = cluster.readFeature("cards", CARD, "total");
+    failIfLimitExists(total.equals(10L));
+    assertThat(total).isEqualTo(0L);
   }
 
   @Test
   @ExpectedToFail(
       value = "Only a value that has the whole key is masked",
-      withExceptions = AssertionFailedError.class)
+      withExceptions = LimitError.class)
   void partOfTheKeyIsMaskedBeforeTheBatch() {
     cluster.test.applyPipeline(
         1,
@@ -83,14 +92,13 @@ class ErasureLimitsTest {
     cluster.postponeBatches();
     cluster.writePayments(1);
     cluster.eraseKey("card", CARD, false);
-    assertThat(cluster.readFeature("labels", "7", "label").toString().contains("forgotten"))
-        .isFalse();
+    failIfLimitExists(cluster.readFeature("labels", "7", "label").toString().contains("forgotten"));
   }
 
   @Test
   @ExpectedToFail(
       value = "Only a group of the key field itself is folded from later events",
-      withExceptions = AssertionFailedError.class)
+      withExceptions = LimitError.class)
   void computedGroupLosesTheKeysEventsBeforeTheBatch() {
     cluster.test.applyPipeline(
         1,
@@ -107,14 +115,15 @@ class ErasureLimitsTest {
     cluster.writePayments(1);
     cluster.eraseKey("card", CARD, false);
     KeyRead read = new KeyRead("pairs", 1, "7").withGroup(CARD);
-    assertThat(cluster.test.readKey(cluster.client, read).features().getValue("total"))
-        .isEqualTo(0L);
+    Object total = cluster.test.readKey(cluster.client, read).features().getValue("total");
+    failIfLimitExists(total.equals(10L));
+    assertThat(total).isEqualTo(0L);
   }
 
   @Test
   @ExpectedToFail(
       value = "No batch searches the invalid records in the metadata group",
-      withExceptions = AssertionFailedError.class)
+      withExceptions = LimitError.class)
   void invalidRecordOfAnEarlierReleaseLosesTheKey() {
     RejectedRecord record = new RejectedRecord(1, "client", "reason", CARD.getBytes(UTF_8));
     runCommand(
@@ -123,8 +132,15 @@ class ErasureLimitsTest {
     cluster.waitUntilComplete();
     RejectedResult.Page page =
         (RejectedResult.Page) runCommand(new RejectedCommand.ListEntries(1, 0));
-    assertThat(new String(page.entries().getFirst().record().value(), UTF_8))
-        .isEqualTo("*".repeat(CARD.length()));
+    String value = new String(page.entries().getFirst().record().value(), UTF_8);
+    failIfLimitExists(value.equals(CARD));
+    assertThat(value).isEqualTo("*".repeat(CARD.length()));
+  }
+
+  private static void failIfLimitExists(boolean hasLimit) {
+    if (hasLimit) {
+      throw new LimitError();
+    }
   }
 
   private RejectedResult runCommand(RejectedCommand command) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A topic's resend has a new event time, and is read after its first copy's id has left memory. */
 class LateTopicResendTest {
@@ -23,6 +22,10 @@ class LateTopicResendTest {
 
   @AutoClose private final DirectedCluster test = new DirectedCluster(3, 1);
   private long startTime;
+
+  private static final class CountedTwiceError extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
 
   @BeforeEach
   void applyPipeline() {
@@ -76,12 +79,17 @@ class LateTopicResendTest {
   @Test
   @ExpectedToFail(
       value = "History has no send times, so the first copy looks like that of a load",
-      withExceptions = AssertionFailedError.class)
+      withExceptions = CountedTwiceError.class)
   void resendOfAnEventWithAnOldTimeCountsOnce() {
-    writeRecord(startTime - HOUR_MILLIS, 0);
+    assertThat(writeRecord(startTime - HOUR_MILLIS, 0)).isEqualTo(WriteStatus.ACCEPTED);
     evictIds();
 
-    assertThat(writeRecord(startTime + 2000, startTime + 2000)).isEqualTo(WriteStatus.DUPLICATE);
+    WriteStatus status = writeRecord(startTime + 2000, startTime + 2000);
+
+    if (status == WriteStatus.ACCEPTED) {
+      throw new CountedTwiceError();
+    }
+    assertThat(status).isEqualTo(WriteStatus.DUPLICATE);
   }
 
   private void evictIds() {

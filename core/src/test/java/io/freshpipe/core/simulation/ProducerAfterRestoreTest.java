@@ -18,6 +18,10 @@ class ProducerAfterRestoreTest {
   @AutoClose private final RestoreFixture fixture = new RestoreFixture(3, 0, 1);
   private final Session session = new Session();
 
+  private static final class MissingNoticeError extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
   @BeforeEach
   void restoreBackup() throws IOException {
     RestoreFixture.Backup backup = fixture.takeBackup();
@@ -39,11 +43,14 @@ class ProducerAfterRestoreTest {
   @Test
   @ExpectedToFail(
       value = "Its request equals that of a new producer, whose write must succeed",
-      withExceptions = AssertionError.class)
+      withExceptions = MissingNoticeError.class)
   void producerWithoutASessionLearnsOfItAtItsNextWrite() {
     List<WriteResult> results =
         fixture.tryWriteEvents(fixture.test.connectClient(), new Session(), CARD, 1);
 
+    if (results.getFirst().isAcknowledged() && results.getFirst().error() == null) {
+      throw new MissingNoticeError();
+    }
     assertThat(results.getFirst().error()).contains("restored");
   }
 }

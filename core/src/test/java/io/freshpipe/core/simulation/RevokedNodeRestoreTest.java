@@ -9,8 +9,11 @@ import io.freshpipe.client.Session;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 1 and 2 restore cold copies from before the revocation of node 3. */
@@ -41,8 +44,8 @@ class RevokedNodeRestoreTest {
   @Test
   @ExpectedToFail(
       value = "Once the first node has stopped, the voters are a pair with the revoked node",
-      withExceptions = AssertionError.class)
-  void copiesOfNodesThatStoppedInTurnResume() throws IOException {
+      withExceptions = TimeoutException.class)
+  void copiesOfNodesThatStoppedInTurnResume() throws IOException, TimeoutException {
     fixture.writeEvents(new Session(), KEY, 5);
     fixture.stopNodes(List.of(2));
     fixture.test.timeline.runFor(15 * SECOND);
@@ -51,7 +54,35 @@ class RevokedNodeRestoreTest {
 
     startNodes(RESTORED_IDS);
 
-    assertThat(fixture.getGroup(1, 0).getBlockedReason()).isNull();
+    String reason = fixture.getGroup(1, 0).getBlockedReason();
+    if (reason != null) {
+      assertThat(reason).contains("reports from nodes [3]");
+      throw new TimeoutException(reason);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyThatIsRestoredAgainAfterACommitWithTheRevokedNodeWaits(boolean restartsThirdVoter)
+      throws IOException {
+    RestoreFixture.Backup backup = fixture.takeBackup();
+    fixture.markRestored(fixture.listNodeIds(), 1);
+    fixture.startNodes(fixture.listNodeIds());
+    fixture.test.cutLinks(List.of(2), List.of(1, 3));
+    fixture.writeEvents(new Session(), KEY, 5);
+    fixture.stopNodes(restartsThirdVoter ? fixture.listNodeIds() : List.of(1, 3));
+    fixture.test.restoreLinks();
+    fixture.getMachine(1).replaceDisk(backup.disks().getFirst());
+    fixture.markRestored(List.of(1), 0);
+
+    if (restartsThirdVoter) {
+      fixture.getMachine(2).startProcess();
+    }
+    fixture.getMachine(1).startProcess();
+    fixture.getMachine(1).getProcess().getNode().setRevokedSinceRestore(peerId -> peerId == 3);
+    fixture.test.timeline.runFor(5 * SECOND);
+
+    assertThat(fixture.getGroup(1, 0).getBlockedReason()).contains("reports from nodes [3]");
   }
 
   @Test

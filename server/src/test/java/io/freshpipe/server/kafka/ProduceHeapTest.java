@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -85,14 +86,18 @@ class ProduceHeapTest {
   @Test
   @ExpectedToFail(
       value = "Decoding stops at the free memory, before it shows that the batch can never fit",
-      withExceptions = AssertionError.class)
-  void batchThatCanNeverFitAlsoFailsBesideManyRecentIds() {
+      withExceptions = TimeoutException.class)
+  void batchThatCanNeverFitAlsoFailsBesideManyRecentIds() throws TimeoutException {
     HeapBudget budget = new HeapBudget(41 << 20);
     budget.getAccount(HeapShare.RECENT_IDS).setUsedBytes(16 << 20);
     backend.memory = new RequestMemory(budget, Duration.ofMillis(100));
 
-    assertThat(listErrors(startWrite(createBacklog(1, 20_000)).join()))
-        .containsExactly(Errors.RECORD_LIST_TOO_LARGE);
+    List<Errors> errors = listErrors(startWrite(createBacklog(1, 20_000)).join());
+
+    if (errors.equals(List.of(Errors.REQUEST_TIMED_OUT))) {
+      throw new TimeoutException();
+    }
+    assertThat(errors).containsExactly(Errors.RECORD_LIST_TOO_LARGE);
   }
 
   @Test
