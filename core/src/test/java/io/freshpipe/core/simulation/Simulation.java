@@ -152,7 +152,7 @@ final class Simulation {
     requireProgress(
         "every node is ready and holds its history",
         () -> cluster.getMachines().stream().allMatch(this::isHealthy));
-    requireProgress("pending writes end", () -> !workload.hasPendingWrites());
+    requireClientProgress("pending writes end", () -> !workload.hasPendingWrites());
     requireProgress(
         "replays and moves end",
         () ->
@@ -165,13 +165,14 @@ final class Simulation {
         () -> cluster.getMachines().stream().noneMatch(this::hasOrphanFiles));
     int[] successCount = {0};
     workload.writeToAllCards(() -> successCount[0]++);
-    requireProgress("writes are acknowledged", () -> successCount[0] == workload.getCardCount());
+    requireClientProgress(
+        "writes are acknowledged", () -> successCount[0] == workload.getCardCount());
     successCount[0] = 0;
     List<KeyRead> reads = workload.listAllReads();
     reads.forEach(read -> requireFreshRead(read, () -> successCount[0]++));
-    requireProgress("reads are answered", () -> successCount[0] == reads.size());
+    requireClientProgress("reads are answered", () -> successCount[0] == reads.size());
     workload.decideOnNewPayment();
-    requireProgress("a decision is answered", () -> !workload.hasPendingWrites());
+    requireClientProgress("a decision is answered", () -> !workload.hasPendingWrites());
     workload.probeAllReplicas();
     requireProgress("the metadata stops changing", new MetadataStability(cluster)::isStable);
   }
@@ -223,8 +224,17 @@ final class Simulation {
   }
 
   private void requireProgress(String goal, BooleanSupplier condition) {
-    if (!timeline.runUntil(
-        condition, changesKeys ? KEY_CHANGES_TIMEOUT_NANOS : PROGRESS_TIMEOUT_NANOS)) {
+    requireProgress(
+        goal, condition, changesKeys ? KEY_CHANGES_TIMEOUT_NANOS : PROGRESS_TIMEOUT_NANOS);
+  }
+
+  /** A client's request waits for no batch of erasures, so key changes do not raise its timeout. */
+  private void requireClientProgress(String goal, BooleanSupplier condition) {
+    requireProgress(goal, condition, PROGRESS_TIMEOUT_NANOS);
+  }
+
+  private void requireProgress(String goal, BooleanSupplier condition, long timeoutNanos) {
+    if (!timeline.runUntil(condition, timeoutNanos)) {
       ClusterMetadata metadata = cluster.getNewestMetadata();
       trace.accept(
           "metadata "
