@@ -51,6 +51,7 @@ final class Workload {
   private int pendingWriteCount;
   private boolean isStopped;
   private boolean isPaused;
+  private int gapFactor = 1;
 
   private record SentPayment(Map<String, Object> event, long sentNanos) {}
 
@@ -84,6 +85,8 @@ final class Workload {
 
   /** Adds {@code transfers}, and an operator who erases their keys and adds one. */
   void startKeyChanges(TransferWorkload transfers) {
+    // A split can wait for batches of erasures, which would take long to simulate at the full load.
+    timeline.schedule(20 * SECOND, () -> gapFactor = 8);
     repeatAction(random.nextLong(30, 120) * MILLISECOND, transfers::writeNewTransfer);
     repeatAction(random.nextLong(60, 400) * MILLISECOND, transfers::resendTransfer);
     repeatAction(random.nextLong(20, 80) * MILLISECOND, transfers::readRandomKey);
@@ -228,7 +231,7 @@ final class Workload {
 
   private void repeatAction(long meanGapNanos, Runnable action) {
     timeline.schedule(
-        (long) (meanGapNanos * random.nextExponential()),
+        (long) (gapFactor * meanGapNanos * random.nextExponential()),
         () -> {
           if (!isStopped) {
             if (!isPaused) {
