@@ -140,7 +140,7 @@ final class CopyAppender {
   }
 
   private void addEvent(RecordCursor copy, RecordOrigin origin, boolean isErased) {
-    long leadMillis = entry.selectCopyLead(origin.isCapped() && !isErased);
+    long leadMillis = entry.selectCopyLead(origin, isErased);
     long logAppendTime =
         origin.isBackfill()
             ? entry.logAppendTime

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
+import io.freshpipe.protocol.record.RecordOrigin;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -80,8 +81,14 @@ final class OpenEntry {
    * Returns the lead of the order cap of a rekey's copy. See {@link
    * RecordCursor#followsEqualTimes}.
    */
-  long selectCopyLead(boolean isCapped) {
-    return MAX_ORDER_LEAD_MILLIS - (isCapped && orderCaps.allowsTies() ? 1 : 0);
+  long selectCopyLead(RecordOrigin origin, boolean isErased) {
+    if (!origin.isCapped() || isErased || !orderCaps.allowsTies()) {
+      return MAX_ORDER_LEAD_MILLIS;
+    }
+    // The copy keeps the original's log append time, by which erasures cover it. Its lag must be
+    // positive.
+    long copyTime = Math.min(origin.logAppendTime(), logAppendTime - 1);
+    return Math.clamp(origin.orderCap() - copyTime, 0, MAX_ORDER_LEAD_MILLIS - 1);
   }
 
   /** Adds a rekey's copy of an event. Other attributes than the last one's start a new entry. */

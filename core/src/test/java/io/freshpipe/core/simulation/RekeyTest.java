@@ -708,6 +708,24 @@ class RekeyTest {
         .isEqualTo(0L);
   }
 
+  @Test
+  void futureDatedEventFromJustAfterAnErasureCountsUnderTheAddedKey() {
+    test.applyPipeline(
+        1, "streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}");
+    test.runCommand(1, new AdminCommand.Erase("ip", IP, false, 1, 2));
+    long erasureTime =
+        test.cluster.getNewestMetadata().catalog().getErasures().entries().getFirst().timeMillis();
+    test.waitUntil(() -> test.timeline.getWallMillis() > erasureTime + 20);
+    writeEvent(createEvent(1, 290_000));
+    assertThat(test.timeline.getWallMillis()).isLessThan(erasureTime + 90);
+
+    test.applyPipeline(1, NEW_KEY);
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+    waitForErasures();
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
   /** The other address is erased last, so that the next batch does not repeat this one's entry. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
