@@ -1,7 +1,6 @@
 package io.freshpipe.core.backup;
 
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.RejectedStoreService;
 import io.freshpipe.core.control.RekeyCoordinator;
@@ -15,6 +14,7 @@ import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.partition.SnapshotStateCodec;
+import io.freshpipe.core.pipeline.RetentionChange;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.runtime.FileStore;
@@ -25,7 +25,6 @@ import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.RetentionGrowth;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.message.HistoryId;
@@ -35,7 +34,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -128,23 +126,10 @@ public record RestorePoint(
   }
 
   private StreamSchema extendRetention(StreamSchema stream, @Nullable StreamSchema later) {
-    if (later == null || later.retentionMillis() <= stream.retentionMillis()) {
-      return stream;
-    }
-    StreamSchema extended = stream.withRetention(later.retentionMillis(), later.retentionGrowth());
-    if (!later.getExpiredRecords().equals(stream.getExpiredRecords())) {
-      if (metadata.featureLevel() >= FeatureLevels.FOURTH) {
-        return extended.restartRetention(0);
-      }
-      // Nodes of this feature level may be unable to skip the expired records.
-      RetentionGrowth growth = Objects.requireNonNull(later.retentionGrowth());
-      long startTime = Math.max(growth.startTime(), later.getExpiredRecords().computeEndTime());
-      return stream.withRetention(
-          later.retentionMillis(), new RetentionGrowth(startTime, growth.formerMillis()));
-    }
-    return later.minAcceptedTime() > 0 && later.minAcceptedTime() < stream.minAcceptedTime()
-        ? extended.restartRetention(later.minAcceptedTime())
-        : extended;
+    return later == null
+        ? stream
+        : RetentionChange.adoptRetention(
+            stream, later, metadata.catalog(), completeTime, metadata.featureLevel());
   }
 
   /**

@@ -12,7 +12,11 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Changes the retention of an existing stream. */
-final class RetentionChange {
+public final class RetentionChange {
+  /** Requests a retention that accepts event times from {@code startTime} on. */
+  private record ExtensionOptions(
+      long retentionMillis, long startTime, long timeMillis, int featureLevel) {}
+
   private RetentionChange() {}
 
   /** Returns {@code stream} with the retention of {@code value}. */
@@ -20,29 +24,22 @@ final class RetentionChange {
       StreamSchema stream, YamlValue value, Catalog catalog, ApplyOptions options) {
     long retentionMillis = value.readDurationMillis();
     RetentionGrowth growth = stream.retentionGrowth();
+    long timeMillis = options.timeMillis();
+    ExtensionOptions extension =
+        new ExtensionOptions(
+            retentionMillis, timeMillis - retentionMillis, timeMillis, options.featureLevel());
     if (retentionMillis == stream.retentionMillis()) {
       if (growth == null) {
         return stream;
       }
       // The reason for which an earlier extension was limited may have ended.
-      StreamSchema extended =
-          extendRetention(stream, retentionMillis, growth.formerMillis(), catalog, options);
-      long timeMillis = options.timeMillis();
+      StreamSchema extended = extendRetention(stream, extension, growth.formerMillis(), catalog);
       return extended.computeExpiryTime(timeMillis) < stream.computeExpiryTime(timeMillis)
           ? extended
           : stream;
     }
     if (retentionMillis > stream.retentionMillis()) {
-      Set<Long> formerMillis = new TreeSet<>(growth == null ? List.of() : growth.formerMillis());
-      formerMillis.add(stream.retentionMillis());
-      if (stream.retainsAllEventsAt(options.timeMillis()) && !hasMinEventTime(stream, catalog)) {
-        long startTime = options.timeMillis() - retentionMillis;
-        return stream
-            .withRetention(
-                retentionMillis, new RetentionGrowth(startTime, List.copyOf(formerMillis)))
-            .restartRetention(Math.min(stream.minAcceptedTime(), startTime));
-      }
-      return extendRetention(stream, retentionMillis, List.copyOf(formerMillis), catalog, options);
+      return extendStream(stream, extension, List.of(), catalog);
     }
     requireWindowsWithin(retentionMillis, stream, value, catalog);
     if (!options.force()) {
@@ -66,13 +63,61 @@ final class RetentionChange {
         .withRetentionHorizon(stream.retentionHorizon() == 0 ? 0 : horizon);
   }
 
+  /**
+   * Returns {@code stream}, of a backup's {@code catalog}, with the retention of {@code later} if
+   * that retains more. The extension is computed as of the backup's {@code completeTime}, since the
+   * expired records and limits of {@code later} describe other data and other features.
+   */
+  public static StreamSchema adoptRetention(
+      StreamSchema stream,
+      StreamSchema later,
+      Catalog catalog,
+      long completeTime,
+      int featureLevel) {
+    // A continuous upload's catalog can be newer than its logs.
+    long timeMillis =
+        completeTime
+            + Math.max(0, stream.retentionHorizon() - stream.computeExpiryTime(completeTime));
+    long expiryTime = stream.computeExpiryTime(timeMillis);
+    long laterExpiryTime = later.computeExpiryTime(timeMillis);
+    RetentionGrowth laterGrowth = later.retentionGrowth();
+    if (laterGrowth == null
+        || (later.retentionMillis() <= stream.retentionMillis() && laterExpiryTime >= expiryTime)) {
+      return stream;
+    }
+    ExtensionOptions extension =
+        new ExtensionOptions(
+            Math.max(stream.retentionMillis(), later.retentionMillis()),
+            Math.min(expiryTime, laterExpiryTime),
+            timeMillis,
+            featureLevel);
+    return extendStream(stream, extension, laterGrowth.formerMillis(), catalog);
+  }
+
+  /** {@code otherFormerMillis} are recorded beside the stream's own former retentions. */
+  private static StreamSchema extendStream(
+      StreamSchema stream,
+      ExtensionOptions options,
+      List<Long> otherFormerMillis,
+      Catalog catalog) {
+    RetentionGrowth growth = stream.retentionGrowth();
+    Set<Long> formerMillis = new TreeSet<>(growth == null ? List.of() : growth.formerMillis());
+    formerMillis.addAll(otherFormerMillis);
+    formerMillis.add(stream.retentionMillis());
+    if (stream.retainsAllEventsAt(options.timeMillis()) && !hasMinEventTime(stream, catalog)) {
+      return stream
+          .withRetention(
+              options.retentionMillis(),
+              new RetentionGrowth(options.startTime(), List.copyOf(formerMillis)))
+          .restartRetention(Math.min(stream.minAcceptedTime(), options.startTime()));
+    }
+    return extendRetention(stream, options, List.copyOf(formerMillis), catalog);
+  }
+
   /** Extends the retention of a stream that may have expired events. */
   private static StreamSchema extendRetention(
-      StreamSchema stream,
-      long retentionMillis,
-      List<Long> formerMillis,
-      Catalog catalog,
-      ApplyOptions options) {
+      StreamSchema stream, ExtensionOptions options, List<Long> formerMillis, Catalog catalog) {
+    long retentionMillis = options.retentionMillis();
     long timeMillis = options.timeMillis();
     long startTime = stream.computeExpiryTime(timeMillis);
     // The horizon is above the expiry time only if it was set by clocks that were ahead.
@@ -82,8 +127,7 @@ final class RetentionChange {
       startTime =
           Math.min(
               startTime,
-              Math.max(
-                  timeMillis - retentionMillis, findMinStartTime(stream, catalog, timeMillis)));
+              Math.max(options.startTime(), findMinStartTime(stream, catalog, timeMillis)));
     }
     if (!mayLowerStart || startTime >= stream.retentionHorizon()) {
       RetentionGrowth growth = stream.retentionGrowth();

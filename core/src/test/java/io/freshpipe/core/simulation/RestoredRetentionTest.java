@@ -1,0 +1,127 @@
+package io.freshpipe.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A restore adopts a later retention, with the limits that the backup's own catalog needs. */
+class RestoredRetentionTest {
+  private static final String WINDOWLESS_VIEW =
+      "views: {newest: {version: 1, entity: card, features: {time: {stream: payments, function: last, value: event_time}}}}";
+
+  private final ObjectStorage storage = StoreFixture.createStorage(false);
+  private final SlowStore store = new SlowStore(storage.store(), () -> {});
+  @AutoClose private final StoreFixture original = new StoreFixture(1, 3, storage, null);
+
+  @BeforeEach
+  void shortenRetention() {
+    runCommand(new AdminCommand.DropView("totals"));
+    applyRetention("100s", "");
+    original.runSeconds(20);
+  }
+
+  @Test
+  void shorterRetentionAfterTheBackupExpiresNoneOfItsEvents() throws IOException {
+    Map<String, Object> event = createEvent(Duration.ofSeconds(30));
+    assertThat(writeEvent(original, event)).isEqualTo(WriteStatus.ACCEPTED);
+    String id = createBackup();
+    applyRetention("5s", "");
+    applyRetention("35d", "");
+
+    try (StoreFixture copy = restoreCluster(id)) {
+      copy.applyVersion(2);
+      copy.test.waitUntilReady("totals", 2);
+      assertThat(copy.readTotal(2, "c")).isEqualTo(1);
+      assertThat(writeEvent(copy, event)).isEqualTo(WriteStatus.DUPLICATE);
+      assertThat(writeEvent(copy, createEvent(Duration.ofDays(1)))).isEqualTo(WriteStatus.ACCEPTED);
+      assertThat(copy.readTotal(2, "c")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void limitOfALaterExtensionExpiresNoEventOfTheBackup() throws IOException {
+    long eventTime = original.test.timeline.getWallMillis() - 30_000;
+    String id = createBackup();
+    applyRetention("5s", "");
+    applyRetention("5s", WINDOWLESS_VIEW);
+    applyRetention("35d", "");
+
+    assertThat(computeRestoredExpiryTime(id)).isLessThan(eventTime);
+  }
+
+  @Test
+  void restoreRefusesTheEventsThatAFeatureOfTheBackupIgnores() throws IOException {
+    long minEventTime = original.test.timeline.getWallMillis() - 100_000;
+    applyRetention("100s", WINDOWLESS_VIEW);
+    String id = createBackup();
+    runCommand(new AdminCommand.DropView("newest"));
+    applyRetention("35d", "");
+
+    assertThat(computeRestoredExpiryTime(id)).isBetween(minEventTime - 1000, minEventTime + 5000);
+  }
+
+  @Test
+  void restoreAdoptsTheLowerStartOfARepeatedApply() throws IOException {
+    applyRetention("100s", WINDOWLESS_VIEW);
+    applyRetention("35d", "");
+    runCommand(new AdminCommand.DropView("newest"));
+    String id = createBackup();
+    applyRetention("35d", "");
+
+    assertThat(computeRestoredExpiryTime(id))
+        .isEqualTo(original.test.timeline.getWallMillis() - Duration.ofDays(35).toMillis());
+  }
+
+  private void applyRetention(String retention, String views) {
+    String pipeline =
+        "streams: {payments: {retention: %s, fields: {card: string}, keys: {card: card}}}\n%s"
+            .formatted(retention, views);
+    runCommand(new AdminCommand.Apply(pipeline, 0, false, false, /* force= */ true));
+  }
+
+  private void runCommand(AdminCommand command) {
+    AdminResult result = original.test.runCommand(1, command);
+    assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
+    original.runSeconds(3);
+  }
+
+  private String createBackup() {
+    return store.tryBackup(original.test.cluster, List.of(), 8);
+  }
+
+  private StoreFixture restoreCluster(String id) throws IOException {
+    StoreFixture copy =
+        new StoreFixture(2, 3, storage, store.openRepository().readRestorePoint(id));
+    copy.runSeconds(60);
+    return copy;
+  }
+
+  private long computeRestoredExpiryTime(String id) throws IOException {
+    StreamSchema stream =
+        store.openRepository().readRestorePoint(id).metadata().catalog().findStream("payments");
+    return stream.computeExpiryTime(original.test.timeline.getWallMillis());
+  }
+
+  private Map<String, Object> createEvent(Duration age) {
+    long eventTime = original.test.timeline.getWallMillis() - age.toMillis();
+    return Map.of("event_id", "e" + eventTime, "event_time", eventTime, "card", "c");
+  }
+
+  private static WriteStatus writeEvent(StoreFixture cluster, Map<String, Object> event) {
+    List<WriteResult> results =
+        cluster.test.writeEvents(cluster.test.connectClient(), "payments", List.of(event));
+    return results.getFirst().status();
+  }
+}
