@@ -21,6 +21,7 @@ from .answers import (
 )
 from .encoding import encode_event, encode_json, list_events
 from .hedging import HedgedRequests, is_silent
+from .keys import normalize_key
 from .ordering import Call, DeliveryOrder
 from .results import (
     Context,
@@ -33,7 +34,7 @@ from .results import (
     WriteResult,
     WriteStatus,
 )
-from .session import Session, Snapshot, get_entity_key, list_pending_results
+from .session import Session, Snapshot, list_pending_results
 from .transport import (
     ConnectError,
     NodeConnections,
@@ -236,8 +237,8 @@ class AsyncClient:
                 # The repeat may store the event, and older results would be overtaken meanwhile.
                 indexes += [i for i, result in enumerate(context.results) if not result.before_write]
             # In one decision, a key's later result is never below an earlier one.
-            keys = {get_entity_key(context.results[index].key) for index in indexes}
-            indexes = [i for i, r in enumerate(context.results) if get_entity_key(r.key) in keys]
+            keys = {normalize_key(context.results[index].key) for index in indexes}
+            indexes = [i for i, r in enumerate(context.results) if normalize_key(r.key) in keys]
             request = {**body, "reads": [body["reads"][i] for i in indexes], "consistency": "latest"}
             if write is not None:
                 needs_retry &= not any(received.results[index].before_write for index in indexes)

@@ -9,6 +9,7 @@ from typing import Any
 
 from .answers import Answer
 from .encoding import encode_json
+from .keys import get_entity_key, list_possible_keys, normalize_key
 from .ordering import KeyId, PendingResult
 from .results import Context, ReadResult, ReadStatus, WriteResult, WriteStatus
 from .transport import Reply
@@ -99,10 +100,10 @@ class Session:
         if "write" not in request:
             return set()
         # Only a node knows which values of an event are keys.
-        keys = {str(value) for value in request["write"]["event"].values()}
+        keys = list_possible_keys(request["write"]["event"])
         for read in request["reads"]:
             if "key" in read and read["view"] not in self._views_without_request_fields:
-                keys.add(get_entity_key(read["key"]))
+                keys |= list_possible_keys(get_entity_key(read["key"]))
         return keys
 
     def replace_overtaken_results(
@@ -203,11 +204,6 @@ class Session:
                 del self._offsets_by_key[key_id]
 
 
-def get_entity_key(key: object) -> str:
-    """Returns `key` without its group."""
-    return str(key[0] if isinstance(key, list | tuple) and key else key)
-
-
 def list_pending_results(reply: Reply, context: Context) -> dict[KeyId, PendingResult]:
     """Returns the first result for each key, which is its lowest."""
     results: dict[KeyId, PendingResult] = {}
@@ -231,8 +227,10 @@ def _discard_entries_before(entries: OrderedDict[str, Any], min_time: float) -> 
 
 
 def _list_key_ids(properties: Mapping[str, Any]) -> list[KeyId]:
-    entity_key = get_entity_key(properties.get("key"))
-    return [(properties[name], entity_key) for name in ("view", "partition") if name in properties]
+    key = properties.get("key")
+    # "007" and "7" may be distinct string keys, whose offsets are comparable only in one partition.
+    keys = {"view": str(get_entity_key(key)), "partition": normalize_key(key)}
+    return [(properties[name], keys[name]) for name in keys if name in properties]
 
 
 def _identify_event(write: Mapping[str, Any]) -> str:

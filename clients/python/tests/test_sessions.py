@@ -5,6 +5,10 @@ import multiprocessing
 import socket
 import unittest
 from collections.abc import Mapping, Sequence
+from datetime import datetime, timezone
+from decimal import Decimal
+from enum import Enum
+from types import MappingProxyType
 from typing import Any
 from unittest import mock
 
@@ -139,6 +143,64 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         offsets = [list_offsets(await each) for each in asyncio.as_completed(decisions)]
 
         self.assertEqual(offsets, [[(4, True)], [(9, True)]])
+
+    async def assert_positions_are_ordered(
+        self, event: Mapping[str, object], read: KeyRead, reply_keys: Sequence[str]
+    ) -> None:
+        """The first decision has `event` and `read`, the lower offset, and the later reply."""
+        slow_reply, other_reply = (
+            create_reply(create_result(offset, key=key, before_write=True), write="ACCEPTED")
+            for offset, key in zip((4, 9), reply_keys, strict=True)
+        )
+        node = StubNode(slow_reply.hold(), other_reply, create_reply(create_result(10)))
+        client = self.create_client(node)
+        decisions = [
+            await self.start_held_read(client, node, [read], write=EventWrite("payments", event)),
+            await self.start_held_read(client, node, [KeyRead("card_risk")], write=OTHER_WRITE),
+        ]
+        while client.session_token is None:
+            await asyncio.sleep(0.001)
+        slow_reply.release()
+
+        offsets = [list_offsets(await each) for each in asyncio.as_completed(decisions)]
+
+        self.assertEqual(offsets, [[(4, True)], [(9, True)]])
+
+    @mock.patch("freshpipe.ordering._MAX_DELAY_S", 60)
+    async def test_positions_are_ordered_for_each_spelling_of_an_event_key(self) -> None:
+        cases: list[tuple[object, str]] = [
+            ({"issuer": {"id": "c-1"}}, "c-1"),
+            (MappingProxyType({"id": 7.0}), "7"),
+            (Enum("Card", {"FIRST": "c-1"}, type=str)["FIRST"], "c-1"),
+            (datetime(2027, 1, 7, tzinfo=timezone.utc), "2027-01-07T00:00:00.000+00:00"),
+            ("007", "007"),
+            ("-0", "0"),
+            ("09007199254740993", "9007199254740993"),
+            ("1e" + "9" * 30, "1e" + "9" * 30),
+            *((card, "7") for card in ("007", "+7", "7.", ".7E1", 7.0, Decimal("7.00"))),
+        ]
+        for card, key in cases:
+            with self.subTest(card=card, key=key):
+                event = {**WRITE.event, "card": card}
+                await self.assert_positions_are_ordered(event, KeyRead("card_risk"), [key, key])
+
+    @mock.patch("freshpipe.ordering._MAX_DELAY_S", 60)
+    async def test_positions_are_ordered_across_spellings_of_a_read_key(self) -> None:
+        event = {**WRITE.event, "card": "007"}
+        await self.assert_positions_are_ordered(event, KeyRead("card_risk", "007"), ["007", "7"])
+
+    async def test_read_is_not_below_a_result_for_another_spelling_of_its_key(self) -> None:
+        # Equal numbers in different partitions are distinct string keys.
+        for other_partition, expected_offset in (7, 10), (8, 4):
+            slow_reply = create_reply(create_result(4, key="007")).hold()
+            other_reply = create_reply(create_result(9, key="7", partition=other_partition))
+            node = StubNode(slow_reply, other_reply, create_reply(create_result(10, key="007")))
+            client = self.create_client(node)
+            slow_read = await self.start_held_read(client, node, [KeyRead("card_risk", "007")])
+            await client.read_context([KeyRead("card_risk", "7")], timeout_ms=TIMEOUT_MS)
+            slow_reply.release()
+
+            self.assertEqual(list_offsets(await slow_read), [(expected_offset, False)])
 
     @mock.patch("freshpipe.ordering._MAX_DELAY_S", 60)
     async def test_position_that_arrives_first_precedes_a_higher_one_that_it_awaited(self) -> None:
