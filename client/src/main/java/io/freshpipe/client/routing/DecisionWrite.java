@@ -321,6 +321,11 @@ final class DecisionWrite implements RecordListener {
   }
 
   @Override
+  public void onAppended(String entity) {
+    forEachRead(entity, PositionRead::onAppended);
+  }
+
+  @Override
   public void onAcknowledged(String entity, long offset, boolean isOwnCopy) {
     for (EventRecord record : readRecords) {
       if (record.initialRecord.entity().equals(entity)) {

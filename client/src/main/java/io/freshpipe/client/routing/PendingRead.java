@@ -165,6 +165,16 @@ final class PendingRead {
     return positionRead;
   }
 
+  /**
+   * A record that this call appended follows all results from before the call, also those whose
+   * offsets the session has dropped. {@link #floor} has the later ones.
+   */
+  void onAppended() {
+    if (firstSendOffset == Long.MAX_VALUE) {
+      firstSendOffset = 0;
+    }
+  }
+
   int getPartition() {
     followSplit();
     return partition;

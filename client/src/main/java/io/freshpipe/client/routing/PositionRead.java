@@ -88,6 +88,10 @@ final class PositionRead {
     }
   }
 
+  void onAppended() {
+    read.onAppended();
+  }
+
   void onAcknowledged(long offset) {
     acknowledgedOffset = offset;
     acknowledgedAt = context.scheduler().getNow();

@@ -16,6 +16,9 @@ interface RecordListener {
   /** Runs before each attempt at a leader, so a request that it sends precedes the write. */
   default void onSend(String entity, int nodeId) {}
 
+  /** Precedes {@link #onAcknowledged} if the acknowledged attempt has appended the record. */
+  default void onAppended(String entity) {}
+
   /**
    * Reports that a record is durable.
    *

@@ -277,6 +277,9 @@ final class WriteOperation {
       sourceTime = newSourceTime;
       historyId = attemptId;
       outcome = newOutcome;
+      if (outcome == RecordOutcome.APPENDED) {
+        recordListener.onAppended(record.entity());
+      }
       recordListener.onAcknowledged(
           record.entity(),
           offset,

@@ -20,6 +20,7 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.SourceProgress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -158,6 +159,35 @@ class DecisionPositionTest {
 
     assertThat(result.beforeWrite()).isFalse();
     assertThat(result.offset()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryAfterASplitHasAPositionOnlyIfItStoresTheFirstCopy(boolean isStored) {
+    readCard();
+    String token = client.getCore().getSession().toToken();
+    nodes.runCommand(1, new AdminCommand.SplitPartitions(2));
+    nodes.timeline.runFor(60 * SECOND);
+    client = nodes.connectClient();
+    int cardIndex = 0;
+    while (readCard("c-" + cardIndex).partition() == 0) {
+      cardIndex++;
+    }
+    Map<String, Object> payment = new HashMap<>(createPayment("a"));
+    payment.put("card", "c-" + cardIndex);
+    if (isStored) {
+      nodes.writeEvents(client, "payments", List.of(payment));
+    }
+
+    for (int retryCount = 0; retryCount < 2; retryCount++) {
+      Session session = Session.fromToken(token);
+      options = options.withSession(session);
+      DecisionContext retry = sendDecision(payment, true, CARD);
+      token = session.toToken();
+
+      assertThat(retry.getStatus()).isEqualTo(ReadStatus.FRESH);
+      assertThat(retry.results().getFirst().beforeWrite()).isEqualTo(!isStored);
+    }
   }
 
   private ReadResult retryAfterRead(String key, boolean usesToken) {
