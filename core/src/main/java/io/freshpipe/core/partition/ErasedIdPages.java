@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ResendFilter;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ final class ErasedIdPages {
   /** Keeps the metadata well below the limit of a peer frame, which must hold all of it. */
   static final int MAX_FILTER_ID_COUNT = 4_000_000;
 
-  /** The next ids to add. {@code omittedCount} is 0 unless the filter is full. */
+  /** The next ids to add. {@code omittedCount} is 0 unless no further page can follow. */
   record Page(List<ErasedEvents> events, boolean isLast, long omittedCount) {
     static final Page NONE = new Page(List.of(), false, 0);
   }
@@ -23,9 +24,9 @@ final class ErasedIdPages {
 
   /**
    * Returns the first of {@code events} that {@code filter} lacks. Short lists come first, so that
-   * a busy key costs no other key its ids.
+   * a busy key costs no other key its ids. Below {@link FeatureLevels#FOURTH} there is one page, since a metadata leader of release 0.3.0 ignores all but the last.
    */
-  static Page selectPage(List<ErasedEvents> events, ResendFilter filter) {
+  static Page selectPage(List<ErasedEvents> events, ResendFilter filter, int featureLevel) {
     List<ErasedEvents> missing = new ArrayList<>(filter.selectMissingEvents(events));
     missing.sort(Comparator.comparingInt(erased -> erased.idHashes().size()));
     long excessCount = countIds(missing) - MAX_PAGE_ID_COUNT;
@@ -39,8 +40,8 @@ final class ErasedIdPages {
       remainingCount -= idHashes.size();
       page.add(new ErasedEvents(erased.erasureId(), erased.maxTimeMillis(), idHashes));
     }
-    boolean isFull = countIds(filter.entries()) + MAX_PAGE_ID_COUNT >= MAX_FILTER_ID_COUNT;
-    return new Page(page, isFull, isFull ? excessCount : 0);
+    boolean isLast = featureLevel < FeatureLevels.FOURTH || countIds(filter.entries()) + MAX_PAGE_ID_COUNT >= MAX_FILTER_ID_COUNT;
+    return new Page(page, isLast, isLast ? excessCount : 0);
   }
 
   static long countIds(List<ErasedEvents> events) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.ResendFilter;
 import java.util.Collections;
@@ -21,11 +22,19 @@ class ErasedIdPagesTest {
   void pagesAddUpToAllIds() {
     ResendFilter filter = new ResendFilter(3, 1, 0, List.of());
     for (int index = 0; index < 3; index++) {
-      ErasedIdPages.Page page = ErasedIdPages.selectPage(EVENTS, filter);
+      ErasedIdPages.Page page = ErasedIdPages.selectPage(EVENTS, filter, FeatureLevels.FOURTH);
       assertThat(page.isLast()).isEqualTo(index == 2);
       filter = filter.addEvents(page.events());
     }
     assertThat(filter.entries().equals(EVENTS)).isTrue();
+  }
+
+  @Test
+  void firstPageIsTheLastBelowTheFourthFeatureLevel() {
+    ResendFilter filter = new ResendFilter(3, 1, 0, List.of());
+    ErasedIdPages.Page page = ErasedIdPages.selectPage(EVENTS, filter, FeatureLevels.FOURTH - 1);
+    assertThat(page.isLast()).isTrue();
+    assertThat(page.omittedCount()).isEqualTo(150_001);
   }
 
   @Test
@@ -36,6 +45,6 @@ class ErasedIdPagesTest {
     ErasedEvents earlier =
         new ErasedEvents(1, 9, Collections.nCopies(ErasedIdPages.MAX_FILTER_ID_COUNT, 0L));
     ResendFilter filter = new ResendFilter(3, 1, 9, List.of(earlier));
-    assertThat(ErasedIdPages.selectPage(EVENTS, filter).omittedCount()).isEqualTo(0L);
+    assertThat(ErasedIdPages.selectPage(EVENTS, filter, FeatureLevels.FOURTH).omittedCount()).isEqualTo(0L);
   }
 }
