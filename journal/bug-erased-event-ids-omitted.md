@@ -11,6 +11,11 @@ Letting the leaders store the ids would need a scan in every partition, since th
 
 **What remains.** The whole metadata must fit in one peer frame, so paging stops at 4,000,000 ids in the cluster. Removing that limit needs masked aliases in history for those events.
 
-**Costs.** With an object store, an erasure takes one scan for each stream of its entity, which needs no slack, and of which a shard admits one beyond the heap share of scans. While the key's partition is down, the key is erased but the command fails after 20 s. A batch with several pages waits while the metadata leader runs 0.3.0.
+**Costs.** With an object store, an erasure takes one scan of all streams of its entity, which needs no slack, and of which a shard admits one beyond the heap share of scans. While the key's partition is down, the key is erased but the command fails after 20 s.
+
+**Two regressions**, both found by an independent tester (a model).
+
+- The command first scanned each stream in turn, which took 11 to 19 s of its 20 s for 1,000 streams. From feature level 4 it is one scan (`EventSelection.ALL_STREAMS`). Release 0.3.0 refuses that query, so until `finalize-upgrade` each stream still takes a scan.
+- A metadata leader of 0.3.0 reads only a last page, so a batch with several pages waited until that node was upgraded. Below feature level 4 a partition now reports one page, with the limit of 100,000 ids that 0.3.0 has, and a warning.
 
 **Tests.** `ErasureScanTest`, `ErasedResendTest#batchKeepsTheIdsOfAllFutureDatedEvents`, `ErasureIntegrationTest#restoreBeforeTheBatchSuppressesTheResendOfALostEvent`, and `ErasedIdPagesTest`, whose `fullFilterOmitsNoId` is expected to fail.

@@ -14,3 +14,5 @@
 The erasure's batch waits until every replica has replaced its stub, and then rebuilds all rows. Without that, a replica that folds history would disagree with one that has a base, and a backfill of the lost events would count twice. It costs one batch.
 
 **Tests.** `ObjectStoreTest#acceptedLossUnblocksBackupsErasuresAndSplits`, `ObjectStoreTest#lostObjectIsReplacedOnceNothingNeedsItsEvents` and `#erasureCompletesOnceACorruptObjectIsPutBack`.
+
+**A mistyped key.** An independent tester (a model) found that the command took any well-formed key, ran a batch, and reported success. The node now refuses a key that the partition's newest stored manifest lacks, and a repeated command waits for the first one's batch. Without a readable manifest it takes the key, since a refusal could block the only remedy. The key of an intact object is still taken, and costs a batch. `ErasureIntegrationTest#keyLeavesEveryFile` shows the refusal.

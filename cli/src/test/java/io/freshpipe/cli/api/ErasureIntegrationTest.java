@@ -6,6 +6,8 @@ import io.freshpipe.cli.Main;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
+import io.freshpipe.core.objects.ObjectKey;
+import io.freshpipe.core.objects.ObjectManifest;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.server.disk.DirectoryStore;
@@ -55,11 +57,21 @@ class ErasureIntegrationTest {
 
       assertThat(cluster.runCommand("accept-loss", "--object", "tails/0/x").errors())
           .contains("must be one that status names");
-      cluster.runSuccessfully("accept-loss", "--object", "segments/0/5-3f9a1c0d5e7b2a46-1-2-900");
+      assertThat(
+              cluster
+                  .runCommand("accept-loss", "--object", "segments/99/5-3f9a1c0d5e7b2a46-1-2-900")
+                  .errors())
+          .contains("history has no object");
 
       JsonNode erasure =
           cluster.runSuccessfully("erase", "card", CARD, "--wait", "--json").parseJson();
       assertThat(erasure.path("state").asString()).isEqualTo("COMPLETE");
+      String objectKey = findSegmentKey();
+      assertThat(cluster.runCommand("accept-loss", "--object", objectKey + "0").errors())
+          .contains("history has no object");
+      cluster.runSuccessfully("accept-loss", "--object", objectKey);
+      // The batch has replaced the object, but the command can be repeated.
+      cluster.runSuccessfully("accept-loss", "--object", objectKey);
       long mistypedId = erasure.path("erasure_id").asLong() - 1;
       assertThat(cluster.callRoute(1, "GET", "/v1/erasures/" + mistypedId, "").status())
           .isEqualTo(404);
@@ -159,6 +171,19 @@ class ErasureIntegrationTest {
       assertThat(keys).hasSize(1);
       assertThat(StoredErasures.readEvents(objects, keys.getFirst()).idHashes()).hasSize(1);
     }
+  }
+
+  private String findSegmentKey() throws IOException {
+    ObjectStore store = new DirectoryStore(directory.resolve("store"));
+    ObjectKey manifestKey =
+        ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS).stream()
+            .filter(key -> key.lastOffset() > 0)
+            .max(ObjectKey.LOG_ORDER)
+            .orElseThrow();
+    return ObjectManifest.readObject(store, manifestKey)
+        .objects()
+        .getFirst()
+        .formatKey(manifestKey.partition());
   }
 
   private List<Path> findFilesWithKey() throws IOException {

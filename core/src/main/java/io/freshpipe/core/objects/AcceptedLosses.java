@@ -1,7 +1,14 @@
 package io.freshpipe.core.objects;
 
+import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.message.ClusterHistory;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -14,7 +21,7 @@ public final class AcceptedLosses {
   public static final String ENTITY = "lost object";
 
   private static final Pattern SEGMENT_KEY =
-      Pattern.compile("segments/\\d{1,9}/" + ObjectKey.ID_PATTERN + "(-\\d{1,18}){3}");
+      Pattern.compile("segments/(\\d{1,9})/" + ObjectKey.ID_PATTERN + "(-\\d{1,18}){3}");
 
   private AcceptedLosses() {}
 
@@ -22,9 +29,41 @@ public final class AcceptedLosses {
     return SEGMENT_KEY.matcher(objectKey).matches();
   }
 
+  /**
+   * Returns whether {@code objectKey} is a segment's key that the stored history does not have. It
+   * is false if the partition has no readable manifest, which may be lost with the segment. Blocks.
+   */
+  public static boolean isUnknownSegment(
+      ObjectStore store, ClusterHistory history, int partitionCount, String objectKey)
+      throws IOException {
+    Matcher matcher = SEGMENT_KEY.matcher(objectKey);
+    if (!matcher.matches()) {
+      return false;
+    }
+    int partition = Integer.parseInt(matcher.group(1));
+    if (partition >= partitionCount) {
+      return true;
+    }
+    ObjectKey manifestKey =
+        ObjectKey.findNewest(
+            ObjectKey.listKeys(store, ObjectKey.Kind.MANIFESTS, partition), history);
+    try {
+      return manifestKey != null
+          && ObjectManifest.readObject(store, manifestKey).objects().stream()
+              .noneMatch(object -> object.formatKey(partition).equals(objectKey));
+    } catch (MalformedDataException | ObjectStore.MissingObjectException _) {
+      return false;
+    }
+  }
+
   public static boolean isAccepted(Erasures erasures, StoredObject object, int partition) {
-    byte[] key = object.formatKey(partition).getBytes(StandardCharsets.UTF_8);
+    return findErasure(erasures, object.formatKey(partition)).isPresent();
+  }
+
+  public static Optional<Erasure> findErasure(Erasures erasures, String objectKey) {
+    byte[] key = objectKey.getBytes(StandardCharsets.UTF_8);
     return erasures.findErasures(key, 0, key.length).stream()
-        .anyMatch(erasure -> erasure.entity().equals(ENTITY));
+        .filter(erasure -> erasure.entity().equals(ENTITY))
+        .findFirst();
   }
 }

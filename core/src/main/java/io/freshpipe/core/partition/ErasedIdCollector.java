@@ -84,13 +84,15 @@ public final class ErasedIdCollector {
   private void selectPage(List<ErasedEvents> events) {
     result = events;
     pageVersion = host.getMetadataVersion();
-    page = ErasedIdPages.selectPage(events, host.getCatalog().getErasures().getResendFilter(), host.getFeatureLevel());
+    page =
+        ErasedIdPages.selectPage(
+            events, host.getCatalog().getErasures().getResendFilter(), host.getFeatureLevel());
     if (page.omittedCount() > 0) {
       LOGGER.warn(
           "partition {}: the metadata has reached its limit on the ids of erased events ({} in total, and {} for each partition and batch before finalize-upgrade); the resends of {} more are not suppressed",
           log.getGroup().getGroupId(),
           ErasedIdPages.MAX_FILTER_ID_COUNT,
- ErasedIdPages.MAX_PAGE_ID_COUNT,
+          ErasedIdPages.MAX_PAGE_ID_COUNT,
           page.omittedCount());
     }
   }

@@ -24,7 +24,8 @@ final class ErasedIdPages {
 
   /**
    * Returns the first of {@code events} that {@code filter} lacks. Short lists come first, so that
-   * a busy key costs no other key its ids. Below {@link FeatureLevels#FOURTH} there is one page, since a metadata leader of release 0.3.0 ignores all but the last.
+   * a busy key costs no other key its ids. Below {@link FeatureLevels#FOURTH} there is one page,
+   * since a metadata leader of release 0.3.0 ignores all but the last.
    */
   static Page selectPage(List<ErasedEvents> events, ResendFilter filter, int featureLevel) {
     List<ErasedEvents> missing = new ArrayList<>(filter.selectMissingEvents(events));
@@ -40,7 +41,9 @@ final class ErasedIdPages {
       remainingCount -= idHashes.size();
       page.add(new ErasedEvents(erased.erasureId(), erased.maxTimeMillis(), idHashes));
     }
-    boolean isLast = featureLevel < FeatureLevels.FOURTH || countIds(filter.entries()) + MAX_PAGE_ID_COUNT >= MAX_FILTER_ID_COUNT;
+    boolean isLast =
+        featureLevel < FeatureLevels.FOURTH
+            || countIds(filter.entries()) + MAX_PAGE_ID_COUNT >= MAX_FILTER_ID_COUNT;
     return new Page(page, isLast, isLast ? excessCount : 0);
   }
 

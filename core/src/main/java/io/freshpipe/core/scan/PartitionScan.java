@@ -160,6 +160,9 @@ public final class PartitionScan implements Closeable {
   }
 
   String describeQuery() {
+    if (query.selectsAllStreams()) {
+      return "reading the events of all streams";
+    }
     StreamSchema stream = snapshot.catalog().findStream(query.events().streamId());
     String views =
         query.viewIds().stream()
@@ -206,7 +209,9 @@ public final class PartitionScan implements Closeable {
           "%d view versions of one entity are selected; the limit is %d"
               .formatted(query.viewIds().size(), MAX_VIEW_COUNT));
     }
-    if (!query.isLookup() && snapshot.catalog().findStream(query.events().streamId()) == null) {
+    if (!query.isLookup()
+        && !query.selectsAllStreams()
+        && snapshot.catalog().findStream(query.events().streamId()) == null) {
       throw new MalformedDataException("the stream has been dropped");
     }
     if (query.isLookup() && query.keys().isEmpty()) {

@@ -75,7 +75,10 @@ final class ScanPass {
       endTime = isByEventTime() || programs.isEmpty() ? query.events().endTime() : Long.MAX_VALUE;
     }
     for (StreamSchema stream : catalog.streams()) {
-      boolean isSelected = stream.id() == query.events().streamId();
+      boolean isSelected =
+          query.selectsAllStreams()
+              ? stream.findKey(query.entityId()) != null
+              : stream.id() == query.events().streamId();
       long startTime = isSelected ? query.events().startTime() : Long.MAX_VALUE;
       BitSet fields = new BitSet();
       boolean isExplained = query.kind() == ScanQuery.Kind.EXPLANATION;

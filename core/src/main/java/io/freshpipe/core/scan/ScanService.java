@@ -227,8 +227,10 @@ public final class ScanService {
             "the %d partitions were split during the command; run it again"
                 .formatted(request.partitionCount()));
       } else if (task == null) {
+        // An erasure's scan of all streams would omit those that this node's catalog lacks.
         ReplicaSnapshot snapshot =
             host.getMetadataVersion() < request.metadataVersion()
+                    || (!needsSlack && host.hasNewerMetadataSince(openNanos))
                 ? null
                 : tryPinSnapshot(log, openNanos);
         if (snapshot != null) {

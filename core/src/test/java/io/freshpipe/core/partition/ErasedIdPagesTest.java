@@ -45,6 +45,7 @@ class ErasedIdPagesTest {
     ErasedEvents earlier =
         new ErasedEvents(1, 9, Collections.nCopies(ErasedIdPages.MAX_FILTER_ID_COUNT, 0L));
     ResendFilter filter = new ResendFilter(3, 1, 9, List.of(earlier));
-    assertThat(ErasedIdPages.selectPage(EVENTS, filter, FeatureLevels.FOURTH).omittedCount()).isEqualTo(0L);
+    assertThat(ErasedIdPages.selectPage(EVENTS, filter, FeatureLevels.FOURTH).omittedCount())
+        .isEqualTo(0L);
   }
 }

@@ -26,6 +26,7 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ErasureProgress;
 import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.message.ClusterHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -276,6 +277,11 @@ class ObjectStoreTest {
     fixture.runSeconds(60);
     assertThat(store.tryBackup(fixture.test.cluster, List.of(), 2)).isNull();
 
+    ClusterHistory history = fixture.test.cluster.getNewestMetadata().history();
+    assertThat(AcceptedLosses.isUnknownSegment(store, history, 2, key)).isFalse();
+    assertThat(AcceptedLosses.isUnknownSegment(store, history, 2, key + "0")).isTrue();
+    assertThat(AcceptedLosses.isUnknownSegment(store, history, 2, key.replace("/0/", "/9/")))
+        .isTrue();
     fixture.test.runCommand(1, new AdminCommand.Erase(AcceptedLosses.ENTITY, key, true, 1, 3));
     fixture.runSeconds(300);
     ClusterMetadata metadata = fixture.test.cluster.getNewestMetadata();

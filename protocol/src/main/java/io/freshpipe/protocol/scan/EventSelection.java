@@ -20,6 +20,12 @@ public record EventSelection(
   /** Selects no event. */
   public static final EventSelection NONE = new EventSelection(0, 0, 0, 0, new long[0]);
 
+  /**
+   * The {@code streamId} that selects each stream with the scanned entity's key. It needs feature
+   * level 4, and {@link ScanQuery.Kind#EVENTS} without views.
+   */
+  public static final int ALL_STREAMS = Integer.MAX_VALUE;
+
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   /** Selects all events of a time range. */

@@ -129,6 +129,12 @@ public record ScanQuery(
     return kind == Kind.LOOKUP || kind == Kind.EXPLANATION;
   }
 
+  public boolean selectsAllStreams() {
+    return events.streamId() == EventSelection.ALL_STREAMS
+        && kind == Kind.EVENTS
+        && viewIds.isEmpty();
+  }
+
   public byte[] encode() {
     ByteWriter output = new ByteWriter();
     output.writeCode(kind);

@@ -66,16 +66,39 @@ final class ErasureRoutes {
   }
 
   private CompletableFuture<ApiResponse> acceptObjectLoss(ApiRequest request) {
+    String objectKey =
+        JsonObjectReader.parseBody(request.body(), List.of("object")).getString("object");
+    Optional<Erasure> accepted =
+        AcceptedLosses.findErasure(node.getCatalog().getErasures(), objectKey);
+    if (accepted.isPresent()) {
+      return CompletableFuture.completedFuture(describeErasure(accepted.get().id()));
+    }
+    if (backups == null) {
+      throw new ApiException(
+          HttpResponseStatus.BAD_REQUEST, "this node's configuration has no object_store");
+    }
     AdminCommand.Erase command =
         new AdminCommand.Erase(
-            AcceptedLosses.ENTITY,
-            JsonObjectReader.parseBody(request.body(), List.of("object")).getString("object"),
-            true,
-            random.nextLong(),
-            random.nextLong());
-    return submitErasure(
-        command,
-        () -> CompletableFuture.completedFuture(describeErasure(findErasure(command).id())));
+            AcceptedLosses.ENTITY, objectKey, true, random.nextLong(), random.nextLong());
+    return backups
+        .isUnknownSegment(objectKey)
+        .exceptionally(
+            failure -> {
+              throw ApiException.unavailable("cannot look up the object: " + failure.getMessage());
+            })
+        .thenCompose(
+            isUnknown -> {
+              if (isUnknown) {
+                throw new ApiException(
+                    HttpResponseStatus.BAD_REQUEST,
+                    "history has no object " + objectKey + "; pass the key that status names");
+              }
+              return submitErasure(
+                  command,
+                  () ->
+                      CompletableFuture.completedFuture(
+                          describeErasure(findErasure(command).id())));
+            });
   }
 
   private CompletableFuture<ApiResponse> submitErasure(

@@ -9,6 +9,7 @@ import io.freshpipe.core.backup.TailRepairer;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.core.objects.ErasureOwners;
 import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.objects.ObjectKey;
@@ -161,6 +162,17 @@ public final class BackupService {
         });
   }
 
+  /** See {@link AcceptedLosses#isUnknownSegment}. It does not wait for a running command. */
+  public CompletableFuture<Boolean> isUnknownSegment(String objectKey) {
+    return submitOperation(
+        () -> {
+          ClusterMetadata metadata = confirmMetadata();
+          return AcceptedLosses.isUnknownSegment(
+              store, metadata.history(), metadata.getPartitionCount(), objectKey);
+        },
+        Thread::startVirtualThread);
+  }
+
   /**
    * Stores an erasure of {@code key} outside the backups, with the ids of its future-dated events.
    * It does not wait for a running command.
@@ -203,7 +215,8 @@ public final class BackupService {
       try {
         ErasedEvents events =
             new FutureEventReader(client, erasure, key)
-                .readEvents(metadata.catalog(), metadata.getPartitionCount());
+                .readEvents(
+                    metadata.catalog(), metadata.getPartitionCount(), metadata.featureLevel());
         if (!events.idHashes().isEmpty()) {
           StoredErasures.writeEvents(store, erasure, events);
         }

@@ -2,6 +2,7 @@ package io.freshpipe.server.objects;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.HistoryScan;
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.protocol.PartitionKeys;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -40,26 +41,42 @@ final class FutureEventReader {
   /**
    * Throws {@link HistoryScan.ScanException} if a batch or a split has followed {@code catalog}.
    */
-  ErasedEvents readEvents(Catalog catalog, int partitionCount) throws InterruptedException {
+  ErasedEvents readEvents(Catalog catalog, int partitionCount, int featureLevel)
+      throws InterruptedException {
+    StreamSchema.KeyBinding entity = null;
     for (StreamSchema stream : catalog.streams()) {
       for (StreamSchema.KeyBinding binding : stream.keys()) {
         if (binding.entity().equals(erasure.entity())) {
-          int partition =
-              Partitioner.computePartition(binding.entityId(), key.toBytes(), partitionCount);
-          openScan(
-                  catalog,
-                  stream,
-                  binding,
-                  List.of(key),
-                  new PartitionKeys(partition, partitionCount))
-              .forEachRow(row -> addEvent(stream, row));
+          entity = binding;
+          if (featureLevel < FeatureLevels.FOURTH) {
+            readKey(catalog, stream.id(), binding, partitionCount);
+          }
           if (binding.isRekeying()) {
             readOtherKeys(catalog, stream, binding, partitionCount);
           }
         }
       }
     }
+    if (entity != null && featureLevel >= FeatureLevels.FOURTH) {
+      readKey(catalog, EventSelection.ALL_STREAMS, entity, partitionCount);
+    }
     return new ErasedEvents(erasure.id(), maxTimeMillis, List.copyOf(idHashes));
+  }
+
+  private void readKey(
+      Catalog catalog, int streamId, StreamSchema.KeyBinding binding, int partitionCount)
+      throws InterruptedException {
+    int partition = Partitioner.computePartition(binding.entityId(), key.toBytes(), partitionCount);
+    openScan(catalog, streamId, binding, List.of(key), new PartitionKeys(partition, partitionCount))
+        .forEachRow(
+            row -> {
+              StreamSchema stream =
+                  catalog.findStream(RecordCursor.openRecord(row.record()).getStreamId());
+              // A stream that the catalog lacks was created after the erasure.
+              if (stream != null) {
+                addEvent(stream, row);
+              }
+            });
   }
 
   /** During the rekey of {@code binding}, an event may be stored only under its other keys. */
@@ -73,7 +90,12 @@ final class FutureEventReader {
         continue;
       }
       for (int partition = 0; partition < partitionCount; partition++) {
-        openScan(catalog, stream, other, List.of(), new PartitionKeys(partition, partitionCount))
+        openScan(
+                catalog,
+                stream.id(),
+                other,
+                List.of(),
+                new PartitionKeys(partition, partitionCount))
             .forEachRow(
                 row -> {
                   Object value =
@@ -89,7 +111,7 @@ final class FutureEventReader {
 
   private HistoryScan openScan(
       Catalog catalog,
-      StreamSchema stream,
+      int streamId,
       StreamSchema.KeyBinding binding,
       List<ScanQuery.Key> keys,
       PartitionKeys partition) {
@@ -99,7 +121,7 @@ final class FutureEventReader {
                 ScanQuery.Kind.EVENTS,
                 binding.entityId(),
                 List.of(),
-                new EventSelection(stream.id(), startTime, Long.MAX_VALUE),
+                new EventSelection(streamId, startTime, Long.MAX_VALUE),
                 keys)
             // A repeated command must also get the events of the key's pending erasures.
             .withErasureId(catalog.getErasureProgress().batchId());
