@@ -6,9 +6,12 @@
 
 **Fix.** `ErasedIdSelector` also reads the key fields of other entities' records. Until the batch, the event still counts for the key (`ErasureLimitsTest`, an expected failure).
 
+An independent tester (a model) saw the other direction: only the card had the event, so its retry stored the erased card under the device, and an export had it. The batch removes that too (before it, an expected failure in `ErasedResendTest`).
+Until then, the device's partition cannot tell the retry from a later event. The command would have to collect the ids of the last 2 minutes from every partition and commit them before its reply, and rows would need event ids to mask them. That was not built.
+
 **Cost.** The collection reads and hashes those fields, for the records since the batch's first erasure.
 
-**Test.** `ErasedResendTest.partialWriteBeforeTheErasureIsErasedUnderAllEntities`.
+**Test.** `ErasedResendTest.partialWriteBeforeTheErasureIsErasedUnderAllEntities` and `retryOfAPartialWriteAfterTheBatchStoresNoKey`.
 
 ## Other limits from that review
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resend of an erased event stays erased, even if its event time is after the erasure. */
 class ErasedResendTest {
@@ -136,17 +137,20 @@ class ErasedResendTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"card, 60000, 0", "merchant, 60000, 0", "merchant, 0, 0", "merchant, 0, 135"})
+  @CsvSource({
+    "card, 60000, 0",
+    "card, 0, 0",
+    "card, 0, 135",
+    "merchant, 60000, 0",
+    "merchant, 0, 0",
+    "merchant, 0, 135"
+  })
   void partialWriteBeforeTheErasureIsErasedUnderAllEntities(
       String firstEntity, long leadMillis, int batchDelaySeconds) throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
       cluster.postponeBatches();
       Map<String, Object> event = createEvent(cluster, "partial", leadMillis);
-      RoutingCore core = cluster.client.getCore();
-      List<EncodedEvent> part =
-          List.of(core.getEncoder().encode("payments", event).selectEntity(firstEntity));
-      cluster.client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
-      cluster.runSeconds(1);
+      writeUnderEntity(cluster, event, firstEntity);
       cluster.eraseKey("card", CARD, false);
       writeEvent(cluster, leadMillis == 0 ? createEvent(cluster, "partial", 0) : event);
       cluster.runSeconds(batchDelaySeconds);
@@ -155,6 +159,36 @@ class ErasedResendTest {
       assertThat(cluster.findCopies(CARD)).isEmpty();
       assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
       assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(10L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"card", "merchant"})
+  void retryOfAPartialWriteAfterTheBatchStoresNoKey(String firstEntity) throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      writeUnderEntity(cluster, createEvent(cluster, "partial", 0), firstEntity);
+      cluster.eraseKey("card", CARD, true);
+      cluster.waitUntilComplete();
+      writeEvent(cluster, createEvent(cluster, "partial", 0));
+      assertThat(cluster.findCopies(CARD)).isEmpty();
+      assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(10L);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the batch compares the partitions of an event's keys",
+      withExceptions = InvariantViolation.class)
+  void retryOfAPartialWriteShowsNoKeyUnderAnotherEntityBeforeTheBatch() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      writeUnderEntity(cluster, createEvent(cluster, "partial", 0), "card");
+      cluster.eraseKey("card", CARD, false);
+      cluster.runSeconds(2);
+      writeEvent(cluster, createEvent(cluster, "partial", 0));
+      if (CARD.equals(cluster.readFeature("merchants", "7", "last_card"))) {
+        throw new InvariantViolation("erasure", "last_card has the erased key");
+      }
     }
   }
 
@@ -181,6 +215,15 @@ class ErasedResendTest {
       assertThat(cluster.getErasures().getResendFilter().entries().getFirst().idHashes().size())
           .isEqualTo(eventCount);
     }
+  }
+
+  private static void writeUnderEntity(
+      ErasureFixture cluster, Map<String, Object> event, String entity) {
+    RoutingCore core = cluster.client.getCore();
+    List<EncodedEvent> part =
+        List.of(core.getEncoder().encode("payments", event).selectEntity(entity));
+    cluster.client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
+    cluster.runSeconds(1);
   }
 
   private static void restartNodes(ErasureFixture cluster) {
