@@ -1,5 +1,7 @@
 package io.freshpipe.core.partition;
 
+import static io.freshpipe.core.control.ErasureCommand.TIME_MARGIN_MILLIS;
+
 import io.freshpipe.core.erasure.ErasedIdSelector;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.PartitionHistory;
@@ -56,8 +58,13 @@ public final class ErasedIdCollector {
     if (id != requestedId) {
       cancelCollection();
       requestedId = id;
-      startNanos = nowNanos;
-      startTimeMillis = host.getTrustedTimeMillis();
+      // A new erasure's time is ahead, and the scan must include the records that arrive until
+      // then.
+      long timeMillis = host.getTrustedTimeMillis();
+      long delayMillis =
+          Math.clamp(id + TIME_MARGIN_MILLIS - timeMillis, 0, 2 * TIME_MARGIN_MILLIS);
+      startNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+      startTimeMillis = timeMillis + delayMillis;
     }
     if (id != 0
         && task == null

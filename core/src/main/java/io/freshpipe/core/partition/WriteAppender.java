@@ -4,6 +4,7 @@ import io.freshpipe.core.erasure.ErasedFields;
 import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
@@ -114,8 +115,7 @@ final class WriteAppender {
         fields = eraser.replaceErasedFields(cursor);
         mayHaveSurrogate = fields instanceof ErasedFields;
       } else if (mayHaveSurrogate) {
-        fields =
-            RecordEraser.forRequestedBatch(host.getCatalog()).eraseLogRecord(cursor, logAppendTime);
+        fields = selectStorageEraser(logAppendTime).eraseLogRecord(cursor, logAppendTime);
       }
       RecordCursor record = eraser.encodeRecord(cursor, Objects.requireNonNull(fields));
       StoredCopy copy =
@@ -150,6 +150,17 @@ final class WriteAppender {
     }
     recentIds.selectSendTime(0);
     entry.addWrite(write);
+  }
+
+  /**
+   * A record from before the requested batch's last erasure keeps its keys, since the collection of
+   * event ids has yet to read them.
+   */
+  private RecordEraser selectStorageEraser(long logAppendTime) {
+    Catalog catalog = host.getCatalog();
+    return logAppendTime <= catalog.getErasures().getResendFilter().requestedId()
+        ? RecordEraser.forBatch(catalog, catalog.getErasureProgress().batchId())
+        : RecordEraser.forRequestedBatch(catalog);
   }
 
   /**

@@ -4,11 +4,15 @@ import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.core.control.AdminCommand;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +186,42 @@ class PendingErasureTest {
       startBatch(cluster, "merchant", "7");
       writePayment(cluster, "late", -10_000, CARD, 7, 1);
       assertCountUntilComplete(cluster, "shops", List.of(CARD), "merchants");
+    }
+  }
+
+  /** An urgent batch is requested before the erasure's time, which is 100 ms ahead. */
+  @Test
+  void partialWriteDuringAnUrgentErasureIsErasedUnderAllEntities() {
+    try (ErasureFixture urgent = new ErasureFixture(0, 0, null, null)) {
+      DirectedCluster test = urgent.test;
+      Map<String, Object> event =
+          Map.of(
+              "event_id",
+              "partial",
+              "event_time",
+              test.timeline.getWallMillis() + 200_000,
+              "card",
+              ErasureFixture.CARD,
+              "merchant",
+              7L,
+              "amount",
+              10L);
+      RoutingCore core = urgent.client.getCore();
+      List<EncodedEvent> part =
+          List.of(core.getEncoder().encode("payments", event).selectEntity("merchant"));
+      test.runCommand(1, new AdminCommand.Erase("card", ErasureFixture.CARD, true, 1, 2));
+      long erasureTime = urgent.getErasures().entries().getFirst().timeMillis();
+      test.waitUntil(() -> test.timeline.getWallMillis() >= erasureTime - 20);
+      assertThat(urgent.getErasures().isBatchRequested()).isTrue();
+      urgent.client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
+      urgent.waitUntilComplete();
+
+      test.writeEvents(urgent.client, "payments", List.of(event));
+
+      assertThat(urgent.readFeature("merchants", "7", "last_card"))
+          .asString()
+          .startsWith("erased-");
+      assertThat(urgent.readFeature("cards", ErasureFixture.CARD, "total")).isEqualTo(0L);
     }
   }
 
