@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  * @param completeTime the logs have every event that was acknowledged before this cluster time. A
  *     later one may be there for only some of its keys.
  * @param invalidRecordsKey that of the {@link StoredInvalidRecords}, or null if there are none
+ * @param storedCatalog the catalog without later retentions, which decides whether a repair counts
  */
 public record RestorePoint(
     ObjectStore store,
@@ -55,11 +56,22 @@ public record RestorePoint(
     List<TopicState> topics,
     List<StoredLog> logs,
     long completeTime,
-    @Nullable ClusterKey invalidRecordsKey) {
+    @Nullable ClusterKey invalidRecordsKey,
+    Catalog storedCatalog) {
   private static final long SEGMENT_INPUT_BYTES = 8 << 20;
   private static final Comparator<StreamSchema> CHANGE_ORDER =
       Comparator.<StreamSchema>comparingInt(stream -> stream.getTopic().generation())
           .thenComparingInt(stream -> stream.fields().size());
+
+  public RestorePoint(
+      ObjectStore store,
+      ClusterMetadata metadata,
+      List<TopicState> topics,
+      List<StoredLog> logs,
+      long completeTime,
+      @Nullable ClusterKey invalidRecordsKey) {
+    this(store, metadata, topics, logs, completeTime, invalidRecordsKey, metadata.catalog());
+  }
 
   /** Returns the restored metadata on the nodes of {@code founding}, with one history id. */
   public ClusterMetadata createMetadata(ClusterMetadata founding, long historyNonce) {
@@ -122,7 +134,8 @@ public record RestorePoint(
         newTopics,
         logs,
         completeTime,
-        invalidRecordsKey);
+        invalidRecordsKey,
+        storedCatalog);
   }
 
   private StreamSchema extendRetention(StreamSchema stream, @Nullable StreamSchema later) {
@@ -169,7 +182,7 @@ public record RestorePoint(
             TopicState.createUnknownStart(new TopicKey(laterStream.id(), topic.generation() + 1)));
       }
     }
-    return new RestorePoint(store, metadata, newTopics, logs, completeTime, invalidRecordsKey);
+    return new RestorePoint(store, metadata, newTopics, logs, completeTime, invalidRecordsKey, storedCatalog);
   }
 
   /** Writes the files of one replica, and returns the state of its log's snapshot. */
@@ -226,7 +239,7 @@ public record RestorePoint(
     ObjectKey key = log.manifestKey();
     ObjectManifest manifest =
         new StoredSegments(store, key.partition(), StoredSegments.Check.ALL)
-            .resolveManifest(ObjectManifest.readObject(store, key), metadata);
+            .resolveManifest(ObjectManifest.readObject(store, key), metadata.withCatalog(storedCatalog));
     long byteCount = manifest.objects().stream().mapToLong(StoredObject::sizeBytes).sum();
     for (LogTail.Chunk chunk : log.chunks()) {
       try {
@@ -243,7 +256,7 @@ public record RestorePoint(
   private ObjectManifest readManifest(ObjectKey key) throws IOException {
     ObjectManifest manifest = ObjectManifest.readObject(store, key);
     return new StoredSegments(store, key.partition(), StoredSegments.Check.SUSPECTS)
-        .resolveManifest(manifest, metadata);
+        .resolveManifest(manifest, metadata.withCatalog(storedCatalog));
   }
 
   RejectedStore readInvalidRecords() throws IOException {

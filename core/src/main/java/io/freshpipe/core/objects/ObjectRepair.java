@@ -6,6 +6,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -36,26 +37,54 @@ public record ObjectRepair(
    *
    * @param historyIds the valid ones
    * @param viewIds no id is reused, so each view has existed ever since any backup that has it
+   * @param expiredRanges the horizons that longer retentions have reset
    */
-  public record Scope(List<HistoryId> historyIds, int partitionCount, List<Integer> viewIds) {
+  public record Scope(
+      List<HistoryId> historyIds, int partitionCount, List<Integer> viewIds, List<StreamRange> expiredRanges) {
+    public Scope(List<HistoryId> historyIds, int partitionCount, List<Integer> viewIds) {
+      this(historyIds, partitionCount, viewIds, List.of());
+    }
+
     public Scope(StoredMetadata metadata) {
       this(
           metadata.history().ids().stream().filter(metadata.history()::isValid).toList(),
           metadata.partitionCount(),
-          metadata.catalog().views().stream().map(view -> view.definition().id()).toList());
+          metadata.catalog().views().stream().map(view -> view.definition().id()).toList(),
+          metadata.catalog().streams().stream()
+              .flatMap(stream -> stream.getExpiredRecords().ranges().stream().map(range -> new StreamRange(stream.id(), range)))
+              .toList());
     }
 
     private static Scope readFrom(ByteReader reader) {
       return new Scope(
           reader.readList(() -> HistoryId.readFrom(reader)),
           reader.readVarInt(),
-          reader.readList(reader::readVarInt));
+          reader.readList(reader::readVarInt),
+          reader.hasRemaining() ? reader.readList(() -> StreamRange.readFrom(reader)) : List.of());
     }
 
     private void writeTo(ByteWriter writer) {
       writer.writeList(historyIds, id -> id.writeTo(writer));
       writer.writeVarLong(partitionCount);
       writer.writeList(viewIds, id -> writer.writeVarLong(id));
+      if (!expiredRanges.isEmpty()) {
+        writer.writeList(expiredRanges, range -> range.writeTo(writer));
+      }
+    }
+  }
+
+  /** One range of a stream's {@link ExpiredRecords}. */
+  public record StreamRange(int streamId, ExpiredRecords.Range range) {
+    private static StreamRange readFrom(ByteReader reader) {
+      return new StreamRange(
+          reader.readVarInt(),
+          new ExpiredRecords.Range(reader.readSignedVarLong(), reader.readSignedVarLong()));
+    }
+
+    private void writeTo(ByteWriter writer) {
+      writer.writeVarLong(streamId);
+      writer.writeSignedVarLong(range.endTime());
+      writer.writeSignedVarLong(range.logAppendEndTime());
     }
   }
 
@@ -135,9 +164,19 @@ public record ObjectRepair(
         && catalog.streams().stream()
             .allMatch(
                 stream ->
-                    horizonsByStreamId.getOrDefault(stream.id(), Long.MAX_VALUE)
+                    computeMaxHorizon(stream, writer)
                         <= Math.max(
                             stream.retentionHorizon(), stream.computeExpiryTime(timeMillis)));
+  }
+
+  /** Returns the writer's highest horizon since the backup that has {@code stream}. */
+  private long computeMaxHorizon(StreamSchema stream, Scope writer) {
+    return writer.expiredRanges().stream()
+        .filter(expired -> expired.streamId() == stream.id())
+        .map(StreamRange::range)
+        .filter(range -> !stream.getExpiredRecords().ranges().contains(range))
+        .mapToLong(ExpiredRecords.Range::endTime)
+        .reduce(horizonsByStreamId.getOrDefault(stream.id(), Long.MAX_VALUE), Math::max);
   }
 
   private static boolean retainsExpiredValues(ViewDefinition view, Catalog catalog) {

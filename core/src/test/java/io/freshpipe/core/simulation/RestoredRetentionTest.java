@@ -1,11 +1,15 @@
 package io.freshpipe.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.MetadataCodec;
+import io.freshpipe.core.objects.ObjectRepair;
+import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.io.IOException;
@@ -15,6 +19,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A restore adopts a later retention, with the limits that the backup's own catalog needs. */
 class RestoredRetentionTest {
@@ -82,6 +88,46 @@ class RestoredRetentionTest {
 
     assertThat(computeRestoredExpiryTime(id))
         .isEqualTo(original.test.timeline.getWallMillis() - Duration.ofDays(35).toMillis());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5s, true", "100s, false"})
+  void repairAfterAnExtensionCountsOnlyIfNoEventOfTheBackupHadExpired(
+      String interimRetention, boolean isDamaged) throws IOException {
+    original.writeEvents(60);
+    original.runSeconds(35);
+    String id = createBackup();
+    StoredObject damaged = original.test.cluster.getObserver().getManifest(0).objects().getFirst();
+    byte[] contents = store.readObject(damaged.formatKey(0));
+    applyRetention(interimRetention, "");
+    applyRetention("35d", "");
+    StoredObject replacement =
+        new StoredObject(
+            damaged.historyId(),
+            99,
+            1,
+            damaged.firstOffset(),
+            damaged.lastOffset(),
+            damaged.sizeBytes(),
+            damaged.checksum(),
+            damaged.maxLogAppendTime());
+    store.deleteObject(damaged.formatKey(0));
+    store.writeObject(replacement.formatKey(0), contents);
+    new ObjectRepair(
+            damaged,
+            replacement,
+            original.test.timeline.getWallMillis(),
+            MetadataCodec.toStoredMetadata(original.test.cluster.getNewestMetadata()))
+        .writeObject(store, 0);
+
+    if (isDamaged) {
+      assertThatThrownBy(() -> restoreCluster(id).close())
+          .hasMessageContaining(damaged.formatKey(0));
+    } else {
+      try (StoreFixture copy = restoreCluster(id)) {
+        copy.assertReplayedTotals(2, 60);
+      }
+    }
   }
 
   private void applyRetention(String retention, String views) {
