@@ -182,7 +182,8 @@ public record RestorePoint(
             TopicState.createUnknownStart(new TopicKey(laterStream.id(), topic.generation() + 1)));
       }
     }
-    return new RestorePoint(store, metadata, newTopics, logs, completeTime, invalidRecordsKey, storedCatalog);
+    return new RestorePoint(
+        store, metadata, newTopics, logs, completeTime, invalidRecordsKey, storedCatalog);
   }
 
   /** Writes the files of one replica, and returns the state of its log's snapshot. */
@@ -239,7 +240,8 @@ public record RestorePoint(
     ObjectKey key = log.manifestKey();
     ObjectManifest manifest =
         new StoredSegments(store, key.partition(), StoredSegments.Check.ALL)
-            .resolveManifest(ObjectManifest.readObject(store, key), metadata.withCatalog(storedCatalog));
+            .resolveManifest(
+                ObjectManifest.readObject(store, key), metadata.withCatalog(storedCatalog));
     long byteCount = manifest.objects().stream().mapToLong(StoredObject::sizeBytes).sum();
     for (LogTail.Chunk chunk : log.chunks()) {
       try {

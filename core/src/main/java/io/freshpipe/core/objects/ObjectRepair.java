@@ -40,7 +40,10 @@ public record ObjectRepair(
    * @param expiredRanges the horizons that longer retentions have reset
    */
   public record Scope(
-      List<HistoryId> historyIds, int partitionCount, List<Integer> viewIds, List<StreamRange> expiredRanges) {
+      List<HistoryId> historyIds,
+      int partitionCount,
+      List<Integer> viewIds,
+      List<StreamRange> expiredRanges) {
     public Scope(List<HistoryId> historyIds, int partitionCount, List<Integer> viewIds) {
       this(historyIds, partitionCount, viewIds, List.of());
     }
@@ -51,7 +54,10 @@ public record ObjectRepair(
           metadata.partitionCount(),
           metadata.catalog().views().stream().map(view -> view.definition().id()).toList(),
           metadata.catalog().streams().stream()
-              .flatMap(stream -> stream.getExpiredRecords().ranges().stream().map(range -> new StreamRange(stream.id(), range)))
+              .flatMap(
+                  stream ->
+                      stream.getExpiredRecords().ranges().stream()
+                          .map(range -> new StreamRange(stream.id(), range)))
               .toList());
     }
 
