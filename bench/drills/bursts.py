@@ -102,7 +102,7 @@ def is_exception_permitted(exception: Decision, decisions: list[Decision]) -> bo
         and other.calls[-1][1].features["payment_bits"] & exception.bit for other in decisions)
 
 
-async def send_bursts(urls: list[str], card_ids: list[str]) -> tuple[Counter[str], list[str]]:
+async def send_bursts(urls: list[str], card_ids: list[str], interval_seconds: float) -> tuple[Counter[str], list[str]]:
     """Sends each card's burst through several clients. Returns the counts of the outcomes, and the violations."""
     counts: Counter[str] = Counter()
     violations = []
@@ -126,13 +126,13 @@ async def send_bursts(urls: list[str], card_ids: list[str]) -> tuple[Counter[str
         clients = [await stack.enter_async_context(AsyncClient(urls[index:] + urls[:index])) for index in range(len(urls))]
         start = time.monotonic()
         for burst_index, card_id in enumerate(card_ids):
-            await asyncio.sleep(start + burst_index * PROCESS_COUNT / BURSTS_PER_SECOND - time.monotonic())
+            await asyncio.sleep(start + burst_index * interval_seconds - time.monotonic())
             tasks.create_task(send_burst(card_id))
     return counts, violations
 
 
-def run_clients(urls: list[str], card_ids: list[str]) -> tuple[Counter[str], list[str]]:
-    return asyncio.run(send_bursts(urls, card_ids))
+def run_clients(urls: list[str], card_ids: list[str], interval_seconds: float) -> tuple[Counter[str], list[str]]:
+    return asyncio.run(send_bursts(urls, card_ids, interval_seconds))
 
 
 def kill_node(cluster: LocalCluster, node_id: int) -> None:
@@ -171,7 +171,9 @@ def run_bursts(drill: Drill) -> None:
         cluster.run_command("apply", pipeline_file, "--wait", "--url", cluster.get_url(1))
         urls = [cluster.get_url(node_id) for node_id in cluster.get_node_ids()]
         card_ids = [f"c-{index}" for index in range(BURST_COUNT)]
-        clients = [executor.submit(run_clients, urls, card_ids[index::PROCESS_COUNT]) for index in range(PROCESS_COUNT)]
+        interval_seconds = PROCESS_COUNT / BURSTS_PER_SECOND / (drill.load_factor or 1)
+        clients = [
+            executor.submit(run_clients, urls, card_ids[index::PROCESS_COUNT], interval_seconds) for index in range(PROCESS_COUNT)]
         counts: Counter[str] = Counter()
         faults = itertools.cycle(itertools.product(cluster.get_node_ids(), [pause_node, cut_off_node, kill_node]))
         while not all(client.done() for client in clients):

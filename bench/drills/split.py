@@ -40,7 +40,7 @@ def kill_in_phase(cluster: Cluster, node_id: int, phase: str) -> None:
 
 def run_split(drill: Drill) -> None:
     """Doubles the partition count three times, with no fault, and then adds a node."""
-    with run_cluster(drill) as cluster, run_load(cluster, 150, "--decide") as load:
+    with run_cluster(drill) as cluster, run_load(cluster, 240, "--decide") as load:
         load.begin_phase("before")
         time.sleep(20)
         for _ in range(3):
