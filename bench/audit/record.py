@@ -74,7 +74,7 @@ class Recorder:
         self.arguments = arguments
         self.ca_file = arguments.credentials / "ca.pem"
         self.tokens = {role: (arguments.credentials / f"{role}.token").read_text().strip()
-                       for role in ("read", "write", "admin")} | {"unknown": "not-a-token"}
+                       for role in ("read", "write", "export", "admin")} | {"unknown": "not-a-token"}
         self.bulk_keys = [f"bulk-{index}" for index in range(arguments.bulk_keys)]
         self.bulk_sample: list[Record] = []
         self.output = arguments.output.open("w")
@@ -368,7 +368,7 @@ class Recorder:
         for stream in STREAM_ENTITIES:
             path = f"/v1/streams/{stream}/rejected"
             query = ""
-            while entries := connection.send_request("read", "GET", path + query)["response"]["records"]:
+            while entries := connection.send_request("export", "GET", path + query)["response"]["records"]:
                 self.write_record("rejected", {"ids": [json.loads(entry["value"])["event_id"] for entry in entries]})
                 query = f"?after_id={entries[-1]['id']}"
 
