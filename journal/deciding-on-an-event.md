@@ -48,4 +48,4 @@ The `bursts` drill had 10 kills, 10 pauses and 10 cuts. All 10,000 bursts saw th
 - The simulator (seed 1128) found a halt: after a merge, a cached row's refresh used `UpdateJournal` entries of the merged chains, whose key nodes the new chains reuse. A merge now discards them.
 - The drill's first client had 800 threads, and kept sending to the failed node. Calls took up to 20 s, and 1,001 and 1,553 of 200,000 results were marked
   `before_write: false`; no other was wrong. In the second run, all but one of those calls had taken over 0.8 s.
-- With the Python client and no limit on pending calls, one payment timed out 20 times after a node's restart. The cause was not isolated. The drill now has at most 200 pending calls.
+- With the Python client and no limit on pending calls, one payment timed out 20 times after a node's restart. The cause was not isolated. The drill [has no such limit](loosened-drill-checks.md#bursts-on-a-cold-cluster).

@@ -42,7 +42,7 @@ Three nodes, SeaweedFS 4.18 on loopback, one run each.
 | All nodes killed under a light load, and their disks deleted | `latest` lacked the last 0.15 s. The interval of tails allows about 2 s. |
 | History after eviction, 3.8 million records | 13 MB on a node, and 122 MB in the store. |
 | The `object-store` drill's outage and faults, at 5% of the load with everything on 2 cores | No violation or refused write in 430,936 events. The cores were saturated, so 13% of decisions were late or stale. |
-| The whole drill, at a quarter of the load on 3 shared cores | No violation, and `latest` lost 0.64 s. Both restores were exact, and took 128 and 170 s. 0.6% of decisions were not fresh, and 830 writes were refused; the cause was not traced. |
+| The whole drill, at a quarter of the load on 3 shared cores | No violation, and `latest` lost 0.64 s. Both restores were exact, and took 128 and 170 s. 0.6% of decisions were not fresh, and [830 writes were refused](loosened-drill-checks.md#the-refused-writes). |
 
 ## Wrong guesses
 
