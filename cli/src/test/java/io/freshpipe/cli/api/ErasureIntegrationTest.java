@@ -66,12 +66,6 @@ class ErasureIntegrationTest {
       JsonNode erasure =
           cluster.runSuccessfully("erase", "card", CARD, "--wait", "--json").parseJson();
       assertThat(erasure.path("state").asString()).isEqualTo("COMPLETE");
-      String objectKey = findSegmentKey();
-      assertThat(cluster.runCommand("accept-loss", "--object", objectKey + "0").errors())
-          .contains("history has no object");
-      cluster.runSuccessfully("accept-loss", "--object", objectKey);
-      // The batch has replaced the object, but the command can be repeated.
-      cluster.runSuccessfully("accept-loss", "--object", objectKey);
       long mistypedId = erasure.path("erasure_id").asLong() - 1;
       assertThat(cluster.callRoute(1, "GET", "/v1/erasures/" + mistypedId, "").status())
           .isEqualTo(404);
@@ -82,6 +76,15 @@ class ErasureIntegrationTest {
       assertThat(output).content().contains("c2");
       assertThat(findFilesWithKey()).isEmpty();
       assertThat(directory.resolve("store/erasures")).isNotEmptyDirectory();
+
+      // This runs a second batch, so it follows the checks of the first.
+      String objectKey = findSegmentKey();
+      assertThat(cluster.runCommand("accept-loss", "--object", objectKey + "0").errors())
+          .contains("history has no object");
+      cluster.runSuccessfully("accept-loss", "--object", objectKey);
+      // The batch has replaced the object, but the command can be repeated.
+      cluster.runSuccessfully("accept-loss", "--object", objectKey);
+      assertThat(cluster.readFeatures("c2").path("count_1d").asInt()).isOne();
 
       // After the erasure, each of the event's keys yields it.
       cluster.writePayments(
