@@ -37,4 +37,8 @@ The simulator (seed 132) found one more case: after a split or a reset, a sessio
 
 The `bursts` drill, with 26 faults, lost none of 200,000 positions. In the last three rows, decisions read each other's keys, so no order of delivery exists. Beside a stall, a busy key's results wait up to 100 ms: in Java at its start, and in Python throughout.
 
+An independent tester (a model) ran 50 concurrent Python decisions, each with three reads and 70% on one merchant. It measured half of 0.3.0's throughput: 4,151 against 8,386 decisions, and 1,578 against 3,631.
+Three more pairs of 4 s gave 74%, 84% and 61%, with 0.73 to 0.80 ms of client CPU time for a decision instead of 0.29 to 0.38 ms. 0.3.0 moved backward about once in two decisions.
+A profile showed no defect: 2,358 decisions took 2,360 requests and about one wait each. The time is spread over the session's records, the order, and the second classification of a result that has waited. That cost remains.
+
 **Tests.** `DecisionOrderTest`, `DeliveryOrderTest`, `DecisionPositionTest`, `SessionRulesIntegrationTest` and `test_sessions.py`. The simulator's monotonic check covers positions.

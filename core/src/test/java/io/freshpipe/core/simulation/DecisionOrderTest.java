@@ -10,8 +10,10 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Test;
  * journal/bug-position-below-concurrent-result.md.
  */
 class DecisionOrderTest {
+  private static final long LATE_AGE_MILLIS = 600_000;
   private static final String PIPELINE =
       """
       streams:
@@ -42,6 +45,7 @@ class DecisionOrderTest {
 
   @AutoClose private final DirectedCluster nodes = new DirectedCluster(3, 2);
   private final List<DecisionContext> deliveredDecisions = new ArrayList<>();
+  private final List<Integer> deliveredIndexes = new ArrayList<>();
   private SimulatedClient client;
   private int merchantPartition;
   private int paymentCount;
@@ -116,6 +120,56 @@ class DecisionOrderTest {
         .hasSize(150)
         .allMatch(decision -> decision.results().getFirst().beforeWrite());
     assertThat(healthyDecisions.subList(10, 150)).allMatch(each -> each.waitedMillis() < 50);
+  }
+
+  @Test
+  void lateEventsKeepTheOrderOfTheirCallsAndTheirPositions() {
+    nodes.timeline.runFor(300_000 * MILLISECOND);
+
+    for (int i = 0; i < 100; i++) {
+      startMerchantDecision(i % 2 * LATE_AGE_MILLIS);
+      nodes.timeline.runFor(MILLISECOND / 5);
+    }
+    nodes.waitUntil(() -> deliveredDecisions.size() == 100);
+
+    assertThat(listResults()).allMatch(ReadResult::beforeWrite);
+    assertThat(deliveredIndexes).isSorted();
+  }
+
+  @Test
+  void stalledLookupHoldsTheRecordsOfItsKeyOnlyUntilATimeout() {
+    nodes.timeline.runFor(300_000 * MILLISECOND);
+    nodes
+        .cluster
+        .getMachines()
+        .forEach(machine -> machine.getProcess().setWorkersStalled(WorkClass.LIVE, true));
+
+    for (int i = 0; i < 200; i++) {
+      startMerchantDecision(i == 0 ? LATE_AGE_MILLIS : 0);
+      nodes.timeline.runFor(2 * MILLISECOND);
+    }
+    nodes.waitUntil(() -> deliveredDecisions.size() == 200);
+
+    assertThat(deliveredDecisions).filteredOn(each -> each.write().isAcknowledged()).hasSize(199);
+  }
+
+  private void startMerchantDecision(long ageMillis) {
+    int index = ++paymentCount;
+    Map<String, Object> payment = new HashMap<>(createPayment(index));
+    payment.put("event_time", nodes.timeline.getWallMillis() - ageMillis);
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .decide(
+                    client.encodePayment(payment),
+                    false,
+                    List.of(KeyRead.ofEvent("merchant")),
+                    ReadOptions.DEFAULT,
+                    decision -> {
+                      deliveredDecisions.add(decision);
+                      deliveredIndexes.add(index);
+                    }));
   }
 
   private void slowOtherPartition(int delayMillis) {
