@@ -5,13 +5,13 @@
 | check | verdict | result |
 | --- | --- | --- |
 | `object-store` ignored refused writes and freshness. | Added. Every decision must be fresh. Only a late event or a write behind it may be refused, and only while the store is paused. | [See below](#the-refused-writes). |
-| `object-store` and `split` accepted faults after the load. | Restored. The load of `split` is now 240 s, since its faults took 172 s beside 150 s of load. | `object-store` failed it, since its uploads took 219 s to catch up on saturated CPUs. |
+| `object-store` and `split` accepted faults after the load. | Restored. The load of `split` is now 240 s, since its faults took 172 s beside 150 s of load. | `split` then passed at factor 0.05. `object-store` failed it, since its uploads took 219 s to catch up on saturated CPUs. |
 | `topic-faults` warmed up for 60 s. | Restored to 10 s. | Passed at factor 0.05, with topic ages of 0.9, 0.8 and 0.7 s. The failure at 0.25 was not repeated, since these CPUs cannot take that load. |
 | `bursts` had a ramp, and at most 200 pending calls. | Both removed. The first form had 800 threads, so this one is stricter. | [See below](#bursts-on-a-cold-cluster). |
 | `bursts` allows exceptions in 1% of the bursts. | Kept: the first form had it, and a position over 1 s old must be an exception. An exception within 0.8 s now fails, unless its session had [overtaken it](../docs/decisions.md#sessions). | No such exception in 3,900 bursts. |
 | `bulk` and `bulk-live` accepted repeated rows. | `bulk` is exact again. That was wrong for the training set of `bulk-live`, which also has the load's events. It must repeat no id, and have every imported one. | `bulk` passed. `bulk-live` was not run. |
 | `bulk-live` gives the generator its own CPUs. | Kept. Context age counts from a decision's due time, so a command that starves the generator measures no node. | |
-| The audit allows a range for a future-dated event's order time. | Kept where the record lacks an earlier event's order or acceptance, on which [that time](../docs/pipeline-file.md#event-order) depends. The answers' prefixes and the acknowledgments' times now narrow it. | All 38 such events of two short records had an exact time. |
+| The audit allows a range for a future-dated event's order time. | Kept where the record lacks an earlier event's order or acceptance, on which [that time](../docs/pipeline-file.md#event-order) depends. The answers' prefixes and the acknowledgments' times now narrow it. | In a record of 30 s, all 73 such events had an exact time, instead of 70. |
 | `stalled-source` reported no partition's `event_time`, and no `partition_count`. | Restored. A stalled log makes its keys stale whatever the report says, so a new phase holds only the `event_time` of a healthy partition. | Passed at factor 0.05. |
 | `rekey` only recorded its slowest write. | The limit is 1 s, as in `split`. | Passed with 0.23 s, over 600,000 events. |
 
