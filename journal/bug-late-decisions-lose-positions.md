@@ -6,11 +6,15 @@
 
 **Cause.** A client has up to 32 batches of decisions in flight for a partition. A late event waits for a history lookup, and later batches overtook it, by a different number in each partition. So two keys' logs had opposite orders, for which no order of delivery exists.
 
-**Fix.** `LateDecisionOrder` holds a key's records while a late one is in flight, and then gives them to one writer. The same load lost no position in 199 rounds. HTTP decisions get the fix through the node's client.
+**Open.** A fix, commit d38009f7, was reverted; see below.
 
-**Cost.** A decision waits for the write of an earlier late event of its key, for at most 100 ms or a quarter of its timeout, also in another session of the client.
+**Attempt.** `LateDecisionOrder` holds a key's records while a late one is in flight, and then gives them to one writer. The same load lost no position in 199 rounds.
+
+**Its cost.** A decision waits for the write of an earlier late event of its key, for at most 100 ms or a quarter of its timeout, also in another session of the client.
 In the simulator, one stalled lookup raised the median duration of a busy key's decisions from 124 to 201 ms, and failed no other write. With 10% late events and all lookups stalled, 99 of 200 writes were acknowledged, and 59 without the fix.
 
-**Limit.** A lookup that outlasts the wait can still give opposite orders. So can one for an event younger than 2 minutes, which the client does not predict.
+**Its limit.** A lookup that outlasts the wait can still give opposite orders. So can one for an event younger than 2 minutes, which the client does not predict.
 
-**Tests.** `lateEventsKeepTheOrderOfTheirCallsAndTheirPositions` and `stalledLookupHoldsTheRecordsOfItsKeyOnlyUntilATimeout` in `DecisionOrderTest`.
+**Why it was reverted.** It changes the simulator's schedules, and `SimulationTest`'s seed 29 then fails with "an erased key is not served". The change touches no erasure code, but that failure has no diagnosis. Apply the commit again once it has one.
+
+**Test.** `DecisionOrderTest.lateEventsKeepTheOrderOfTheirCallsAndTheirPositions` is expected to fail.
