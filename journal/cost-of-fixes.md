@@ -17,4 +17,22 @@
 | | 901c2268 | 27; 24; 34 | 15; 12; 13 | 26; 23; 24 | 2.61; 2.42; 2.52 | 5.4; 5.9; 5.7 |
 
 No run had a violation or a decision that was not fresh. Each median of CPU time lies within the release's range. One run at factor 4 had a p99.9 of 133 ms, which is untraced.
-Factor 10 on 21 cores was not measured. Each bug's file has the costs that this load does not show.
+Each bug's file has the costs that this load does not show.
+
+## With ordered decisions, exact sums and larger recent ids
+
+9ba58001 and 9223b4bd ran in the same way, and each run ended with factor 10 on 21 cores (`--server-cpus 0-20`). 9223b4bd lacks a few later repairs of erasures, restores and the clients.
+
+| load | commit | context age p99.9, ms | read p99, ms | ack p99, ms | cores, all nodes | replay |
+| --- | --- | --- | --- | --- | --- | --- |
+| factor 1 | 9ba58001 | 60; 53; 49 | 4.1; 3.5; 3.5 | 37; 30; 30 | 2.52; 2.30; 2.31 | 5.5; 5.6; 5.8 |
+| | 9223b4bd | 48; 60; 76 | 3.6; 3.6; 3.7 | 30; 33; 34 | 2.30; 2.35; 2.41 | 5.8; 5.8; 5.6 |
+| factor 4 | 9ba58001 | 95; 72; 62 | 8.7; 7.1; 6.1 | 62; 49; 47 | 4.36; 4.14; 4.16 | 5.3; 5.2; 5.2 |
+| | 9223b4bd | 72; 68; 71 | 6.3; 6.3; 6.5 | 47; 49; 51 | 4.06; 4.23; 4.27 | 5.2; 5.2; 5.2 |
+| factor 1, `--decide` | 9ba58001 | 61; 52; 39 | 18; 16; 14 | 31; 27; 26 | 2.82; 2.62; 2.51 | 5.7; 5.9; 5.6 |
+| | 9223b4bd | 26; 40; 54 | 13; 16; 20 | 24; 27; 31 | 2.67; 2.72; 2.68 | 5.9; 5.7; 5.7 |
+| factor 10 | 9ba58001 | 41; 50; 38 | 3.7; 3.6; 3.6 | 38; 39; 37 | 9.46; 9.20; 8.98 | 5.0; 5.0; 5.3 |
+| | 9223b4bd | 40; 97; 40 | 3.9; 3.8; 3.8 | 39; 43; 40 | 9.34; 10.14; 9.68 | 5.0; 5.1; 5.3 |
+
+No run had a violation or a decision that was not fresh. At factor 10, the median CPU time is 5% higher, and above the release's range; so are the read and acknowledgment p99.
+With `--decide`, 8, 29 and 6 answers in 35,811 decisions [lost their position](bug-position-below-concurrent-result.md), against none in the release.

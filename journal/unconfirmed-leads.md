@@ -14,9 +14,18 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Under an added key, an event that reuses an id just after its first key's resend window, but within that of a retry with the same new value, counts beside that retry.
 - An abandoned partial restore may give later nodes outdated `restore_changes`.
 - Seen: `explain` gives 0.0 for a request's -0.0, and refuses an `Infinity` group that a decision returned.
+- An unknown field of an invalid Avro or Protobuf record below 128 KiB is not searched for an erased key if the key fields decode.
+- A key that is added within 100 ms after an urgent erasure's request may get no batch for its ids.
+- A task that fails in `close()` after its publication leaves an unregistered segment, with any erased key, until a restart.
+- A repair counts by its backup's own retention. After a restore has adopted a longer one, the repaired partition can lack events that the others have.
+- Seen in a mixed cluster with 0.3.0: a `DUPLICATE` had another `source_time` than its stored copy, and one retry through a 0.3.0 node moved backward.
 
 ## Crash or outage
 
+- Seen twice, on busy CPUs: with index nodes, 4 to 23% of the decisions failed during `finalize-upgrade`.
+- Seen twice: a new cluster with `local_history: 5s` evicted nothing within 290 s. After a store's pause of 10 minutes on saturated CPUs, uploads took 219 s to catch up.
+- During a rekey, `erase` scans all partitions in turn, and may time out although the key is erased.
+- After a restore that adopts a longer retention, `ImportPlanner` refuses the source's successor of a lost object with events from before the source's horizon.
 - Seen on busy CPUs: a topic's views were stale for 1 to 4 s after a node returned. The former reader stops after 2 s, whether or not its successor has caught up.
 - Seen, erratically: with a spent hedge budget, a timeout of 100 ms and its first two nodes cut off, the Python client does not ask the third.
 - Seen once: a decision took 4.75 s beside 40 unread answers of 8 MB, on shared CPUs.
@@ -45,13 +54,9 @@ Independent testers (models) and reviews noted these while reading the code. Non
 ## Misleading reports
 
 - Seen: just after a restart, the status says that a topic's source is 57 years behind.
+- One unnamed HTTP producer's success clears another's failures, which can hide a blocked one.
 - `ProducerMonitor` merges two isolated refusals of Java writes into one blocked period. The status gives no reason while a rekey's copies are throttled.
 - Seen once, on overloaded CPUs: `rejected_records` stayed 0 for 10 s after a restart of all nodes, which failed `KafkaIntegrationTest`.
-
-## A source's first report
-
-`DeclaredSourcesIntegrationTest` failed in one of four full runs, on saturated CPUs: the first report after an `apply` returned no `event_time`. The answer was not recorded,
-so a timeout is only suspected. The test now prints it.
 
 ## Splits, erasures and exports
 
