@@ -15,6 +15,6 @@ In the simulator, one stalled lookup raised the median duration of a busy key's 
 
 **Its limit.** A lookup that outlasts the wait can still give opposite orders. So can one for an event younger than 2 minutes, which the client does not predict.
 
-**Why it was reverted.** It changes the simulator's schedules, and `SimulationTest`'s seed 29 then fails with "an erased key is not served". The change touches no erasure code, but that failure has no diagnosis. Apply the commit again once it has one.
+**Why it was reverted.** It changes the simulator's schedules, and `SimulationTest`'s seed 29 then fails with "an erased key is not served". That is [an independent bug in erasure](bug-key-added-within-erasure-margin.md), which also occurs without the commit; the revert only hides it from that seed. Apply the commit again once that bug is fixed.
 
 **Test.** `DecisionOrderTest.lateEventsKeepTheOrderOfTheirCallsAndTheirPositions` is expected to fail.
