@@ -17,6 +17,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -149,6 +151,18 @@ class PendingErasureTest {
 
   @Test
   void valuesBeyondTheLimitOfTheSearchAreMasked() {
+    assertThat(readValuesBeyondTheLimit()).matches("\\[erased-\\w+, erased-\\w+]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Beyond its limit, the search takes every value for one with an erased key",
+      withExceptions = AssertionFailedError.class)
+  void unrelatedValueBeyondTheLimitOfTheSearchIsUnchanged() {
+    assertThat(readValuesBeyondTheLimit().contains("x".repeat(1000))).isTrue();
+  }
+
+  private String readValuesBeyondTheLimit() {
     try (ErasureFixture cluster = createCluster(0)) {
       cluster.test.applyPipeline(1, COMPUTED_VIEWS);
       cluster.test.waitUntilReady("labels", 1);
@@ -160,8 +174,7 @@ class PendingErasureTest {
       }
       cluster.eraseKey("card", CARD, false);
 
-      assertThat(cluster.readFeature("labels", "7", "joined").toString())
-          .matches("\\[erased-\\w+, erased-\\w+]");
+      return cluster.readFeature("labels", "7", "joined").toString();
     }
   }
 
