@@ -15,7 +15,6 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - An abandoned partial restore may give later nodes outdated `restore_changes`.
 - Seen: `explain` gives 0.0 for a request's -0.0, and refuses an `Infinity` group that a decision returned.
 - An unknown field of an invalid Avro or Protobuf record below 128 KiB is not searched for an erased key if the key fields decode.
-- A key that is added within 100 ms after an urgent erasure's request may get no batch for its ids.
 - A task that fails in `close()` after its publication leaves an unregistered segment, with any erased key, until a restart.
 - A repair counts by its backup's own retention. After a restore has adopted a longer one, the repaired partition can lack events that the others have.
 - Seen in a mixed cluster with 0.3.0: a `DUPLICATE` had another `source_time` than its stored copy, and one retry through a 0.3.0 node moved backward.
