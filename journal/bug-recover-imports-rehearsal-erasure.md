@@ -4,8 +4,8 @@
 
 **Cause.** A cluster skips other clusters' erasures from after its start, which it takes from its oldest `positions/` object. `backup delete` removed that, so the start moved.
 
-**Fix.** The deletion keeps a restored cluster's oldest positions. A rehearsal's [recorded role](bug-rehearsal-erasure-reaches-original.md) now excludes its erasures in any case.
+**Fix.** A restored cluster keeps its oldest positions when it deletes its own earlier upload. The first fix kept them for every cluster, so a deleted copy left an object behind. A rehearsal's [recorded role](bug-rehearsal-erasure-reaches-original.md) now excludes its erasures in any case.
 
-**Cost.** One small object stays for each deleted upload of a restored cluster.
+**Cost.** One small object stays for each such deletion.
 
-**Test.** `StoreLineageTest#recoverySkipsALaterClustersErasureOnceTheFirstUploadIsDeleted`.
+**Test.** `StoreLineageTest#recoverySkipsALaterClustersErasureOnceTheFirstUploadIsDeleted` and `deletedUploadOfAnotherClusterLeavesNoPositions`.

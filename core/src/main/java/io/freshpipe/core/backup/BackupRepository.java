@@ -191,7 +191,7 @@ public final class BackupRepository {
               id
                   + " has corrupt metadata, so its cluster is unknown. If that cluster will never run again, repeat the command with --force");
         }
-        deleteUpload(owner::equals, true);
+        deleteUpload(owner::equals, ownHistory.containsId(owner));
         return;
       }
     }
@@ -207,7 +207,7 @@ public final class BackupRepository {
     HistoryDependencies.requireIndependence(store, ownHistory, upload);
     deleteUpload(
         owner -> history.isValid(owner) && !ownHistory.isValid(owner),
-        !history.containsId(HistoryId.INITIAL));
+        !history.containsId(HistoryId.INITIAL) && ownHistory.containsId(history.getCurrentId()));
   }
 
   private static void requireOtherHistory(HistoryId currentId, ClusterHistory ownHistory) {
@@ -219,7 +219,7 @@ public final class BackupRepository {
   }
 
   /**
-   * With {@code mayBeRestored}, the oldest positions stay. They record the cluster's start, after
+   * With {@code mayBeRestored}, the oldest positions stay. They record this cluster's start, after
    * which no other cluster's erasure applies to it, also at a later {@code recover}.
    */
   private void deleteUpload(Predicate<HistoryId> isOwner, boolean mayBeRestored)

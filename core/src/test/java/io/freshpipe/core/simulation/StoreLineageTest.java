@@ -307,6 +307,17 @@ class StoreLineageTest {
   }
 
   @Test
+  void deletedUploadOfAnotherClusterLeavesNoPositions() throws IOException {
+    ClusterHistory copy = getHistory(restoreCluster());
+    String copyId = ObjectKey.formatId(copy.getCurrentId());
+    UploadHistory.writePositions(store, copy, List.of(), original.test.timeline.getWallMillis());
+
+    repository.deleteBackup("latest-" + copyId, getHistory(original), true);
+
+    assertThat(store.listObjects("positions")).noneMatch(object -> object.name().contains(copyId));
+  }
+
+  @Test
   void partitionsThatOnlyADeletedClusterHadAreCollected() throws IOException {
     StoreFixture copy = new StoreFixture(2, 3, storage, null);
     clusters.add(copy);
