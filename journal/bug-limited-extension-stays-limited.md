@@ -6,4 +6,6 @@
 
 **Fix.** An `apply` with an equal retention repeats the extension if that lowers the start.
 
+**Open.** Another tester showed that the limit stays if a longer window was added meanwhile, since that feature ignores the events before the horizon. No fix was tried; `repeatedApplyEndsALimitBesideALongerWindow` is expected to fail.
+
 **Test.** `RetentionChangeTest#repeatedApplyEndsALimitWhoseReasonHasEnded`.

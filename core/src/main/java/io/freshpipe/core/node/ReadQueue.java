@@ -572,7 +572,10 @@ final class ReadQueue implements ReadHandler {
                 .formatted(view.name(), context.getRowStores().getMemory().getMaxRowBytes()));
         return true;
       }
-      plan.markUnkeyedFeatures(arguments.group(), groups, i, groupFeatures, groupStart);
+      // Beyond maxBytes, the features are cut off and cannot be parsed.
+      if (groupFeatures.getSize() <= maxBytes) {
+        plan.markUnkeyedFeatures(arguments.group(), groups, i, groupFeatures, groupStart);
+      }
       ErasedValueMasker masker = plan.findMasker(i);
       if (masker != null && groupFeatures.getSize() <= maxBytes) {
         masker.maskFeatures(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteOptions;
@@ -113,6 +114,60 @@ class PendingErasureTest {
       cluster.eraseKey("merchant", "7", false);
       assertThat(cluster.readFeature("visits", OTHER_CARD, "shops").toString())
           .matches("\\[shop 70, erased-\\w+]");
+    }
+  }
+
+  @Test
+  void largeAnswersOfAnErasedGroupEndNoNode() {
+    try (ErasureFixture cluster = createCluster(0)) {
+      cluster.test.applyPipeline(
+          1,
+          """
+          streams:
+            notes: {retention: 35d, fields: {card: string, merchant: long, text: string}, keys: {card: card, merchant: merchant}}
+            refunds: {retention: 35d, fields: {card: string, merchant: long}, keys: {merchant: merchant}}
+          views:
+            mixed:
+              version: 1
+              entity: merchant
+              group_by: [card]
+              features:
+                texts: {stream: notes, function: last_n, n: 100, value: text, window: 1d}
+                refund_count: {stream: refunds, function: count, window: 1d}
+          """);
+      cluster.test.waitUntilReady("mixed", 1);
+      cluster.postponeBatches();
+      cluster.eraseKey("card", CARD, false);
+      cluster.runSeconds(2);
+      for (int index = 0; index < 100; index++) {
+        cluster.test.writeEvents(
+            cluster.client,
+            "notes",
+            List.of(
+                Map.of(
+                    "event_id",
+                    "n-" + index,
+                    "event_time",
+                    cluster.test.timeline.getWallMillis(),
+                    "card",
+                    CARD,
+                    "merchant",
+                    7,
+                    "text",
+                    "x".repeat(8000))));
+      }
+      KeyRead read = new KeyRead("mixed", 1, "7").withGroup(CARD);
+
+      // These reads use up the budget for large answers.
+      for (int index = 0; index < 300; index++) {
+        cluster.client.runOnLoop(
+            () -> cluster.client.getCore().read(List.of(read), ReadOptions.DEFAULT, _ -> {}));
+      }
+      cluster.runSeconds(10);
+
+      Features features = cluster.test.readKey(cluster.client, read).features();
+      assertThat((List<?>) features.getValue("texts")).hasSize(100);
+      assertThat(features.getIncompleteFeatures()).containsExactly("refund_count");
     }
   }
 

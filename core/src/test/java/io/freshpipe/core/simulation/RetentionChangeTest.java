@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionChangeTest {
   private static final String PIPELINE =
@@ -100,6 +101,25 @@ class RetentionChangeTest {
     assertThat(readTotal(3)).isEqualTo(1L);
     assertThat(getCatalog().findStream("payments").retentionGrowth())
         .isEqualTo(extended.findStream("payments").retentionGrowth());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A window that is added under a limited extension ignores the earlier events",
+      withExceptions = InvariantViolation.class)
+  void repeatedApplyEndsALimitBesideALongerWindow() {
+    applyVersion("20s", 1, COUNT.formatted("10s"));
+    test.timeline.runFor(40 * SECOND);
+    applyVersion("20s", 2, "total: {stream: payments, function: last, value: card}");
+    applyVersion("1h", 3, COUNT.formatted("1h"));
+    test.runCommand(1, new AdminCommand.Drop("totals", 2));
+    test.timeline.runFor(200 * SECOND);
+
+    applyVersion("1h", 3, COUNT.formatted("1h"));
+
+    if (!tryWriteEvent(test.timeline.getWallMillis() - TimeUnit.MINUTES.toMillis(30))) {
+      throw new InvariantViolation("a retained event is accepted", "it is 30 minutes old");
+    }
   }
 
   @Test
