@@ -45,6 +45,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups of a running cluster, restored onto other nodes that share the original's store. */
 class OnlineBackupTest {
@@ -399,6 +400,37 @@ class OnlineBackupTest {
             AddedFieldHold.findWaitReason(
                 held, original.test.cluster.getNewestMetadata().catalog().findStream(1)))
         .isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The backup's features limit the adopted retention, and the topic does not wait",
+      withExceptions = InvariantViolation.class)
+  void restoredTopicSkipsNoEventThatItsSourceAccepted() throws IOException {
+    String stream =
+        "streams: {logins: {retention: %s, fields: {card: string}, keys: {card: card}, topic: {cluster: main, name: l}}}\n";
+    original.test.applyPipeline(1, stream.formatted("20s"));
+    original.runSeconds(40);
+    original.test.applyPipeline(
+        1,
+        "views: {recent: {version: 1, entity: card, features: {previous: {stream: logins, function: last, value: card}}}}");
+    original.test.waitUntilReady("recent", 1);
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    original.test.runCommand(1, new AdminCommand.DropView("recent"));
+    original.runSeconds(5);
+    original.test.applyPipeline(1, stream.formatted("1h"));
+    original.runSeconds(3);
+    long nowMillis = original.test.timeline.getWallMillis();
+    long eventTime = nowMillis - Duration.ofMinutes(30).toMillis();
+    var source = original.test.cluster.getNewestMetadata().catalog().findStream("logins");
+    assertThat(source.computeExpiryTime(nowMillis)).isLessThan(eventTime);
+
+    RestorePoint point = repository.readRestorePoint(id);
+
+    if (point.metadata().catalog().findStream("logins").computeExpiryTime(nowMillis) > eventTime
+        && point.topics().stream().allMatch(topic -> topic.loss() == null)) {
+      throw new InvariantViolation("a topic skips no retained event", "it is 30 minutes old");
+    }
   }
 
   @Test
