@@ -28,7 +28,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen on busy CPUs: a topic's views were stale for 1 to 4 s after a node returned. The former reader stops after 2 s, whether or not its successor has caught up.
 - Seen, erratically: with a spent hedge budget, a timeout of 100 ms and its first two nodes cut off, the Python client does not ask the third.
 - Seen once: a decision took 4.75 s beside 40 unread answers of 8 MB, on shared CPUs.
-- Seen: `backfill` of a Parquet file with 200 columns exhausts a heap of 384 MB, but not the default. A `null` element of a JSON label array is refused.
+- Seen: `backfill` of a Parquet file with 200 columns exhausts a heap of 384 MB, but not the default. A JSON label that is `null`, or a line with only a form feed, is refused.
 - Seen: a path into a Protobuf `Struct` rejects its record under `on_unknown_field: reject`.
 - The WAL can grow to about 1 GiB, twice the default `disk_reserve`.
 - A node that never ran in a first restore, and runs the second one first, must repeat its command.

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Maps the cells of the rows below one CSV header to the stream's properties. Thread-safe. */
 final class CsvColumns {
   /** A date alone, such as 07/01/27, has this many digits. */
-  private static final int MIN_TIME_DIGITS = 6;
+  static final int MIN_TIME_DIGITS = 6;
 
   private final InputMapping mapping;
   private final InputOptions options;

@@ -79,7 +79,10 @@ record CsvHeader(
         boolean hasRow =
             Arrays.stream(cells)
                 .flatMap(String::lines)
-                .filter(line -> line.chars().anyMatch(Character::isDigit))
+                .filter(
+                    line ->
+                        line.chars().filter(Character::isDigit).count()
+                            >= CsvColumns.MIN_TIME_DIGITS)
                 .anyMatch(line -> splitUnquoted(line, delimiter).length >= cells.length);
         return hasRow ? 1 : index + 1;
       }

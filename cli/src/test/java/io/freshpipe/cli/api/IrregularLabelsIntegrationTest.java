@@ -149,9 +149,9 @@ class IrregularLabelsIntegrationTest {
 
   @Test
   void repeatedHeadingWithALineBreakIsOneColumn() throws Exception {
-    String part = CSV_HEADER + ",'fraud\r\n(a, b, c, d)'\r\n" + CSV_ROW + ",1\r\n";
+    String part = CSV_HEADER + ",'fraud\r\n(90 days, b, c, d)'\r\n" + CSV_ROW + ",1\r\n";
     assertThat(buildRows(writeLabels(part + part)))
-        .map(row -> row.path("fraud\n(a, b, c, d)").toString())
+        .map(row -> row.path("fraud\n(90 days, b, c, d)").toString())
         .containsExactly("1", "1");
   }
 
