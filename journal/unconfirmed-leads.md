@@ -12,6 +12,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - A replica that applies a surrogate before it learns of the batch can count it as distinct for that instant.
 - Retention of a windowless `last` whose `group_by` uses a zone switches to new zone rules before the group's replacement ends. `freshpipe test` uses the local JDK's rules.
 - Under an added key, an event that reuses an id just after its first key's resend window, but within that of a retry with the same new value, counts beside that retry.
+- Seen in 2 of 787 keys: an added key counts an event twice after a backfill row, a live event with its id and another value, an exact resend of the row, the rekey, and a retry with a new time.
 - An abandoned partial restore may give later nodes outdated `restore_changes`.
 - Seen: `explain` gives 0.0 for a request's -0.0, and refuses an `Infinity` group that a decision returned.
 - An unknown field of an invalid Avro or Protobuf record below 128 KiB is not searched for an erased key if the key fields decode.
@@ -21,7 +22,8 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 ## Crash or outage
 
-- Seen twice, on busy CPUs: with index nodes, 4 to 23% of the decisions failed during `finalize-upgrade`.
+- Seen on busy CPUs: a small batch of erasures took 45 s against 20 s in 0.3.0, and one was still `PURGING` 90 s after node faults. Beside continuous urgent erasures, a split was pending after 70 s.
+- Seen once: a node that had joined a restored cluster empty, and was then wiped and restored, recorded the role `rehearsal` and stayed unready.
 - Seen twice: a new cluster with `local_history: 5s` evicted nothing within 290 s. After a store's pause of 10 minutes on saturated CPUs, uploads took 219 s to catch up.
 - During a rekey, `erase` scans all partitions in turn, and may time out although the key is erased.
 - After a restore that adopts a longer retention, `ImportPlanner` refuses the source's successor of a lost object with events from before the source's horizon.
