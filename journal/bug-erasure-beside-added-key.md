@@ -12,7 +12,8 @@
 
 Limiting an erasure to the keys that preceded it was rejected: the rekey would make an erased key's history readable by that key. Rows, exports and copies therefore still apply every erasure to every key.
 
-**Open.** A covered event that arrives during the rekey keeps its key until a batch is requested, so its copy detects a retry with a new time. That fails for [a key that is added within 100 ms after the erasure](bug-key-added-within-erasure-margin.md).
+A covered event that arrives during the rekey keeps its key until a batch is requested, so its copy detects a retry with a new time.
+Two later bugs were [a key within 100 ms after the erasure](bug-key-added-within-erasure-margin.md), and [reads of the kept copies](bug-added-key-serves-erased-events.md).
 
 **Cost.** Adding a key of an entity with erasures rewrites all history once, and that batch first scans the history since the oldest of them. So does the upgrade of a cluster that has done that, and has had no batch since.
 A scan's row has a list after its origin, which release 0.3.0 ignores.

@@ -1,6 +1,6 @@
 # A key that was added just after an erasure served a retry of an erased event
 
-**Found by** the simulator: `scripts/simulate 29 1` at commit d38009f7 fails with "an erased key is not served". **Open.** It is a bug in the product, and needs no fault. It has not been tried on real processes.
+**Found by** the simulator: `scripts/simulate 29 1` at commit d38009f7 fails with "an erased key is not served". **Fixed** from feature level 4. It needs no fault.
 
 **Symptom.** Times are in milliseconds of the simulation.
 
@@ -12,16 +12,13 @@
 | 10219 | During the rekey, an event with the address and a time before the erasure arrives. Both first keys store it with the surrogate, so the rekey makes no copy. |
 | 14733 | After the rekey, the event is retried with a new time. The address's partition has no record, alias or id of it, so it stores and serves it. The first keys answer `DUPLICATE`. |
 
-**Cause.** `RecordEraser.forBatch` leaves a key to the next batch if its `addedTime` is above the batch's id. That infers the order of two commands from their times, but an erasure's id is ahead of the clock.
-So a key that is added within 100 ms after the erasure, and after the request of its batch, counts as earlier than the erasure. Leaders then store the surrogate during the rekey, which [the design](bug-erasure-beside-added-key.md) excludes by requesting no batch during one.
+**Cause.** `RecordEraser.forBatch` left a key to the next batch if its `addedTime` was above the batch's id. That inferred the order of two commands from their times, but an erasure's id is ahead of the clock.
+So a key that was added within 100 ms after the erasure, and after the request of its batch, counted as earlier than the erasure. Leaders then stored the surrogate during the rekey, which [the design](bug-erasure-beside-added-key.md) excludes by requesting no batch during one.
+`ErasureRepeater` and `ErasedIdSelector` made the same comparison, so no second batch collected that key's event ids.
 
-`ErasureRepeater` and `ErasedIdSelector.isInNextBatch` make the same comparison, so no second batch is requested for that key. By the code, a collection that precedes the key also lacks its field's event ids; that was not reproduced.
+**Fix.** An added key records the last erasure id, and only a batch with a higher id searches it (`KeyBinding.computeMinBatchId`). That id is also at least `addedTime`, so that ids rise across restores.
+A later erasure with a lower id, after a clock's step, is repeated like an earlier one. Raising `addedTime` itself was rejected: the scan of aliases uses it as a time, and an id can be far ahead.
 
-**Proposed fix.** In `StreamCompiler.addKey`, give an existing stream's new key the `addedTime` `max(options.timeMillis(), catalog.getErasures().lastId() + 1)`. No format changes. Such a key then costs a second batch, like any that is added after an erasure.
-In a trial build with that line, the test's key had no event, and seed 29 passed at d38009f7, though with another schedule. Nothing else was run, so the fix is not applied. It still needs:
+**Cost.** A component of the metadata, and a second batch for such a key.
 
-- A check of `ChunkReader.isCopiedAlias`, which compares `addedTime` with the end of a resend window. An id can be far ahead after a clock's correction. A separate field for the last erasure id at the key's addition would avoid that, with a format change.
-- A check of the opposite order: an erasure that follows the key must get an id of at least its `addedTime`, or be repeated.
-- The erasure and rekey tests, simulator seeds, and a mutation.
-
-**Tests.** `RekeyLimitsTest.retryStaysErasedUnderAKeyAddedWithinTheErasureTimeMargin` is expected to fail. `retryStaysErasedUnderAKeyAddedAfterTheErasureTimeMargin` adds the key 200 ms later, and passes.
+**Test.** `AddedKeyErasureTest.retryStaysErasedUnderAKeyThatIsAddedAfterTheBatchRequest`.

@@ -201,7 +201,9 @@ record CommandEffect(
                 : "the pipeline file is applied";
     return new CommandEffect(
         new AdminResult(Status.OK, message, applied.changes(), List.copyOf(views)),
-        isChanged && !apply.dryRun() ? VersionReservations.mergeOldest(newCatalog) : null,
+        isChanged && !apply.dryRun()
+            ? VersionReservations.mergeOldest(ErasureRepeater.repeatErasures(newCatalog))
+            : null,
         List.of());
   }
 

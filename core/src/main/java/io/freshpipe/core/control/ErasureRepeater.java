@@ -21,7 +21,7 @@ public final class ErasureRepeater {
     return catalog.streams().stream()
         .flatMap(stream -> stream.keys().stream())
         .filter(key -> key.entity().equals(erasure.entity()))
-        .mapToLong(StreamSchema.KeyBinding::addedTime)
+        .mapToLong(StreamSchema.KeyBinding::computeMinBatchId)
         .reduce(erasure.id(), Math::max);
   }
 
@@ -30,20 +30,31 @@ public final class ErasureRepeater {
     if (metadata.version() == checkedVersion) {
       return null;
     }
-    Catalog catalog = metadata.catalog();
+    Catalog catalog = repeatErasures(metadata.catalog());
+    if (catalog.getErasures().lastId() != metadata.catalog().getErasures().lastId()) {
+      return catalog;
+    }
+    checkedVersion = metadata.version();
+    return null;
+  }
+
+  /**
+   * Returns {@code catalog} with the request, if it needs one. Reads skip all erasures while their
+   * rows have applied the last one, so the request must be in the version that adds the key.
+   */
+  static Catalog repeatErasures(Catalog catalog) {
     Erasures erasures = catalog.getErasures();
     Erasure newest =
         catalog.streams().stream()
             .flatMap(stream -> stream.keys().stream())
-            .filter(key -> key.addedTime() > erasures.lastId())
+            .filter(key -> key.computeMinBatchId() > erasures.lastId())
             .flatMap(
                 key ->
                     erasures.entries().stream().filter(each -> each.entity().equals(key.entity())))
             .max(Comparator.comparingLong(Erasure::id))
             .orElse(null);
     if (newest == null) {
-      checkedVersion = metadata.version();
-      return null;
+      return catalog;
     }
     Erasures added = erasures.addErasures(List.of(newest), computeMinBatchId(catalog, newest));
     return catalog.withErasures(added.withProgress(added.progress().withUrgentId(added.lastId())));

@@ -34,7 +34,7 @@ public final class ErasedIdSelector {
   private final long scanTimeMillis;
   private final List<Erasure> erasures;
   private final Set<String> entities;
-  private final Map<String, Long> addedTimesByEntity = new TreeMap<>();
+  private final Map<String, Long> minBatchIdsByEntity = new TreeMap<>();
   private final Map<Long, Candidates> candidatesByErasureId = new TreeMap<>();
   private byte[] key = new byte[0];
   private List<Erasure> keyErasures = List.of();
@@ -53,7 +53,9 @@ public final class ErasedIdSelector {
     catalog.streams().stream()
         .flatMap(stream -> stream.keys().stream())
         .forEach(
-            binding -> addedTimesByEntity.merge(binding.entity(), binding.addedTime(), Math::max));
+            binding ->
+                minBatchIdsByEntity.merge(
+                    binding.entity(), binding.computeMinBatchId(), Math::max));
     erasures = catalog.getErasures().entries().stream().filter(this::isInNextBatch).toList();
     entities = erasures.stream().map(Erasure::entity).collect(Collectors.toSet());
   }
@@ -184,7 +186,7 @@ public final class ErasedIdSelector {
   /** The batch that follows an added key repeats the earlier erasures of its entity. */
   private boolean isInNextBatch(Erasure erasure) {
     Erasures all = catalog.getErasures();
-    return Math.max(erasure.id(), addedTimesByEntity.getOrDefault(erasure.entity(), 0L))
+    return Math.max(erasure.id(), minBatchIdsByEntity.getOrDefault(erasure.entity(), 0L))
             > all.progress().batchId()
         && erasure.id() <= all.getResendFilter().requestedId();
   }

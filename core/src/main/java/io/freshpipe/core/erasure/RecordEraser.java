@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the erasures of {@code catalog} through {@code maxId} to records. Thread-safe.
  *
- * @param maxKeyAddedTime a stream's keys that were added later are not searched
+ * @param batchId the keys that this batch precedes are not searched
  */
-public record RecordEraser(Catalog catalog, long maxId, long maxKeyAddedTime) {
+public record RecordEraser(Catalog catalog, long maxId, long batchId) {
   public static final RecordEraser NONE = new RecordEraser(Catalog.EMPTY, 0);
 
   public RecordEraser(Catalog catalog, long maxId) {
@@ -27,8 +27,9 @@ public record RecordEraser(Catalog catalog, long maxId, long maxKeyAddedTime) {
   }
 
   /**
-   * Returns the eraser for stored records. It leaves a key that was added after the batch's last
-   * erasure to the next batch, which must first collect the ids of that key's erased events.
+   * Returns the eraser for stored records and rows. It leaves a key that was added after the
+   * batch's last erasure to the next batch, which must first collect the ids of that key's erased
+   * events.
    */
   public static RecordEraser forBatch(Catalog catalog, long batchId) {
     return new RecordEraser(catalog, batchId, batchId);
@@ -88,7 +89,7 @@ public record RecordEraser(Catalog catalog, long maxId, long maxKeyAddedTime) {
     long time = Math.min(record.getTimeMillis(), logAppendTime);
     ErasedFields erased = null;
     for (StreamSchema.KeyBinding binding : stream.keys()) {
-      if (binding.addedTime() > maxKeyAddedTime) {
+      if (binding.computeMinBatchId() > batchId) {
         continue;
       }
       boolean isRecordKey = binding.entityId() == entityId;

@@ -55,7 +55,7 @@ public final class ProgramCompiler {
     return new ViewProgram(
         definition,
         new ViewPlanner(definition, this),
-        new RecordEraser(catalog, catalog.getErasureProgress().getAppliedId(definition.id())));
+        RecordEraser.forBatch(catalog, catalog.getErasureProgress().getAppliedId(definition.id())));
   }
 
   CompiledExpression compileExpression(int streamId, String sql) {

@@ -3,6 +3,7 @@ package io.freshpipe.core.pipeline;
 import static io.freshpipe.core.expression.Suggestions.quoteText;
 import static io.freshpipe.core.expression.Suggestions.suggestName;
 
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -231,7 +232,12 @@ final class StreamCompiler {
     int entityId = resolveEntityId(entity);
     KeyBinding previous = existing == null ? null : existing.findKey(entityId);
     if (previous == null) {
-      keys.add(new KeyBinding(entityId, entity, fieldIndex, addedTime, 0, null));
+      long lastErasureId =
+          existing == null || options.featureLevel() < FeatureLevels.FOURTH
+              ? 0
+              : catalog.getErasures().lastId();
+      keys.add(
+          new KeyBinding(entityId, entity, fieldIndex, addedTime, 0, null, false, lastErasureId));
       value.requireSize(keys.size(), MAX_KEYS);
     } else if (previous.fieldIndex() != fieldIndex) {
       throw value.createError(

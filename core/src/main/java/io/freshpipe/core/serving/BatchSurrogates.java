@@ -17,7 +17,10 @@ final class BatchSurrogates {
   private final Map<Long, Map<Long, Erasure>> erasuresByAppliedId = new HashMap<>();
   private long maxId;
 
-  /** Returns the erasures after {@code appliedId}, by both fingerprints of their surrogates. */
+  /**
+   * Returns the erasures that are pending after {@code appliedId}, by both fingerprints of their
+   * surrogates.
+   */
   Map<Long, Erasure> getErasures(Catalog catalog, long appliedId) {
     long newMaxId = RecordEraser.forRequestedBatch(catalog).maxId();
     if (newMaxId != maxId || catalog.getErasureProgress().rebuiltId() == newMaxId) {
@@ -31,7 +34,9 @@ final class BatchSurrogates {
 
   private Map<Long, Erasure> indexErasures(Catalog catalog, long appliedId) {
     Map<Long, Erasure> erasures = new HashMap<>();
-    for (Erasure erasure : catalog.getErasures().listErasuresAfter(appliedId)) {
+    for (Erasure erasure :
+        PendingErasures.forStreams(catalog.getErasures(), appliedId, catalog.streams().stream())
+            .listErasures()) {
       if (erasure.id() <= maxId) {
         erasures.put(erasure.surrogate(), erasure);
         erasures.put(Fingerprints.hashText(erasure.formatSurrogate().getBytes(UTF_8)), erasure);

@@ -24,8 +24,7 @@ final class EmbeddedKeySearch {
   private final List<Erasure> newestErasures;
   private long hashedBytes;
 
-  EmbeddedKeySearch(Erasures erasures, long appliedId) {
-    List<Erasure> pending = erasures.listErasuresAfter(appliedId);
+  EmbeddedKeySearch(Erasures erasures, List<Erasure> pending) {
     secrets = erasures.secrets();
     erasuresByHash =
         pending.stream().collect(Collectors.groupingBy(erasure -> erasure.getFoldedKey().hash()));

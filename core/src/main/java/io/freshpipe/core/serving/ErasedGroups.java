@@ -24,7 +24,7 @@ record ErasedGroups(List<Part> parts) {
       return index >= group.size()
           ? ErasedKeyRows.NOT_ERASED
           : ErasedKeyRows.findErasureTime(
-              catalog.getErasures(), entity, group.get(index).toString().getBytes(UTF_8), groups);
+              catalog, entity, group.get(index).toString().getBytes(UTF_8), groups);
     }
   }
 

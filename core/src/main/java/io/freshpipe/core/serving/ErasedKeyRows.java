@@ -6,6 +6,7 @@ import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.rowstore.RowStore;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import java.util.Arrays;
@@ -43,7 +44,8 @@ public final class ErasedKeyRows {
    * Returns the time of the key's last erasure if a group lacks any of its erasures, and otherwise
    * {@link #NOT_ERASED}.
    */
-  static long findErasureTime(Erasures erasures, String entity, byte[] key, RowStore[] groups) {
+  static long findErasureTime(Catalog catalog, String entity, byte[] key, RowStore[] groups) {
+    Erasures erasures = catalog.getErasures();
     // The first group is the oldest.
     long appliedId = erasures.progress().getAppliedId(groups[0].getProgram().getDefinition().id());
     if (appliedId == erasures.lastId()) {
@@ -54,7 +56,10 @@ public final class ErasedKeyRows {
     for (Erasure erasure : erasures.findErasures(key, 0, key.length)) {
       if (erasure.entity().equals(entity)) {
         time = Math.max(time, erasure.timeMillis());
-        isPending |= erasure.id() > appliedId;
+        isPending |=
+            Arrays.stream(groups)
+                .map(rows -> PendingErasures.forGroup(catalog, rows.getProgram().getDefinition()))
+                .anyMatch(pending -> pending.containsErasure(erasure));
       }
     }
     return isPending ? time : NOT_ERASED;

@@ -47,7 +47,7 @@ public final class ErasedValueMasker {
           FeatureFunction.TOP_K);
 
   private final Erasures erasures;
-  private final long appliedId;
+  private final PendingErasures pendingErasures;
   private final List<ViewDefinition.Feature> definitions;
   // For each feature, the entities whose keys it can return or count.
   private final List<Set<String>> entitiesByFeature;
@@ -59,7 +59,7 @@ public final class ErasedValueMasker {
   private ErasedValueMasker(
       Catalog catalog, ViewDefinition group, long appliedId, BatchSurrogates surrogates) {
     erasures = catalog.getErasures();
-    this.appliedId = appliedId;
+    pendingErasures = PendingErasures.forGroup(catalog, group);
     definitions = group.features();
     erasuresBySurrogate =
         definitions.stream().anyMatch(ErasedValueMasker::isDistinctCount)
@@ -81,7 +81,7 @@ public final class ErasedValueMasker {
     keySearch =
         embeddingsByFeature.stream().allMatch(Map::isEmpty)
             ? null
-            : new EmbeddedKeySearch(erasures, appliedId);
+            : new EmbeddedKeySearch(erasures, pendingErasures.listErasures());
   }
 
   /** Returns null if the group's rows have applied all erasures, or can have no such key. */
@@ -240,7 +240,7 @@ public final class ErasedValueMasker {
     }
 
     private boolean isPending(Erasure erasure) {
-      return erasure.id() > appliedId
+      return pendingErasures.containsErasure(erasure)
           && entitiesByFeature.get(featureIndex).contains(erasure.entity());
     }
   }

@@ -46,8 +46,7 @@ public final class ReadPlan {
   /** Like {@link ErasedKeyRows#findErasureTime}, for {@code key} and the keys in {@code group}. */
   public long findErasureTime(byte[] key, List<Object> group, RowStore[] groups) {
     return Math.max(
-        ErasedKeyRows.findErasureTime(
-            catalog.getErasures(), view.definition().entity(), key, groups),
+        ErasedKeyRows.findErasureTime(catalog, view.definition().entity(), key, groups),
         erasedGroups.findErasureTime(catalog, group, groups));
   }
 

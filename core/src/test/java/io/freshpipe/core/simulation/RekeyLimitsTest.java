@@ -10,7 +10,6 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import io.freshpipe.protocol.message.Stage;
@@ -173,24 +172,6 @@ class RekeyLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An erasure's id is ahead of the clock, so its batch takes the added key as earlier",
-      withExceptions = InvariantViolation.class)
-  void retryStaysErasedUnderAKeyAddedWithinTheErasureTimeMargin() {
-    Object amounts = addKeyAfterErasureAndReadRetry(0);
-
-    if (!amounts.equals(List.of())) {
-      throw new InvariantViolation("an erased key is not served", "ip-1 has amounts " + amounts);
-    }
-  }
-
-  @Test
-  void retryStaysErasedUnderAKeyAddedAfterTheErasureTimeMargin() {
-    assertThat(addKeyAfterErasureAndReadRetry(2 * ErasureCommand.TIME_MARGIN_MILLIS))
-        .isEqualTo(List.of());
-  }
-
-  @Test
   void statusSaysThatAnUrgentErasureWaitsForARekey() {
     startCluster(3, 1);
     writeEvent(1, Map.of("card", "c"));
@@ -221,36 +202,6 @@ class RekeyLimitsTest {
     test.timeline.runFor(3 * SECOND);
 
     assertThat(test.readStatus(1).erasureWaitReason()).contains("rebuilding view ips", "no slack");
-  }
-
-  /**
-   * Adds the key {@code delayMillis} after the request of an erasure's batch, writes a covered
-   * event during the rekey, and retries it with a new time afterwards. Returns the key's amounts.
-   */
-  private Object addKeyAfterErasureAndReadRetry(long delayMillis) {
-    startCluster(3, 1);
-    test.applyPipeline(
-        1, "streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}");
-    writeEvent(1, Map.of("card", "c", "ip", "other"));
-    test.timeline.runFor(SECOND);
-    test.runCommand(1, new AdminCommand.Erase("ip", "ip-1", true, 1, 2));
-    assertThat(
-            test.timeline.runUntil(
-                () -> test.cluster.getNewestMetadata().catalog().getErasures().isBatchRequested(),
-                SECOND,
-                Timeline.MILLISECOND))
-        .isTrue();
-    test.timeline.runFor(delayMillis * Timeline.MILLISECOND);
-    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
-    test.runCommand(1, new AdminCommand.Pause("ips", 1));
-    test.timeline.runFor(SECOND);
-    writeEvent(2, Map.of("card", "c"));
-    test.runCommand(1, new AdminCommand.Resume("ips", 1));
-    test.waitUntilReady("ips", 1);
-
-    writeEvent(2, Map.of("card", "c", "event_time", test.timeline.getWallMillis()));
-
-    return test.readKey(client, new KeyRead("ips", "ip-1")).features().getValue("amounts");
   }
 
   private void startCluster(int nodeCount, int partitionCount) {

@@ -398,6 +398,8 @@ public record StreamSchema(
    * @param progress null unless those events are being copied, and in a client's catalog
    * @param keepsEmptyValue whether an added key's empty string is stored also in an event that has
    *     no earlier key. It needs feature level 4
+   * @param lastErasureId {@link Erasures#lastId} when an existing stream gained the key. It is 0
+   *     before feature level 4, and in a client's catalog
    */
   public record KeyBinding(
       int entityId,
@@ -406,7 +408,8 @@ public record StreamSchema(
       long addedTime,
       long rekeyedTime,
       @Nullable RekeyProgress progress,
-      boolean keepsEmptyValue) {
+      boolean keepsEmptyValue,
+      long lastErasureId) {
     public KeyBinding(int entityId, String entity, int fieldIndex) {
       this(entityId, entity, fieldIndex, 0, 0, null);
     }
@@ -418,13 +421,28 @@ public record StreamSchema(
         long addedTime,
         long rekeyedTime,
         @Nullable RekeyProgress progress) {
-      this(entityId, entity, fieldIndex, addedTime, rekeyedTime, progress, false);
+      this(entityId, entity, fieldIndex, addedTime, rekeyedTime, progress, false, 0);
     }
 
     /** Returns the key as of feature level 4. */
     public KeyBinding withKeptEmptyValue() {
       return new KeyBinding(
-          entityId, entity, fieldIndex, addedTime, rekeyedTime, progress, addedTime != 0);
+          entityId,
+          entity,
+          fieldIndex,
+          addedTime,
+          rekeyedTime,
+          progress,
+          addedTime != 0,
+          lastErasureId);
+    }
+
+    /**
+     * Returns the lowest id of a batch of erasures that searches the key. Erasure ids can be ahead
+     * of the cluster time, so {@code addedTime} alone does not exclude the earlier batches.
+     */
+    public long computeMinBatchId() {
+      return addedTime == 0 ? 0 : Math.max(addedTime, lastErasureId + 1);
     }
 
     /** Returns whether the key still lacks some of the stream's events. */
@@ -440,7 +458,14 @@ public record StreamSchema(
 
     public KeyBinding withRekeyState(long newRekeyedTime, @Nullable RekeyProgress newProgress) {
       return new KeyBinding(
-          entityId, entity, fieldIndex, addedTime, newRekeyedTime, newProgress, keepsEmptyValue);
+          entityId,
+          entity,
+          fieldIndex,
+          addedTime,
+          newRekeyedTime,
+          newProgress,
+          keepsEmptyValue,
+          lastErasureId);
     }
   }
 }

@@ -1,0 +1,179 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.RekeyFixture.NEW_KEY;
+import static io.freshpipe.core.simulation.RekeyFixture.STREAM;
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.Features;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.ErasureCommand;
+import io.freshpipe.core.control.ErasureRepeater;
+import io.freshpipe.protocol.catalog.Catalog;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Erasures that precede an added key of their entity, until the batch that repeats them. */
+class AddedKeyErasureTest {
+  private static final String IP = "ip-1";
+  private static final String SURROGATE = "erased-0000000000000002";
+  private static final String CARD_VIEW =
+      """
+      views:
+        cards:
+          version: 1
+          entity: card
+          features:
+            addresses: {stream: payments, function: last_n, n: 10, value: ip, window: 1d}
+            label: {stream: payments, function: last, value: "card || ':' || ip", window: 1d}
+            address_count: {stream: payments, function: count_distinct, value: ip, window: 1d}
+      """;
+
+  private final DirectedCluster test = new DirectedCluster(3, 1);
+  private final RekeyFixture fixture = new RekeyFixture(test, 10);
+  private final SimulatedClient client = test.connectClient();
+  private final long startTime = test.timeline.getWallMillis() / 1000 * 1000 - 999;
+
+  @BeforeEach
+  void createEntity() {
+    test.applyPipeline(
+        1, "streams: {logins: {retention: 35d, fields: {ip: string}, keys: {ip: ip}}}");
+  }
+
+  @AfterEach
+  void closeCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void batchThatPrecedesTheKeyRevealsNoErasedEvent() {
+    writeEvent(1, IP, startTime);
+    test.runCommand(1, new AdminCommand.Erase("ip", IP, false, 1, 2));
+    test.runCommand(1, new AdminCommand.Erase("ip", "other", true, 1, 3));
+    waitForBatchRequest();
+    test.timeline.runFor(2 * ErasureCommand.TIME_MARGIN_MILLIS * MILLISECOND);
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+    writeEvent(2, IP, test.timeline.getWallMillis());
+
+    checkUntilErasuresComplete(() -> assertThat(readAmounts()).isEqualTo(List.of(2L)));
+  }
+
+  @Test
+  void otherEntityHasTheSurrogateFromTheAdditionOfTheKey() {
+    test.applyPipeline(1, CARD_VIEW);
+    test.waitUntilReady("cards", 1);
+    writeEvent(1, IP, startTime);
+    test.runCommand(1, new AdminCommand.Erase("ip", IP, true, 1, 2));
+    test.runCommand(1, new AdminCommand.Erase("ip", "other", true, 1, 3));
+    checkUntilErasuresComplete(
+        () -> assertThat(readCard().getValue("addresses")).isEqualTo(List.of(IP)));
+
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+
+    assertThat(readCard().getValue("addresses")).isEqualTo(List.of(SURROGATE));
+    assertThat(readCard().getValue("label")).isEqualTo(SURROGATE);
+    // A restart compiles the view with a catalog that has the key.
+    test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    test.timeline.runFor(5 * SECOND);
+    writeEvent(2, IP, startTime);
+    assertThat(readCard().getValue("address_count")).isEqualTo(1L);
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntil(() -> getCatalog().getErasures().isBatchRequested());
+    writeEvent(3, IP, startTime);
+    checkUntilErasuresComplete(
+        () -> {
+          Features card = readCard();
+          assertThat(card.getValue("addresses"))
+              .isEqualTo(List.of(SURROGATE, SURROGATE, SURROGATE));
+          assertThat(card.getValue("address_count")).isEqualTo(1L);
+        });
+  }
+
+  /** An erasure's id is {@link ErasureCommand#TIME_MARGIN_MILLIS} ahead of the clock. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2 * ErasureCommand.TIME_MARGIN_MILLIS})
+  void retryStaysErasedUnderAKeyThatIsAddedAfterTheBatchRequest(long delayMillis) {
+    writeEvent(1, "other", startTime);
+    test.timeline.runFor(SECOND);
+    test.runCommand(1, new AdminCommand.Erase("ip", IP, true, 1, 2));
+    waitForBatchRequest();
+    test.timeline.runFor(delayMillis * MILLISECOND);
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    test.timeline.runFor(SECOND);
+    writeEvent(2, IP, startTime);
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntilReady("ips", 1);
+
+    writeEvent(2, IP, test.timeline.getWallMillis());
+
+    checkUntilErasuresComplete(() -> assertThat(readAmounts()).isEqualTo(List.of()));
+  }
+
+  private Catalog getCatalog() {
+    return test.cluster.getNewestMetadata().catalog();
+  }
+
+  private void waitForBatchRequest() {
+    assertThat(
+            test.timeline.runUntil(
+                () -> getCatalog().getErasures().isBatchRequested(), SECOND, MILLISECOND))
+        .isTrue();
+  }
+
+  /** Runs {@code check} every 20 ms, and once after all erasures are complete. */
+  private void checkUntilErasuresComplete(Runnable check) {
+    long deadlineMillis = test.timeline.getWallMillis() + 300_000;
+    while (!areErasuresComplete()) {
+      assertThat(test.timeline.getWallMillis()).isLessThan(deadlineMillis);
+      check.run();
+      test.timeline.runFor(20 * MILLISECOND);
+    }
+    check.run();
+  }
+
+  private boolean areErasuresComplete() {
+    Catalog catalog = getCatalog();
+    return catalog.getErasures().entries().stream()
+        .allMatch(
+            erasure ->
+                ErasureRepeater.computeMinBatchId(catalog, erasure)
+                    <= catalog.getErasureProgress().purgedId());
+  }
+
+  private void writeEvent(int amount, String ip, long timeMillis) {
+    Map<String, Object> event =
+        Map.of(
+            "event_id",
+            "p-" + amount,
+            "event_time",
+            timeMillis,
+            "card",
+            "c",
+            "amount",
+            amount,
+            "ip",
+            ip);
+    assertThat(test.writeEvents(client, STREAM, List.of(event)))
+        .allMatch(WriteResult::isAcknowledged);
+  }
+
+  private Features readCard() {
+    return test.readKey(client, new KeyRead("cards", "c")).features();
+  }
+
+  private Object readAmounts() {
+    return test.readKey(client, new KeyRead("ips", IP)).features().getValue("amounts");
+  }
+}
