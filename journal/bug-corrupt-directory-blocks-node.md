@@ -15,7 +15,8 @@ As with any damage, the replica counts its segments as present until a read or t
 A review found the same for a partition's own directory and for `partitions`, which are now renamed too. An erasure looks for renamed directories in every ancestor.
 A deletion used to stop at a directory that it could not list, and so kept the intact files of a moved replica. It now deletes those first.
 
-**Open.** With a damaged `wal` or `tmp`, the node exits until its `data_dir` is emptied. An erasure would not find those after a rename, and a move to another parent needs to read the damaged directory.
+A damaged `wal` or `tmp` also kept the node from starting. `DataDirectory` now renames those beside themselves, since a move to another parent needs to read the damaged directory.
+A new `wal` gets the damage marker, so the node refuses `recover` until peers have restored it. A batch of erasures deletes both, and the former `wal` only once that marker is gone.
 
 **Rejected.** Listing it as empty without the rename could let outdated files return. `EIO` can be transient on all replicas at once, so it renames nothing.
 Other directories hold the restore mark and the revoked nodes, which must not be dropped without an operator.

@@ -4,8 +4,6 @@
 
 **Cause.** `DiskFileStore.listFiles` handles the errors of a directory's files, but not its own.
 
-**Open.** Listing it as empty would not help, since no file could be written there. Replacing it needs a rename or deletion, which works for
-the link but needs the inode that is damaged. After a transient error, that would also discard a partition's intact history. So the runbook has
-the operator repair the file system, or empty `data_dir`.
+**Fix.** The node [renames the directory](bug-corrupt-directory-blocks-node.md).
 
-**Test.** `DamagedInodeTest#damagedDirectoryCanBeListed`, which is expected to fail.
+**Test.** `DamagedInodeTest#damagedDirectoryCanBeListed`.

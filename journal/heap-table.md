@@ -39,4 +39,10 @@ The ids of the last 2 minutes of live events cannot be released. Slowing all wri
 | One decoded request | 133 | 91 | 819 | 819 |
 | One fold | 25 | 20 | 154 | 123 |
 
-The size limit of a row is unchanged. A node still starts with a heap of 192 to 270 MiB, where the shares exceed 90%, since tests and small trials use those.
+The size limit of a row is unchanged.
+
+## Heaps under 270 MiB
+
+There, 79 MiB of fixed minimums made the shares take up to 102% of the heap. Refusing such heaps would have stopped nodes that 0.3.0 ran with `-Xmx256m`.
+Instead, the minimums that hold no maximal row, request or answer shrink until the sum is 90%: by 37% at 192 MiB, and by 4% at 256 MiB. The ids' share and the size limit of a row are unchanged.
+`HeapShareSumTest` now runs with both sizes.

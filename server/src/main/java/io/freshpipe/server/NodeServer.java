@@ -3,6 +3,7 @@ package io.freshpipe.server;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.MetadataGuard;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.node.Node;
@@ -180,7 +181,8 @@ public final class NodeServer {
     peers.setAdmission(node.getPeerAdmission(), FatalErrors::haltRetiredProcess);
 
     shutdown = new GracefulShutdown(node, loop, fileLoops);
-    loops.startNode(node, this::publishMetadata);
+    MetadataGuard.Step publication = node.getMetadataGuard().createStep("its topic readers");
+    loops.startNode(node, () -> publication.runAction(this::publishMetadata));
     workers.startWorkers(settings.workerCount(), objectStorage != null, node.getScheduler());
     Future<?> _ =
         fileLoops.scheduleWithFixedDelay(

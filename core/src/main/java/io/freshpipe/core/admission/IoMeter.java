@@ -45,6 +45,11 @@ public final class IoMeter {
 
   private record MeteredStore(FileStore files) implements FileStore {
     @Override
+    public void deleteDamagedNodeDirectories() throws IOException {
+      files.deleteDamagedNodeDirectories();
+    }
+
+    @Override
     public List<String> listDamagedDirectories(String directory) throws IOException {
       return files.listDamagedDirectories(directory);
     }

@@ -23,6 +23,8 @@ public interface ControlHost {
 
   LocalHistory getLocalHistory();
 
+  MetadataGuard getMetadataGuard();
+
   default @Nullable IdentifiedStore findObjectStore() {
     return null;
   }

@@ -67,6 +67,7 @@ public final class ControlPlane {
   private final MetadataCache cache;
   private final MetadataStore store;
   private final LocalHistory localHistory;
+  private final MetadataGuard.Step metadataStep;
   private final PeerGate peerGate;
   private final ErasureCheck erasureCheck;
   private final RestoreJoinRecorder restoreJoin;
@@ -136,6 +137,7 @@ public final class ControlPlane {
     store = new MetadataStore(cached);
     store.setStoredEpoch(storedEpoch);
     localHistory = host.getLocalHistory();
+    metadataStep = host.getMetadataGuard().createStep("its control plane");
     peerGate = new PeerGate(self, storedEpoch);
     erasureCheck = new ErasureCheck(executor);
     restoreJoin = new RestoreJoinRecorder(executor, self.id());
@@ -161,7 +163,7 @@ public final class ControlPlane {
     statusRequests = new RequestForwarder<>(channel, STATUS_TIMEOUT_NANOS);
     if (cached != null) {
       checkFeatureLevel(cached);
-      updateNodes(cached);
+      metadataStep.runAction(() -> updateNodes(cached));
     }
   }
 
@@ -317,6 +319,7 @@ public final class ControlPlane {
   /** Applies committed metadata and runs the timers. Called every 10 ms. */
   public void onTick() {
     long nowNanos = runtime.clock().getMonotonicNanos();
+    metadataStep.retryIfDue();
     RaftGroup group = host.getMetadataGroup();
     if (group != null) {
       store.applyLog(group, rejectedRecords, topics);
@@ -618,8 +621,11 @@ public final class ControlPlane {
       publishedVersion = metadata.version();
       fetches.resetBackoff();
       unconfirmedFetches.resetBackoff();
-      updateNodes(metadata);
-      progress.removeDroppedViews(metadata.catalog());
+      metadataStep.runAction(
+          () -> {
+            updateNodes(metadata);
+            progress.removeDroppedViews(metadata.catalog());
+          });
       host.onMetadataChanged(metadata);
     }
   }
@@ -637,10 +643,10 @@ public final class ControlPlane {
     localHistory.applyMetadata(
         metadata.version(), metadata.history().getCurrentId(), metadata.recordedStarts());
     if (!metadata.nodes().equals(knownNodes)) {
-      knownNodes = metadata.nodes();
-      relay.updateNodes(knownNodes);
-      downtimes.recordStates(knownNodes, runtime.clock().getMonotonicNanos());
+      relay.updateNodes(metadata.nodes());
+      downtimes.recordStates(metadata.nodes(), runtime.clock().getMonotonicNanos());
       addresses.applyMetadata(metadata);
+      knownNodes = metadata.nodes();
     }
   }
 

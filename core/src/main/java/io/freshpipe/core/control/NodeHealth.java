@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node knows of its own faults, beyond those of single replicas.
  *
- * @param startingReason why the node has not yet been ready since its start, or null
+ * @param startingReason why the node has not yet been ready since its start, or cannot apply its
+ *     metadata, or null
  * @param rejectedRecordCounts by stream name, in the groups that the node leads
  * @param clockProblem why wrong clocks make the node refuse reads, or null
  * @param hasWrongClock whether the node's wall clock is not known to agree with cluster time

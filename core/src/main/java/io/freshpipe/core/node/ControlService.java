@@ -3,6 +3,7 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlHost;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.MetadataGuard;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.PeerGate;
 import io.freshpipe.core.objects.IdentifiedStore;
@@ -26,6 +27,8 @@ final class ControlService implements ControlHost {
   private final @Nullable IdentifiedStore objectStore;
   private final long memoryLimitBytes;
   private final LocalHistory localHistory;
+  private final MetadataGuard metadataGuard;
+  private final MetadataGuard.Step rekeyStep;
   private final ControlPlane plane;
   private volatile ControlState state;
   private @Nullable ClusterMetadata metadata;
@@ -45,6 +48,8 @@ final class ControlService implements ControlHost {
     objectStore = services.findObjectStore();
     memoryLimitBytes = settings.rowMemoryLimitBytes();
     localHistory = services.createLocalHistory();
+    metadataGuard = services.getMetadataGuard();
+    rekeyStep = metadataGuard.createStep("its rekeys");
     plane =
         new ControlPlane(
             settings.self(),
@@ -85,6 +90,10 @@ final class ControlService implements ControlHost {
   void onTick() {
     plane.onTick();
     publishState();
+    rekeyStep.runAction(this::tickRekeys);
+  }
+
+  private void tickRekeys() {
     if (rekeys != null && metadata != null) {
       rekeys.onTick(
           metadata.catalog(),
@@ -140,6 +149,11 @@ final class ControlService implements ControlHost {
   @Override
   public @Nullable IdentifiedStore findObjectStore() {
     return objectStore;
+  }
+
+  @Override
+  public MetadataGuard getMetadataGuard() {
+    return metadataGuard;
   }
 
   @Override

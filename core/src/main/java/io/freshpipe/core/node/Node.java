@@ -7,6 +7,7 @@ import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.MetadataGuard;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.raft.GroupStorage;
@@ -105,6 +106,11 @@ public class Node {
   /** Returns the object store, whose identity each request checks. Any thread may use it. */
   public @Nullable ObjectStore findObjectStore() {
     return services.findObjectStore();
+  }
+
+  /** Any thread may use the guard. */
+  public MetadataGuard getMetadataGuard() {
+    return services.getMetadataGuard();
   }
 
   /** Any thread may use the budget. */

@@ -101,6 +101,10 @@ final class NodeMonitor {
     if (context.getServices().isShuttingDown()) {
       return "the node is shutting down";
     }
+    String metadataFailure = context.findMetadataFailure();
+    if (metadataFailure != null) {
+      return metadataFailure;
+    }
     if (metadata == null || metadata.findNode(context.getNodeId()) == null) {
       return "the node has not yet heard from the cluster";
     }
@@ -278,8 +282,9 @@ final class NodeMonitor {
   }
 
   private NodeHealth describeHealth() {
-    String startingReason = hasBeenReady ? null : findUnreadyReason(Set.of());
-    hasBeenReady = startingReason == null;
+    String startingReason =
+        hasBeenReady ? context.findMetadataFailure() : findUnreadyReason(Set.of());
+    hasBeenReady |= startingReason == null;
     return new NodeHealth(
         startingReason,
         producers.listBlockedProducers(),

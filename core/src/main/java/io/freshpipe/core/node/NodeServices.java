@@ -1,6 +1,7 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.control.MetadataGuard;
 import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.partition.NodeLimits;
 import io.freshpipe.core.raft.WalMultiplexer;
@@ -23,6 +24,7 @@ final class NodeServices {
   private final long historyNonce;
   private final long incarnation;
   private final NetworkFaults faults;
+  private final MetadataGuard metadataGuard;
   private final RowMemory rowMemory;
   private final HeapBudget heapBudget;
   private final NodeLimits limits;
@@ -41,6 +43,7 @@ final class NodeServices {
     historyNonce = runtime.random().nextLong();
     incarnation = PeerNetwork.drawIncarnation(runtime.random());
     faults = new NetworkFaults(runtime.clock());
+    metadataGuard = new MetadataGuard(runtime.clock());
     heapBudget = new HeapBudget(settings.heapBytes());
     rowMemory = new RowMemory(settings.rowMemoryLimitBytes(), heapBudget);
     limits = new NodeLimits(heapBudget, settings.tuning(), settings.workerCount());
@@ -74,6 +77,10 @@ final class NodeServices {
 
   NetworkFaults getFaults() {
     return faults;
+  }
+
+  MetadataGuard getMetadataGuard() {
+    return metadataGuard;
   }
 
   RateCaps getRateCaps() {

@@ -149,7 +149,12 @@ final class NodeTicker {
 
   private void addHousekeepingSteps() {
     addHousekeepingStep(_ -> context.getNetwork().updateClusterClock());
-    addHousekeepingStep(_ -> context.getReplication().getWal().releaseOldFiles());
+    addHousekeepingStep(
+        _ ->
+            context
+                .getReplication()
+                .getWal()
+                .releaseOldFiles(context.getRuntime().files().getFreeBytes()));
     addHousekeepingStep(
         _ -> {
           node.views().divideRateCaps(node.control().getReplayTotals());

@@ -458,7 +458,8 @@ final class Replica implements PartitionLog.Downstream {
 
   /** Returns why the replica cannot serve fresh reads of every {@code READY} version, or null. */
   @Nullable String findBlockedReason() {
-    String reason = getGroup().getBlockedReason();
+    String metadataFailure = context.findMetadataFailure();
+    String reason = metadataFailure == null ? getGroup().getBlockedReason() : metadataFailure;
     if (reason == null && !log.getHistory().isLoaded()) {
       return "the replica is loading its history";
     }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.MetadataGuard;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
@@ -42,6 +43,8 @@ final class ReplicaSet {
   private final ViewManager views;
   private final FeedService feeds;
   private final LoopScheduler scheduler;
+  private final MetadataGuard.Step placementStep;
+  private final MetadataGuard.Step childStep;
   private final ReplicaTimers timers = new ReplicaTimers();
   private final Map<Integer, RaftGroup> groups = new HashMap<>();
   private final Map<Integer, Replica> replicasByPartition = new HashMap<>();
@@ -63,6 +66,8 @@ final class ReplicaSet {
     this.context = context;
     this.views = views;
     this.scheduler = scheduler;
+    placementStep = context.createMetadataStep("replicas");
+    childStep = context.createMetadataStep("new partitions");
   }
 
   List<Replica> getReplicas() {
@@ -147,16 +152,25 @@ final class ReplicaSet {
 
   /** Opening all unlisted children of a split in one step would stall the loop. */
   void openNextChild() {
-    Integer child = deferredChildren.poll();
-    if (child == null || deletingPartitions.contains(child)) {
-      return;
-    }
+    childStep.runAction(
+        () -> {
+          Integer child = deferredChildren.peek();
+          if (child != null && !deletingPartitions.contains(child)) {
+            openChild(child);
+          }
+          deferredChildren.poll();
+        });
+  }
+
+  private void openChild(int child) {
     Placement placement = Objects.requireNonNull(context.getMetadata()).getPlacement(child);
-    openGroup(
-        context
-            .getReplication()
-            .getWal()
-            .createGroup(child, createChildSnapshot(placement, context.getSplit())));
+    if (!groups.containsKey(child)) {
+      openGroup(
+          context
+              .getReplication()
+              .getWal()
+              .createGroup(child, createChildSnapshot(placement, context.getSplit())));
+    }
     RaftGroup group = Objects.requireNonNull(groups.get(child));
     group.setTarget(placement.target(), placement.epoch());
     group.setHosts(placement.hosts());
@@ -183,6 +197,14 @@ final class ReplicaSet {
   }
 
   void applyPlacement() {
+    placementStep.runAction(this::reconcileGroups);
+  }
+
+  void retryFailedPlacement() {
+    placementStep.retryIfDue();
+  }
+
+  private void reconcileGroups() {
     ClusterMetadata metadata = Objects.requireNonNull(context.getMetadata());
     int nodeId = context.getNodeId();
     PartitionSplit split = metadata.getSplit();

@@ -12,14 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the requests whose ids come from another history of the catalog. Those ids may have
- * another meaning here, and the request may be meant for a copy of the cluster.
+ * another meaning here, and the request may be meant for a copy of the cluster. Also refuses
+ * requests for data while the node has failed to apply its metadata.
  */
 final class RequestFencing {
   private RequestFencing() {}
 
   /** Returns null if the node may serve {@code request}. */
   static @Nullable Response findRefusal(ShardContext context, Request request) {
+    String metadataFailure = context.findMetadataFailure();
     return switch (request) {
+      case Request.Read _, Request.Write _, Request.Scan _, Request.ListRejected _
+          when metadataFailure != null ->
+          context.createFailure(request, ErrorCode.UNAVAILABLE, metadataFailure);
       case Request.Write write when !write.historyId().equals(context.getLocalHistory().getId()) ->
           refuseHistory(context, write);
       case Request.Write write when hasForeignStream(context, write) ->

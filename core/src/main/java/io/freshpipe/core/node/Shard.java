@@ -3,6 +3,7 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.MetadataGuard;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
@@ -73,6 +74,7 @@ public final class Shard {
   private final CommitPoller commitPoller;
   private final NodeTicker ticker;
   private final ScanService scans;
+  private final MetadataGuard.Step metadataStep;
 
   Shard(ShardContext context, ShardSet shards, ControlService controlService) throws IOException {
     this.context = context;
@@ -80,6 +82,7 @@ public final class Shard {
     this.controlService = controlService;
     NodeSettings settings = context.getServices().getSettings();
     NodeRuntime runtime = context.getRuntime();
+    metadataStep = context.createMetadataStep("state");
     sources = new SourceGossip(context);
     scheduler =
         new LoopScheduler(
@@ -116,7 +119,11 @@ public final class Shard {
             admission,
             scans,
             this::listRejectedUsages);
-    control = new ControlLink(controlService, context, this::applyMetadata);
+    control =
+        new ControlLink(
+            controlService,
+            context,
+            metadata -> metadataStep.runAction(() -> applyMetadata(metadata)));
     routing = new RoutingService(context, control, replicaSet);
     observedOffsets = new ObservedOffsetCheck(context);
 
@@ -237,6 +244,8 @@ public final class Shard {
   /** Does the work that is due, and returns the monotonic time by which to call it again. */
   public long runDutyCycle() {
     control.applyState();
+    metadataStep.retryIfDue();
+    replicaSet.retryFailedPlacement();
     long nowNanos = context.getNowNanos();
     commitPoller.startDuePoll(nowNanos);
     routing.completeConfirmations(nowNanos);

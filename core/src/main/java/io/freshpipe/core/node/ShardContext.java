@@ -6,6 +6,7 @@ import io.freshpipe.core.control.ClockVoters;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.MetadataCodec;
+import io.freshpipe.core.control.MetadataGuard;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.indexnode.ServingHost;
@@ -291,7 +292,18 @@ final class ShardContext implements PartitionHost, ServingHost {
     if (services.isShuttingDown()) {
       return TransferReason.SHUTDOWN;
     }
-    return replication.getHeartbeats().findImpairment();
+    return findMetadataFailure() == null
+        ? replication.getHeartbeats().findImpairment()
+        : TransferReason.METADATA_FAILURE;
+  }
+
+  /** See {@link MetadataGuard#findFailure}. */
+  @Nullable String findMetadataFailure() {
+    return services.getMetadataGuard().findFailure();
+  }
+
+  MetadataGuard.Step createMetadataStep(String target) {
+    return services.getMetadataGuard().createStep("the " + target + " of shard " + shardId.index());
   }
 
   @Override

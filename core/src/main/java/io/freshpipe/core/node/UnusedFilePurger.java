@@ -102,6 +102,12 @@ final class UnusedFilePurger {
       steps.addAll(indexes.createUnusedFileDeletions(minGroupId));
     }
     replicaSet.getReplicas().forEach(replica -> steps.add(createDamagedDeletion(replica)));
+    FileStore files = context.getRuntime().files();
+    steps.add(
+        () -> {
+          files.deleteDamagedNodeDirectories();
+          return true;
+        });
     nextSweepNanos = Long.MAX_VALUE;
     context
         .getScheduler()

@@ -73,6 +73,11 @@ public final class SharedWal {
       this.fileNumber = fileNumber;
       this.rewrittenAtBytes = rewrittenAtBytes;
     }
+
+    long computeTailBytes() {
+      RaftLog log = storage.getLog();
+      return log.getBytesBetween(0, log.getLastIndex()) + log.getSnapshot().state().length;
+    }
   }
 
   /** Creates the only WAL of {@code device}. */
@@ -169,8 +174,12 @@ public final class SharedWal {
     callbacks.add(() -> rewrittenPins.forEach(pin -> pin.fileNumber = fileNumber));
   }
 
-  /** Copies forward the groups that hold old files back, and releases the files that none needs. */
-  public void releaseOldFiles() {
+  /**
+   * Copies forward the groups that hold old files back, and releases the files that none needs.
+   *
+   * @param freeDiskBytes the free space above the disk's reserve
+   */
+  public void releaseOldFiles(long freeDiskBytes) {
     long oldestNeededFile = Long.MAX_VALUE;
     long purgedBytes = device.continuePurge(clock.getMonotonicNanos());
     long rewrittenBytes = 0;
@@ -178,14 +187,11 @@ public final class SharedWal {
     long distancePerTailByte =
         Math.max(
             MIN_REWRITE_DISTANCE_PER_TAIL_BYTE, 2L * device.updateGroupCount(this, pins.size()));
+    long maxDistanceBytes = computeMaxDistanceBytes(freeDiskBytes);
     for (Pin pin : pins.values()) {
-      RaftLog log = pin.storage.getLog();
-      long tailBytes =
-          log.getBytesBetween(0, log.getLastIndex()) + log.getSnapshot().state().length;
+      long tailBytes = pin.computeTailBytes();
       long distanceBytes =
-          Math.min(
-              MAX_REWRITE_DISTANCE_BYTES,
-              MIN_REWRITE_DISTANCE_BYTES + distancePerTailByte * tailBytes);
+          Math.min(maxDistanceBytes, MIN_REWRITE_DISTANCE_BYTES + distancePerTailByte * tailBytes);
       if ((device.getSubmittedBytes() - pin.rewrittenAtBytes > distanceBytes
               || pin.rewrittenAtBytes < purgedBytes)
           && rewrittenBytes < REWRITE_STEP_BYTES) {
@@ -195,6 +201,18 @@ public final class SharedWal {
       oldestNeededFile = Math.min(oldestNeededFile, pin.fileNumber);
     }
     device.releaseFilesBefore(this, oldestNeededFile);
+  }
+
+  /**
+   * Keeps compacted entries out of the disk's reserve. The distance always exceeds the bytes that a
+   * copy of all groups takes, or those copies alone would make the groups due again.
+   */
+  private long computeMaxDistanceBytes(long freeDiskBytes) {
+    long nodeTailBytes =
+        device.updateTailBytes(this, pins.values().stream().mapToLong(Pin::computeTailBytes).sum());
+    return Math.min(
+        MAX_REWRITE_DISTANCE_BYTES,
+        Math.max(freeDiskBytes, MIN_REWRITE_DISTANCE_BYTES + nodeTailBytes * 5 / 4));
   }
 
   /** Has all current files deleted soon, with the compacted entries in them. */

@@ -3,6 +3,7 @@ package io.freshpipe.core.raft;
 /** Why a leader transfers its leadership. Most reasons also lower the replica's eligibility. */
 public enum TransferReason {
   SHUTDOWN(LeaderEligibility.STALLED),
+  METADATA_FAILURE(LeaderEligibility.STALLED),
   SLOW_WAL(LeaderEligibility.STALLED),
   SLOW_LOG_STAGE(LeaderEligibility.STALLED),
   MEMORY_LIMIT(LeaderEligibility.STALLED),

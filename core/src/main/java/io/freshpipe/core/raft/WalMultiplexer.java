@@ -30,6 +30,7 @@ public final class WalMultiplexer {
   private final WalDevice device;
   private final Map<SharedWal, Long> oldestNeededFiles = new LinkedHashMap<>();
   private final Map<SharedWal, Integer> groupCounts = new LinkedHashMap<>();
+  private final Map<SharedWal, Long> tailSizes = new LinkedHashMap<>();
   private final AtomicLong submittedBytes = new AtomicLong();
   private long releasedBeforeFile;
   private long lastBatchFile;
@@ -85,6 +86,14 @@ public final class WalMultiplexer {
   synchronized int updateGroupCount(SharedWal wal, int groupCount) {
     groupCounts.put(wal, groupCount);
     return groupCounts.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  /**
+   * Records the bytes of the uncompacted entries in {@code wal}, and returns those of all loops.
+   */
+  synchronized long updateTailBytes(SharedWal wal, long tailBytes) {
+    tailSizes.put(wal, tailBytes);
+    return tailSizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   synchronized boolean isPurging() {

@@ -79,8 +79,8 @@ public final class RekeyWorker {
   public void onTick(Catalog catalog, long newVersion, long newNowNanos) {
     nowNanos = newNowNanos;
     if (newVersion != metadataVersion) {
-      metadataVersion = newVersion;
       updateJobs(catalog);
+      metadataVersion = newVersion;
     }
     jobs.values().forEach(Job::pollPartitions);
   }

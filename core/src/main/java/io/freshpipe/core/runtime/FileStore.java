@@ -16,6 +16,9 @@ public interface FileStore {
   /** Returns the subdirectories of {@code directory} that the store has renamed as damaged. */
   List<String> listDamagedDirectories(String directory) throws IOException;
 
+  /** Deletes the node's directories outside the store that were renamed as damaged. */
+  void deleteDamagedNodeDirectories() throws IOException;
+
   /** Opens a file. It stays readable until it is closed, even if it is deleted or replaced. */
   Reader openFile(String name) throws IOException;
 

@@ -1,6 +1,5 @@
 package io.freshpipe.core.runtime;
 
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +13,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * scans, which keep theirs for long, give them up once the heap is overcommitted. It takes no lock.
  */
 public final class HeapBudget {
-  /** The minimums of the shares take 92% of this. */
+  /** The minimums that are not reducible take 60% of this. */
   private static final long MIN_NODE_HEAP_BYTES = 192 << 20;
 
   /** The rest is for the collector, and for single tasks that exceed their share. */
   private static final double SHARED_FRACTION = 0.9;
 
-  /** Leaves memory for ids on a heap under 270 MiB, which the minimums would fill. */
+  /** The part that the minimums leave to ids. Under 270 MiB, they are reduced for that. */
   private static final double MIN_UNASSIGNED_FRACTION = 0.1;
 
   private final long heapBytes;
@@ -38,9 +37,9 @@ public final class HeapBudget {
     private final AtomicLong usedBytes = new AtomicLong();
     private volatile long releasableBytes;
 
-    private Account(HeapShare share) {
+    private Account(HeapShare share, long minBytes) {
       this.share = share;
-      minBytes = share.computeMinBytes(heapBytes);
+      this.minBytes = minBytes;
       maxBytes = Math.min(share.computeMaxBytes(heapBytes), minBytes + unassignedBytes);
     }
 
@@ -135,17 +134,13 @@ public final class HeapBudget {
 
   public HeapBudget(long heapBytes) {
     this.heapBytes = heapBytes;
-    long assignedBytes =
-        Arrays.stream(HeapShare.values())
-            .mapToLong(share -> share.computeMinBytes(heapBytes))
-            .sum();
+    Map<HeapShare, Long> minimums = computeMinimums(heapBytes);
+    long assignedBytes = minimums.values().stream().mapToLong(Long::longValue).sum();
     unassignedBytes =
         Math.max(
             (long) (heapBytes * SHARED_FRACTION) - assignedBytes,
             (long) (heapBytes * MIN_UNASSIGNED_FRACTION));
-    for (HeapShare share : HeapShare.values()) {
-      accountsByShare.put(share, new Account(share));
-    }
+    minimums.forEach((share, minBytes) -> accountsByShare.put(share, new Account(share, minBytes)));
     accounts = List.copyOf(accountsByShare.values());
     requests = Objects.requireNonNull(accountsByShare.get(HeapShare.DECODED_REQUESTS));
   }
@@ -171,6 +166,26 @@ public final class HeapBudget {
           "the Java heap has %d MiB, but a node needs at least %d MiB; give it more memory, or put -Xmx in FRESHPIPE_NODE_JAVA_OPTIONS"
               .formatted(heapBytes >> 20, MIN_NODE_HEAP_BYTES >> 20));
     }
+  }
+
+  private static Map<HeapShare, Long> computeMinimums(long heapBytes) {
+    Map<HeapShare, Long> minimums = new EnumMap<>(HeapShare.class);
+    long reducibleBytes = 0;
+    long excessBytes =
+        (long) (heapBytes * MIN_UNASSIGNED_FRACTION) - (long) (heapBytes * SHARED_FRACTION);
+    for (HeapShare share : HeapShare.values()) {
+      long minBytes = share.computeMinBytes(heapBytes);
+      minimums.put(share, minBytes);
+      excessBytes += minBytes;
+      reducibleBytes += share.isMinimumReducible() ? minBytes : 0;
+    }
+    // No reduction makes the minimums fit in a heap that checkNodeHeapSize refuses.
+    if (excessBytes > 0 && heapBytes >= MIN_NODE_HEAP_BYTES) {
+      double factor = 1 - (double) excessBytes / reducibleBytes;
+      minimums.replaceAll(
+          (share, minBytes) -> share.isMinimumReducible() ? (long) (minBytes * factor) : minBytes);
+    }
+    return minimums;
   }
 
   private long computeUnusedBytes() {

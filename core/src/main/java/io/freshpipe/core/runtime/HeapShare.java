@@ -83,6 +83,11 @@ public enum HeapShare {
     };
   }
 
+  /** Returns false if the minimum must hold a maximal row, request or answer. */
+  boolean isMinimumReducible() {
+    return lowerLimitBytes == 0 && this != CACHED_ROWS && this != ROW_LOADS && this != ROW_MERGES;
+  }
+
   long computeMinBytes(long heapBytes) {
     return computeBytes(minPercent, heapBytes);
   }

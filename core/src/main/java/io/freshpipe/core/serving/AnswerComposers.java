@@ -94,7 +94,7 @@ public final class AnswerComposers {
     composersByLayout.keySet().retainAll(views.keySet());
     views.forEach(
         (layout, view) -> {
-          if (submittedLayouts.add(layout)) {
+          if (!submittedLayouts.contains(layout)) {
             executor.submitTask(
                 WorkClass.RECOVERY,
                 layout.viewId(),
@@ -109,6 +109,7 @@ public final class AnswerComposers {
                       view.definition().version(),
                       failure);
                 });
+            submittedLayouts.add(layout);
           }
         });
   }

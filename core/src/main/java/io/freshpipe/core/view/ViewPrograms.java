@@ -61,7 +61,7 @@ public final class ViewPrograms {
     for (FeatureGroup entry : catalog.groups()) {
       int viewId = entry.definition().id();
       boolean isQueued = entry.state() == ViewState.REPLAYING && !admittedIds.contains(viewId);
-      if (ViewManager.needsRows(entry) && !isQueued && viewIds.add(viewId)) {
+      if (ViewManager.needsRows(entry) && !isQueued && !viewIds.contains(viewId)) {
         host.getScheduler()
             .submitTask(
                 WorkClass.RECOVERY,
@@ -74,6 +74,7 @@ public final class ViewPrograms {
                   }
                 },
                 failure -> failures.put(viewId, "the view does not compile: " + failure));
+        viewIds.add(viewId);
       }
     }
   }

@@ -15,11 +15,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sizes from 2,457 MiB on are the default heaps of machines with 8, 32 and 80 GiB. */
 @ParameterizedClass
-@ValueSource(longs = {384, 400, 1024, 2457, 9830, 24_576})
+@ValueSource(longs = {192, 256, 384, 400, 1024, 2457, 9830, 24_576})
 class HeapShareSumTest {
   private static final List<HeapShare> TASK_SHARES =
       Arrays.stream(WorkClass.values()).map(HeapShare::selectForTasks).distinct().toList();
@@ -110,9 +109,6 @@ class HeapShareSumTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "under 270 MiB, the minimums and the ids leave the collector less than 10%",
-      withExceptions = AssertionError.class)
   void allSharesFitInTheSmallestAcceptedHeap() {
     HeapBudget small = new HeapBudget(SMALLEST_HEAP_BYTES);
     HeapBudget.checkNodeHeapSize(SMALLEST_HEAP_BYTES);

@@ -290,6 +290,11 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   }
 
   @Override
+  public MetadataGuard getMetadataGuard() {
+    return new MetadataGuard(this);
+  }
+
+  @Override
   public LocalHistory getLocalHistory() {
     return localHistory;
   }

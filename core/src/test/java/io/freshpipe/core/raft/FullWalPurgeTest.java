@@ -84,7 +84,7 @@ class FullWalPurgeTest {
     for (int step = 0; step < 100; step++) {
       wal.flush();
       device.syncBatches();
-      wal.releaseOldFiles();
+      wal.releaseOldFiles(Long.MAX_VALUE);
     }
   }
 }

@@ -124,13 +124,42 @@ class SharedWalTest {
       busy.compactThrough(index, new byte[0]);
       wal.flush();
       device.syncAll();
-      wal.releaseOldFiles();
+      wal.releaseOldFiles(Long.MAX_VALUE);
     }
 
     assertThat(device.files.firstKey()).isGreaterThan(50);
     assertThat(recoverGroups())
         .extracting(group -> group.getLog().getLastIndex())
         .containsExactly(2L, 99L);
+  }
+
+  @Test
+  void keepsCompactedEntriesOutOfTheDiskReserve() {
+    wal.createGroup(1, FOUNDING).appendEntry(createEntry(2, 2, 8 << 20));
+    GroupStorage busy = wal.createGroup(2, FOUNDING);
+
+    for (int index = 2; index < 150; index++) {
+      busy.appendEntry(createEntry(index, 2, 1 << 20));
+      busy.compactThrough(index, new byte[0]);
+      wal.flush();
+      device.syncAll();
+      wal.releaseOldFiles(/* freeDiskBytes= */ 0);
+
+      assertThat(device.files.values().stream().mapToLong(batch -> batch.length).sum())
+          .isLessThan(96 << 20);
+    }
+  }
+
+  @Test
+  void copiesNoIdleGroupsBesideAFullDisk() {
+    LogEntry entry = createEntry(2, 2, 10 << 20);
+    IntStream.range(0, 8).forEach(id -> wal.createGroup(id, FOUNDING).appendEntry(entry));
+    wal.flush();
+
+    wal.releaseOldFiles(/* freeDiskBytes= */ 0);
+    device.syncAll();
+
+    assertThat(wal.getPendingBytes()).isZero();
   }
 
   @Test
@@ -166,7 +195,7 @@ class SharedWalTest {
     wal.flush();
     device.syncAll();
     device.files.clear();
-    wal.releaseOldFiles();
+    wal.releaseOldFiles(Long.MAX_VALUE);
     return wal.getPendingBytes();
   }
 
@@ -179,10 +208,10 @@ class SharedWalTest {
     group.compactThrough(2, new byte[0]);
     wal.flush();
 
-    wal.releaseOldFiles();
+    wal.releaseOldFiles(Long.MAX_VALUE);
     assertThat(device.files).containsOnlyKeys(1L, 2L);
     device.syncAll();
-    wal.releaseOldFiles();
+    wal.releaseOldFiles(Long.MAX_VALUE);
     assertThat(device.files).containsOnlyKeys(2L);
   }
 

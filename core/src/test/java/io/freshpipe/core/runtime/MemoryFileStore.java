@@ -89,6 +89,14 @@ public final class MemoryFileStore implements FileStore {
   }
 
   @Override
+  public synchronized void deleteDamagedNodeDirectories() {
+    files.keySet().stream()
+        .filter(name -> name.startsWith("wal.damaged-"))
+        .toList()
+        .forEach(this::removeFile);
+  }
+
+  @Override
   public synchronized List<String> listDamagedDirectories(String directory) {
     return getDescendants(directory).keySet().stream()
         .filter(name -> name.contains(".damaged-"))

@@ -286,11 +286,12 @@ class ErasureTest {
     }
   }
 
-  @Test
-  void batchDeletesADamagedDirectory() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"partitions/0/bases.damaged-1/1-1.base", "wal.damaged-1/1.wal"})
+  void batchDeletesADamagedDirectory(String fileName) throws IOException {
     try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
       FileStore files = cluster.test.cluster.getMachines().getLast().getDisk().getFiles();
-      try (FileStore.Writer writer = files.createFile("partitions/0/bases.damaged-1/1-1.base")) {
+      try (FileStore.Writer writer = files.createFile(fileName)) {
         writer.write(CARD.getBytes(UTF_8), 0, CARD.length());
         writer.publish();
       }

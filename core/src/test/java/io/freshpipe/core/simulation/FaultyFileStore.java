@@ -19,6 +19,11 @@ final class FaultyFileStore implements FileStore {
   }
 
   @Override
+  public void deleteDamagedNodeDirectories() throws IOException {
+    files.deleteDamagedNodeDirectories();
+  }
+
+  @Override
   public List<String> listDamagedDirectories(String directory) throws IOException {
     return files.listDamagedDirectories(directory);
   }

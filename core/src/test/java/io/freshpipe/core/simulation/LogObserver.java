@@ -44,6 +44,7 @@ final class LogObserver {
   private final Map<Milestone, IntConsumer> triggers = new EnumMap<>(Milestone.class);
   private final Map<Integer, Long> foundingIds = new HashMap<>();
   private final ViewHistory views = new ViewHistory();
+  private boolean allowsMetadataFailures;
   private ClusterMetadata newestMetadata;
   private int partitionStride = 1;
   private boolean mayHaveLostEntries;
@@ -185,7 +186,15 @@ final class LogObserver {
     triggers.put(milestone, trigger);
   }
 
+  void allowMetadataFailures() {
+    allowsMetadataFailures = true;
+  }
+
   void observeNode(SimulatedProcess process) {
+    String metadataFailure = process.getNode().getMetadataGuard().findFailure();
+    if (metadataFailure != null && !allowsMetadataFailures) {
+      throw new AssertionError("node " + process.getNodeId() + ": " + metadataFailure);
+    }
     ClusterMetadata metadata = process.getNode().getMetadata();
     if (metadata != null
         && (newestMetadata == null || metadata.version() > newestMetadata.version())) {

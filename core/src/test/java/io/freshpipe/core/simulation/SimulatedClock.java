@@ -35,6 +35,7 @@ final class SimulatedClock implements NodeClock {
 
   @Override
   public long getMonotonicNanos() {
+    timeline.getRuntimeListener().run();
     addedNanos += readingNanos;
     return originNanos
         + addedNanos

@@ -88,7 +88,10 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
         wal,
         files,
         this,
-        _ -> scheduleWorker(0),
+        _ -> {
+          scheduleWorker(0);
+          timeline.getRuntimeListener().run();
+        },
         machine.lacksObjectStore() ? null : cluster.getObjectStorage());
   }
 

@@ -12,6 +12,7 @@ final class Timeline {
   static final long EPOCH_MILLIS = 1_799_323_200_000L;
 
   private final PriorityQueue<Action> actions = new PriorityQueue<>();
+  private Runnable runtimeListener = () -> {};
   private long nowNanos;
   private long actionCount;
 
@@ -22,6 +23,15 @@ final class Timeline {
           ? Long.compare(dueNanos, other.dueNanos)
           : Long.compare(sequence, other.sequence);
     }
+  }
+
+  /** Sets a hook that runs whenever a node reads its clock or wakes a worker, and may throw. */
+  void setRuntimeListener(Runnable listener) {
+    runtimeListener = listener;
+  }
+
+  Runnable getRuntimeListener() {
+    return runtimeListener;
   }
 
   long getNowNanos() {

@@ -5,10 +5,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -49,7 +52,9 @@ public final class DataDirectory implements Closeable {
       }
       checkIdentity(root, clusterId, nodeId);
       OpenMarker.replaceMarkers(root);
-      return new DataDirectory(root, lockChannel);
+      DataDirectory directory = new DataDirectory(root, lockChannel);
+      directory.replaceDamagedDirectories();
+      return directory;
     } catch (OverlappingFileLockException exception) {
       lockChannel.close();
       throw new IOException("data_dir " + root + " is in use by another node", exception);
@@ -120,6 +125,54 @@ public final class DataDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     lockChannel.close();
+  }
+
+  /**
+   * Deletes the renamed {@code wal} and {@code tmp} directories.
+   *
+   * @throws IOException also while peers have not restored the entries of a renamed {@code wal}
+   */
+  synchronized void deleteDamagedDirectories() throws IOException {
+    for (Path directory : listDamagedDirectories()) {
+      if (isRenamedWal(directory)
+          && new WalDamageMarker(getWalDirectory()).describeDamage().isPresent()) {
+        throw new IOException(directory + " may have entries that the node has yet to copy");
+      }
+      FileOperations.deleteRecursively(directory);
+      FileOperations.syncPath(root);
+    }
+  }
+
+  private void replaceDamagedDirectories() throws IOException {
+    for (Path directory : List.of(getWalDirectory(), getTemporaryDirectory())) {
+      try {
+        var _ = FileOperations.listDirectory(directory);
+      } catch (NoSuchFileException _) {
+        // Its owner creates it.
+      } catch (FileSystemException failure) {
+        if (!DamagedDirectories.isCorruption(failure)) {
+          throw failure;
+        }
+        DamagedDirectories.renameDirectory(directory, failure);
+      }
+    }
+    // This also holds after a crash that directly followed the rename.
+    if (listDamagedDirectories().stream().anyMatch(this::isRenamedWal)) {
+      FileOperations.createDirectoriesDurably(getWalDirectory());
+      if (FileOperations.listDirectory(getWalDirectory()).isEmpty()) {
+        new WalDamageMarker(getWalDirectory()).createFile();
+      }
+    }
+  }
+
+  private List<Path> listDamagedDirectories() throws IOException {
+    return FileOperations.listDirectory(root).stream()
+        .filter(DamagedDirectories::isRenamed)
+        .toList();
+  }
+
+  private boolean isRenamedWal(Path directory) {
+    return directory.toString().startsWith(getWalDirectory().toString());
   }
 
   /** Also raises the previous format version, so that earlier releases refuse the directory. */

@@ -19,17 +19,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A {@link FileStore} on a local file system, which keeps its files out of the page cache. */
 public final class DiskFileStore implements FileStore {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DiskFileStore.class);
   private static final int CHUNK_BYTES = FileOperations.SYNC_INTERVAL_BYTES;
   private static final int MIN_DIRECT_WRITE_BYTES = 128 << 10;
   private static final long READ_EVICTION_INTERVAL_BYTES = 8 << 20;
@@ -37,19 +33,14 @@ public final class DiskFileStore implements FileStore {
   private static final int MAX_NAME_LENGTH = 1024;
   private static final Pattern NAME_COMPONENT = Pattern.compile("(?!\\.\\.?$)[\\w.@=+,-]+");
 
-  // EUCLEAN, EBADMSG and ELOOP. The JDK exposes no error number.
-  private static final Pattern CORRUPTION_REASON =
-      Pattern.compile("Structure needs cleaning|Bad message|Too many levels of symbolic links");
-
-  // Also EIO, which can be transient, and affect all replicas at once.
+  // Corruption and EIO, which can be transient, and affect all replicas at once.
   private static final Pattern DAMAGED_INODE_REASON =
-      Pattern.compile("Input/output error|" + CORRUPTION_REASON.pattern());
+      Pattern.compile("Input/output error|" + DamagedDirectories.CORRUPTION_REASON.pattern());
 
   private static final Pattern REPLICATED_DIRECTORY =
       Pattern.compile("partitions(/\\d+)?|(.*/)?(history|bases|checkpoints)");
 
-  private static final String DAMAGED_INFIX = ".damaged-";
-
+  private final DataDirectory dataDirectory;
   private final Path root;
   private final Path temporaryDirectory;
   private final long reserveBytes;
@@ -67,6 +58,7 @@ public final class DiskFileStore implements FileStore {
    */
   public DiskFileStore(DataDirectory directory, long reserveBytes) throws IOException {
 
+    this.dataDirectory = directory;
     this.root = directory.getFilesDirectory();
     this.temporaryDirectory = directory.getTemporaryDirectory();
     this.reserveBytes = reserveBytes;
@@ -136,13 +128,18 @@ public final class DiskFileStore implements FileStore {
         path = Objects.requireNonNull(path.getParent())) {
       try {
         listEntries(path).stream()
-            .filter(entry -> String.valueOf(entry.getFileName()).contains(DAMAGED_INFIX))
+            .filter(DamagedDirectories::isRenamed)
             .forEach(entry -> names.add(root.relativize(entry).toString()));
       } catch (NoSuchFileException _) {
         // The directory itself may have been renamed.
       }
     }
     return names;
+  }
+
+  @Override
+  public void deleteDamagedNodeDirectories() throws IOException {
+    dataDirectory.deleteDamagedDirectories();
   }
 
   private List<Path> listEntries(Path directory) throws IOException {
@@ -169,21 +166,14 @@ public final class DiskFileStore implements FileStore {
       if (!isReplaceable(directory, failure)) {
         throw failure;
       }
-      Path target =
-          directory.resolveSibling(directory.getFileName() + DAMAGED_INFIX + UUID.randomUUID());
-      Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
-      FileOperations.syncPath(Objects.requireNonNull(directory.getParent()));
-      LOGGER.warn(
-          "Renamed a damaged directory to {}; peers will restore its files: {}",
-          target,
-          failure.toString());
+      DamagedDirectories.renameDirectory(directory, failure);
       return List.of();
     }
   }
 
   private boolean isReplaceable(Path directory, FileSystemException failure) {
     return REPLICATED_DIRECTORY.matcher(root.relativize(directory).toString()).matches()
-        && CORRUPTION_REASON.matcher(String.valueOf(failure.getReason())).lookingAt();
+        && DamagedDirectories.isCorruption(failure);
   }
 
   @Override

@@ -79,8 +79,8 @@ public final class TopicReaders {
   /** Called in every cycle of the event loop. */
   public void updateReaders(ClusterMetadata metadata) {
     if (metadata.version() != metadataVersion) {
-      metadataVersion = metadata.version();
       assignments = ReaderAssignment.listAssignments(metadata);
+      metadataVersion = metadata.version();
     } else if (assignments.isEmpty() || System.nanoTime() - updateNanos < UPDATE_INTERVAL_NANOS) {
       return;
     }

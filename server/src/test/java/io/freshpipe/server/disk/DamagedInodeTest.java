@@ -7,14 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshpipe.core.runtime.FileStore.FileInfo;
 import io.freshpipe.core.runtime.UnreadableFileException;
 import java.io.IOException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamagedInodeTest {
   @Test
@@ -104,9 +102,6 @@ class DamagedInodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an erasure would not find a renamed directory outside the file store",
-      withExceptions = FileAlreadyExistsException.class)
   void nodeStartsWithDamagedDirectoriesOutsideTheFileStore(@TempDir Path root) throws IOException {
     DataDirectory.openDirectory(root, "test", 1).close();
     Files.createSymbolicLink(root.resolve("tmp"), Path.of("tmp"));
@@ -117,6 +112,28 @@ class DamagedInodeTest {
       WalFormat format = new WalFormat(WalFormat.PAGE_BYTES);
       assertThat(new WalDirectory(directory.getWalDirectory(), format).readFirstFileNumber())
           .isOne();
+    }
+  }
+
+  @Test
+  void renamedWalIsDeletedOnlyAfterPeersHaveRestoredIt(@TempDir Path root) throws IOException {
+    DataDirectory.openDirectory(root, "test", 1).close();
+    Files.createSymbolicLink(root.resolve("tmp"), Path.of("tmp"));
+    Files.createSymbolicLink(root.resolve("wal"), Path.of("wal"));
+    DataDirectory.openDirectory(root, "test", 1).close();
+    // This is the state after a crash that directly follows the rename.
+    FileOperations.deleteRecursively(root.resolve("wal"));
+
+    try (DataDirectory directory = DataDirectory.openDirectory(root, "test", 1)) {
+      DiskFileStore files = new DiskFileStore(directory, 0);
+      WalDamageMarker marker = new WalDamageMarker(directory.getWalDirectory());
+      assertThat(marker.describeDamage()).isPresent();
+      assertThatThrownBy(files::deleteDamagedNodeDirectories).hasMessageContaining("wal.damaged-");
+
+      marker.deleteFile();
+      files.deleteDamagedNodeDirectories();
+
+      assertThat(FileOperations.listDirectory(root)).noneMatch(DamagedDirectories::isRenamed);
     }
   }
 
