@@ -47,6 +47,7 @@ class FileCommandsIntegrationTest {
               keys: {card: card}
             cases: {retention: 9d, event_id_field: id, fields: {card: string, ID: string}, keys: {card: card}}
             archive: {retention: 36500d, fields: {card: string}, keys: {card: card}}
+            mixed: {retention: 9d, fields: {card: string}, keys: {card: card}}
             visits: {retention: 9d, fields: {card: string}, keys: {card: card}}
           views:
             cards: {version: 1, entity: card, features: {total: {stream: payments, function: count, window: 1d}}}
@@ -134,6 +135,19 @@ class FileCommandsIntegrationTest {
     fixture.runSuccessfully("backfill", format, file);
 
     assertThat(exportRows(format)).hasSize(1000).isEqualTo(exportRows("random"));
+  }
+
+  @Test
+  void truncatedRowCountsOnceBesideRowsWithMilliseconds() throws Exception {
+    long secondStart = TIME / 1000 * 1000;
+    writeEvent("mixed", "{'event_id': 'live', 'event_time': " + TIME + ", 'card': 'c'}");
+    String rows =
+        "%s\nlive,%d,c\ntwice,%d,c\ntwice,%d,c\n"
+            .formatted(CSV_HEADER, secondStart, secondStart, TIME);
+
+    fixture.runSuccessfully("backfill", "mixed", fixture.writeFile("mixed.csv", rows));
+
+    assertThat(exportRows("mixed")).hasSize(2);
   }
 
   @Test

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the stock Java producer against three listeners that share a fake cluster. */
 @Timeout(60)
@@ -135,6 +136,32 @@ class KafkaProducerTest {
       awaitAll(results);
     }
     assertThat(backend.getStoredIds()).containsExactly("5");
+  }
+
+  @Test
+  void acknowledgesAValidRecordBesideAnInvalidOne() throws Exception {
+    sendValidAndInvalidRecord().getFirst().get();
+
+    assertThat(backend.getStoredIds()).containsExactly("0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A response has one error code for a batch, so its valid records would fail too",
+      withExceptions = AssertionError.class)
+  void reportsAnInvalidRecordByDefault() {
+    assertThatThrownBy(sendValidAndInvalidRecord().getLast()::get)
+        .hasCauseInstanceOf(InvalidRecordException.class);
+  }
+
+  private List<Future<RecordMetadata>> sendValidAndInvalidRecord() {
+    try (Producer<String, String> producer = createProducer(Map.of("linger.ms", 20_000))) {
+      List<Future<RecordMetadata>> results = sendEvents(producer, 0, 1);
+      results.add(
+          producer.send(new ProducerRecord<>("payments", createEvent("bad", "\"amount\":\"x\""))));
+      producer.flush();
+      return results;
+    }
   }
 
   @Test
