@@ -19,7 +19,7 @@ import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
-import io.freshpipe.core.topic.AddedFieldHold;
+import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.ByteWriter;
@@ -31,13 +31,14 @@ import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +60,8 @@ public record RestorePoint(
     @Nullable ClusterKey invalidRecordsKey,
     Catalog storedCatalog) {
   private static final long SEGMENT_INPUT_BYTES = 8 << 20;
-  private static final Comparator<StreamSchema> CHANGE_ORDER =
-      Comparator.<StreamSchema>comparingInt(stream -> stream.getTopic().generation())
-          .thenComparingInt(stream -> stream.fields().size());
+  private static final Comparator<StreamSchema> TOPIC_ORDER =
+      Comparator.comparingInt(stream -> stream.getTopic().generation());
 
   public RestorePoint(
       ObjectStore store,
@@ -151,28 +151,26 @@ public record RestorePoint(
    */
   RestorePoint withTopicChangesOf(List<Catalog> laterCatalogs) {
     Catalog catalog = metadata.catalog();
-    Map<Integer, StreamSchema> laterStreamsById = new TreeMap<>();
-    for (Catalog later : laterCatalogs) {
-      for (StreamSchema stream : selectOwnStreams(later).streams()) {
-        laterStreamsById.merge(stream.id(), stream, BinaryOperator.maxBy(CHANGE_ORDER));
-      }
-    }
+    Map<Integer, List<StreamSchema>> laterStreamsById =
+        laterCatalogs.stream()
+            .flatMap(later -> selectOwnStreams(later).streams().stream())
+            .collect(Collectors.groupingBy(StreamSchema::id, TreeMap::new, Collectors.toList()));
     List<TopicState> newTopics = new ArrayList<>();
-    Catalog later = Catalog.EMPTY.withStreams(List.copyOf(laterStreamsById.values()));
-    topics.forEach(state -> newTopics.add(AddedFieldHold.holdTopic(state, catalog, later)));
+    topics.forEach(state -> newTopics.add(holdTopic(state, laterStreamsById)));
     for (StreamSchema stream : catalog.streams()) {
       TopicKey key = TopicKey.of(stream);
       if (stream.getTopic().hasReader()
           && topics.stream().noneMatch(state -> state.key().equals(key))) {
         TopicState unread = TopicState.createUnread(key, stream.getTopic().start());
-        TopicState held = AddedFieldHold.holdTopic(unread, catalog, later);
+        TopicState held = holdTopic(unread, laterStreamsById);
         if (!held.equals(unread)) {
           newTopics.removeIf(state -> state.key().streamId() == stream.id());
           newTopics.add(held);
         }
       }
     }
-    for (StreamSchema laterStream : later.streams()) {
+    for (List<StreamSchema> laterStreams : laterStreamsById.values()) {
+      StreamSchema laterStream = Collections.max(laterStreams, TOPIC_ORDER);
       StreamSchema stream = catalog.findStream(laterStream.id());
       StreamTopic topic = stream == null ? StreamTopic.NONE : stream.getTopic();
       if (laterStream.getTopic().generation() > topic.generation()
@@ -184,6 +182,19 @@ public record RestorePoint(
     }
     return new RestorePoint(
         store, metadata, newTopics, logs, completeTime, invalidRecordsKey, storedCatalog);
+  }
+
+  private TopicState holdTopic(TopicState state, Map<Integer, List<StreamSchema>> laterStreamsById) {
+    StreamSchema stream = metadata.catalog().findStream(state.key().streamId());
+    return stream == null
+        ? state
+        : RestoredTopicHold.holdTopic(
+            state,
+            stream,
+            laterStreamsById.getOrDefault(stream.id(), List.of()).stream()
+                .filter(later -> TopicKey.of(later).equals(state.key()))
+                .toList(),
+            completeTime);
   }
 
   /** Writes the files of one replica, and returns the state of its log's snapshot. */

@@ -23,7 +23,7 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.split.PartitionSplit;
-import io.freshpipe.core.topic.AddedFieldHold;
+import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
@@ -370,13 +370,13 @@ class OnlineBackupTest {
 
     RestorePoint point = repository.readRestorePoint(id);
     TopicState held = point.topics().getFirst();
-    assertThat(AddedFieldHold.findWaitReason(held, point.metadata().catalog().findStream(1)))
+    assertThat(RestoredTopicHold.findWaitReason(held, point.metadata().catalog().findStream(1), 0))
         .contains("[amount]");
     assertThat(
-            AddedFieldHold.findWaitReason(
-                held, original.test.cluster.getNewestMetadata().catalog().findStream(1)))
+            RestoredTopicHold.findWaitReason(
+                held, original.test.cluster.getNewestMetadata().catalog().findStream(1), 0))
         .isNull();
-    assertThat(new TopicStore(List.of(held)).applyCommand(AddedFieldHold.createRelease(held)))
+    assertThat(new TopicStore(List.of(held)).applyCommand(RestoredTopicHold.createRelease(held)))
         .isEqualTo(createTopic(7));
   }
 
@@ -394,43 +394,12 @@ class OnlineBackupTest {
 
     RestorePoint point = repository.readRestorePoint(id);
     TopicState held = point.topics().getFirst();
-    assertThat(AddedFieldHold.findWaitReason(held, point.metadata().catalog().findStream(1)))
+    assertThat(RestoredTopicHold.findWaitReason(held, point.metadata().catalog().findStream(1), 0))
         .contains("[card as the key holder]");
     assertThat(
-            AddedFieldHold.findWaitReason(
-                held, original.test.cluster.getNewestMetadata().catalog().findStream(1)))
+            RestoredTopicHold.findWaitReason(
+                held, original.test.cluster.getNewestMetadata().catalog().findStream(1), 0))
         .isNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The backup's features limit the adopted retention, and the topic does not wait",
-      withExceptions = InvariantViolation.class)
-  void restoredTopicSkipsNoEventThatItsSourceAccepted() throws IOException {
-    String stream =
-        "streams: {logins: {retention: %s, fields: {card: string}, keys: {card: card}, topic: {cluster: main, name: l}}}\n";
-    original.test.applyPipeline(1, stream.formatted("20s"));
-    original.runSeconds(40);
-    original.test.applyPipeline(
-        1,
-        "views: {recent: {version: 1, entity: card, features: {previous: {stream: logins, function: last, value: card}}}}");
-    original.test.waitUntilReady("recent", 1);
-    String id = store.tryBackup(original.test.cluster, List.of(), 8);
-    original.test.runCommand(1, new AdminCommand.DropView("recent"));
-    original.runSeconds(5);
-    original.test.applyPipeline(1, stream.formatted("1h"));
-    original.runSeconds(3);
-    long nowMillis = original.test.timeline.getWallMillis();
-    long eventTime = nowMillis - Duration.ofMinutes(30).toMillis();
-    var source = original.test.cluster.getNewestMetadata().catalog().findStream("logins");
-    assertThat(source.computeExpiryTime(nowMillis)).isLessThan(eventTime);
-
-    RestorePoint point = repository.readRestorePoint(id);
-
-    if (point.metadata().catalog().findStream("logins").computeExpiryTime(nowMillis) > eventTime
-        && point.topics().stream().allMatch(topic -> topic.loss() == null)) {
-      throw new InvariantViolation("a topic skips no retained event", "it is 30 minutes old");
-    }
   }
 
   @Test

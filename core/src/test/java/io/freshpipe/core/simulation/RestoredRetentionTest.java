@@ -11,6 +11,9 @@ import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ObjectRepair;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.ObjectStorage;
+import io.freshpipe.core.topic.RestoredTopicHold;
+import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore adopts a later retention, with the limits that the backup's own catalog needs. */
 class RestoredRetentionTest {
@@ -76,6 +80,42 @@ class RestoredRetentionTest {
     applyRetention("35d", "");
 
     assertThat(computeRestoredExpiryTime(id)).isBetween(minEventTime - 1000, minEventTime + 5000);
+  }
+
+  @Test
+  void restoredTopicWaitsUntilItAcceptsTheEventsThatItsSourceAccepted() throws IOException {
+    applyRetention("100s", WINDOWLESS_VIEW);
+    String id = createTopicBackup();
+    runCommand(new AdminCommand.DropView("newest"));
+    applyTopicRetention(original, "35d");
+    TopicState held = store.openRepository().readRestorePoint(id).topics().getFirst();
+
+    try (StoreFixture copy = restoreCluster(id)) {
+      assertThat(findWaitReason(held, copy, Duration.ZERO)).contains("retention is now limited");
+      assertThat(findWaitReason(held, copy, Duration.ofDays(-365))).isNotNull();
+      assertThat(findWaitReason(held, copy, Duration.ofDays(35))).isNull();
+      copy.test.runCommand(1, new AdminCommand.DropView("newest"));
+      copy.runSeconds(3);
+      assertThat(findWaitReason(held, copy, Duration.ZERO)).isNotNull();
+
+      applyTopicRetention(copy, "35d");
+
+      assertThat(findWaitReason(held, copy, Duration.ZERO)).isNull();
+      assertThat(writeEvent(copy, createEvent(Duration.ofDays(1)))).isEqualTo(WriteStatus.ACCEPTED);
+    }
+    assertThat(new TopicStore(List.of(held)).applyCommand(RestoredTopicHold.createRelease(held)).loss())
+        .isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", WINDOWLESS_VIEW})
+  void restoredTopicDoesNotWaitIfItsSourceHadTheSameLimit(String views) throws IOException {
+    applyRetention("100s", views);
+    String id = createTopicBackup();
+    applyTopicRetention(original, "35d");
+
+    assertThat(store.openRepository().readRestorePoint(id).topics()).isEmpty();
+    assertThat(store.openRepository().readRestorePoint("latest").topics()).isEmpty();
   }
 
   @Test
@@ -135,6 +175,25 @@ class RestoredRetentionTest {
         "streams: {payments: {retention: %s, fields: {card: string}, keys: {card: card}}}\n%s"
             .formatted(retention, views);
     runCommand(new AdminCommand.Apply(pipeline, 0, false, false, /* force= */ true));
+  }
+
+  private String createTopicBackup() {
+    applyTopicRetention(original, "100s");
+    return createBackup();
+  }
+
+  private static void applyTopicRetention(StoreFixture cluster, String retention) {
+    cluster.test.applyPipeline(
+        1,
+        "streams: {payments: {retention: %s, topic: {cluster: main, name: p}}}".formatted(retention));
+    cluster.runSeconds(3);
+  }
+
+  private static String findWaitReason(TopicState state, StoreFixture cluster, Duration delay) {
+    return RestoredTopicHold.findWaitReason(
+        state,
+        cluster.test.cluster.getNewestMetadata().catalog().findStream("payments"),
+        cluster.test.timeline.getWallMillis() + delay.toMillis());
   }
 
   private void runCommand(AdminCommand command) {

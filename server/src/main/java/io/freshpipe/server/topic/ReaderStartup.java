@@ -1,6 +1,6 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.AddedFieldHold;
+import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
@@ -32,17 +32,25 @@ final class ReaderStartup {
             context.thread());
   }
 
-  /** Fails while a restored stream lacks fields that the topic's unread records may have. */
+  /** Fails while a restored stream would lose values or events of the topic's unread records. */
   private static CompletableFuture<Optional<TopicState>> releaseHold(
       ReaderContext context, Optional<TopicState> stored) {
     if (stored.isEmpty() || stored.get().loss() == null) {
       return CompletableFuture.completedFuture(stored);
     }
-    String waitReason =
-        AddedFieldHold.findWaitReason(stored.get(), context.host().getCurrentStream());
-    return waitReason == null
-        ? context.submitCommand(AddedFieldHold.createRelease(stored.get()))
-        : CompletableFuture.failedFuture(new IllegalStateException(waitReason));
+    return context
+        .host()
+        .fetchBarrier()
+        .thenComposeAsync(
+            barrier -> {
+              String waitReason =
+                  RestoredTopicHold.findWaitReason(
+                      stored.get(), context.host().getCurrentStream(), barrier.clusterMillis());
+              return waitReason == null
+                  ? context.submitCommand(RestoredTopicHold.createRelease(stored.get()))
+                  : CompletableFuture.failedFuture(new IllegalStateException(waitReason));
+            },
+            context.thread());
   }
 
   private static CompletableFuture<TopicState> selectState(

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.routing.ReceivedBarrier;
 import io.freshpipe.core.pipeline.PipelineCompiler;
-import io.freshpipe.core.topic.AddedFieldHold;
+import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
@@ -361,8 +361,8 @@ class TopicSimulationTest {
     TopicState state = host.store.listStates().getFirst();
     TopicKey catalogKey = TopicKey.of(later.streams().getFirst());
     String hold =
-        AddedFieldHold.holdTopic(
-                new TopicState(catalogKey, "", Map.of(), Map.of(), null), host.catalog, later)
+        RestoredTopicHold.holdTopic(
+                new TopicState(catalogKey, "", Map.of(), Map.of(), null), host.getCurrentStream(), later.streams(), 0)
             .loss();
     host.store.applyCommand(new TopicCommand.Advance(state.key(), state.topicId(), Map.of(), hold));
     PARTS.forEach(part -> processes.add(new ReaderProcess(part)));
