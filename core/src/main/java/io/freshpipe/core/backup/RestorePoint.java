@@ -184,7 +184,8 @@ public record RestorePoint(
         store, metadata, newTopics, logs, completeTime, invalidRecordsKey, storedCatalog);
   }
 
-  private TopicState holdTopic(TopicState state, Map<Integer, List<StreamSchema>> laterStreamsById) {
+  private TopicState holdTopic(
+      TopicState state, Map<Integer, List<StreamSchema>> laterStreamsById) {
     StreamSchema stream = metadata.catalog().findStream(state.key().streamId());
     return stream == null
         ? state

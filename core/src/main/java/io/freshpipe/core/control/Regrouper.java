@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
+import io.freshpipe.core.pipeline.LimitedWindows;
 import io.freshpipe.core.pipeline.RegroupingPlanner;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
@@ -16,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the groups that have unused features or outdated evaluation rules, one at a time, on the
- * metadata leader. A {@link Regrouping} takes the steps of a version: a replay, {@code READY} and a
- * promotion.
+ * Replaces the groups that have unused features, outdated evaluation rules or {@link
+ * LimitedWindows}, one at a time, on the metadata leader. A {@link Regrouping} takes the steps of a
+ * version: a replay, {@code READY} and a promotion.
  */
 final class Regrouper {
   private static final Logger LOGGER = LoggerFactory.getLogger(Regrouper.class);
@@ -32,7 +33,7 @@ final class Regrouper {
   // The catalog with the planned times, which the next leader needs, or null if they are stored.
   private @Nullable Catalog timedCatalog;
   private long checkedRulesVersion;
-  // The next step toward the newest evaluation rules, or null if all groups have them.
+  // The next replacement of an outdated group, or null if there is none.
   private @Nullable Catalog updatedCatalog;
   // The first round whose reports were made after the new group became READY, or 0.
   private long builtRound;
@@ -52,13 +53,15 @@ final class Regrouper {
     Regrouping regrouping = catalog.regrouping();
     if (regrouping == null) {
       builtRound = 0;
+      if (timeMillis == 0) {
+        return null;
+      }
       if (checkedRulesVersion != metadata.version()) {
         checkedRulesVersion = metadata.version();
         updatedCatalog =
-            metadata.featureLevel() < FeatureLevels.FOURTH ? null : updateRules(catalog);
-      }
-      if (timeMillis == 0) {
-        return null;
+            metadata.featureLevel() < FeatureLevels.FOURTH
+                ? null
+                : updateGroups(catalog, timeMillis);
       }
       return updatedCatalog == null ? startRegrouping(metadata, timeMillis) : updatedCatalog;
     }
@@ -73,6 +76,19 @@ final class Regrouper {
     }
     LOGGER.info("view {}: regrouping has finished", regrouping.group().name());
     return catalog.withViews(catalog.views().stream().map(regrouping::relocateFeatures).toList());
+  }
+
+  /** Returns the catalog with the next replacement of an outdated group, or null for no change. */
+  private static @Nullable Catalog updateGroups(Catalog catalog, long timeMillis) {
+    Catalog updated = updateRules(catalog);
+    Regrouping plan = updated == null ? LimitedWindows.planReplacement(catalog, timeMillis) : null;
+    if (plan == null) {
+      return updated;
+    }
+    LOGGER.info(
+        "view {}: replaying into a new group, which can count the events that a longer retention admits",
+        plan.group().name());
+    return catalog.withRegrouping(plan);
   }
 
   /** Returns the catalog with the newest rules and the first replacement, or null for no change. */

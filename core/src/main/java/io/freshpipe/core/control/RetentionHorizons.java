@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.pipeline.LimitedWindows;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.RetentionSuspension;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -179,12 +180,20 @@ final class RetentionHorizons {
     if (stream.computeExpiryTime(timeMillis) <= 0) {
       return 0;
     }
-    long marginMillis =
+    List<ViewDefinition.Feature> features =
         catalog.views().stream()
             .flatMap(view -> view.definition().features().stream())
             .filter(feature -> feature.streamId() == stream.id())
+            .toList();
+    long marginMillis =
+        features.stream()
             .mapToLong(ViewDefinition.Feature::resolutionMillis)
             .reduce(stream.computeHorizonMarginMillis(), Math::max);
-    return stream.computeExpiryTime(timeMillis) - CLOCK_ERROR_MILLIS - marginMillis;
+    // Under a limited extension, a window can start before the expiry time.
+    return features.stream()
+        .mapToLong(
+            feature -> LimitedWindows.computeMaxHorizon(feature, timeMillis - CLOCK_ERROR_MILLIS))
+        .reduce(
+            stream.computeExpiryTime(timeMillis) - CLOCK_ERROR_MILLIS - marginMillis, Math::min);
   }
 }

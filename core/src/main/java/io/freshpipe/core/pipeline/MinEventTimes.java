@@ -1,5 +1,6 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -17,20 +18,25 @@ final class MinEventTimes {
   private MinEventTimes() {}
 
   /**
-   * Returns {@code view} with the times for an apply at {@code timeMillis}, which has so far turned
+   * Returns {@code view} with the times for an apply with {@code options}, which has so far turned
    * {@code original} into {@code catalog}.
    */
   static ViewDefinition assignTimes(
-      ViewDefinition view, Catalog original, Catalog catalog, long timeMillis) {
+      ViewDefinition view, Catalog original, Catalog catalog, ApplyOptions options) {
     return view.withFeatures(
         view.features().stream()
-            .map(feature -> limitHistory(view, feature, original, catalog, timeMillis))
+            .map(feature -> limitHistory(view, feature, original, catalog, options))
             .toList(),
         view.derived());
   }
 
   private static Feature limitHistory(
-      ViewDefinition view, Feature feature, Catalog original, Catalog catalog, long timeMillis) {
+      ViewDefinition view,
+      Feature feature,
+      Catalog original,
+      Catalog catalog,
+      ApplyOptions options) {
+    long timeMillis = options.timeMillis();
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
     if (stream.retainsAllEventsAt(timeMillis)) {
       // All replicas have every event, and a longer retention can still admit earlier ones.
@@ -43,6 +49,9 @@ final class MinEventTimes {
         feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
             && original.findStream(stream.id()) != null;
     long expiryTime = couldKeepExpiredEvents ? stream.computeExpiryTime(timeMillis) : 0;
+    Feature limited =
+        feature.withHistoryLimits(
+            Math.max(stream.retentionHorizon(), expiryTime), stream.getExpiredRecords());
     // Retention has kept what an existing feature needs, so an equivalent one inherits its limits.
     return catalog.views().stream()
         .map(ViewEntry::definition)
@@ -60,7 +69,8 @@ final class MinEventTimes {
                 .thenComparingLong(Feature::minEventTime))
         .map(other -> feature.withHistoryLimits(other.minEventTime(), other.getExpiredRecords()))
         .orElse(
-            feature.withHistoryLimits(
-                Math.max(stream.retentionHorizon(), expiryTime), stream.getExpiredRecords()));
+            options.featureLevel() < FeatureLevels.FOURTH
+                ? limited
+                : LimitedWindows.replaceMinEventTime(limited, stream, timeMillis));
   }
 }

@@ -224,8 +224,7 @@ public final class PipelineCompiler {
   private ViewEntry startReplay(ViewDefinition view, boolean active) {
     viewIds.add(nextViewId++);
     Catalog catalog = buildCatalog();
-    ViewDefinition definition =
-        MinEventTimes.assignTimes(view, original, catalog, options.timeMillis());
+    ViewDefinition definition = MinEventTimes.assignTimes(view, original, catalog, options);
     GroupPlanner planner = new GroupPlanner(definition, catalog, options);
     ViewDefinition group = planner.createGroup();
     ViewState state = group.features().isEmpty() ? ViewState.READY : ViewState.REPLAYING;

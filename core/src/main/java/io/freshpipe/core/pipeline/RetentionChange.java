@@ -137,9 +137,7 @@ public final class RetentionChange {
               startTime, formerMillis, growth == null ? null : growth.expiredRecords()));
     }
     // Replicas delete expired events at different times, so none may count, or match a resend.
-    ExpiredRecords.Range range =
-        new ExpiredRecords.Range(
-            roundUpToSecond(stream.retentionHorizon()), roundUpToSecond(timeMillis));
+    ExpiredRecords.Range range = createRange(stream.retentionHorizon(), timeMillis);
     return stream
         .withRetention(
             retentionMillis,
@@ -156,13 +154,30 @@ public final class RetentionChange {
     return catalog.groups().stream()
         .flatMap(group -> group.definition().features().stream())
         .filter(feature -> feature.streamId() == stream.id())
-        .filter(
-            feature ->
-                feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
-                    || feature.minEventTime()
-                        > timeMillis - feature.windowMillis() - feature.resolutionMillis())
-        .mapToLong(ViewDefinition.Feature::minEventTime)
+        .mapToLong(feature -> findMinCountedTime(feature, timeMillis))
         .reduce(catalog.getErasureProgress().computeExpiredEndTime(), Math::max);
+  }
+
+  /** Returns the event time from which {@code feature} ignores no event that is appended later. */
+  private static long findMinCountedTime(ViewDefinition.Feature feature, long timeMillis) {
+    // A range ends in the future only if clocks that were ahead have set it.
+    long minTime =
+        feature.getExpiredRecords().ranges().stream()
+            .filter(range -> range.logAppendEndTime() > roundUpToSecond(timeMillis))
+            .mapToLong(ExpiredRecords.Range::endTime)
+            .reduce(feature.minEventTime(), Math::max);
+    if (feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW) {
+      return minTime;
+    }
+    // The range that may replace the feature's time ends on a whole second.
+    return minTime > timeMillis - feature.windowMillis() - feature.resolutionMillis()
+        ? roundUpToSecond(minTime)
+        : Long.MIN_VALUE;
+  }
+
+  /** Returns the range of the records that have expired under {@code horizon}. */
+  static ExpiredRecords.Range createRange(long horizon, long timeMillis) {
+    return new ExpiredRecords.Range(roundUpToSecond(horizon), roundUpToSecond(timeMillis));
   }
 
   private static long roundUpToSecond(long timeMillis) {

@@ -103,7 +103,10 @@ class RestoredRetentionTest {
       assertThat(findWaitReason(held, copy, Duration.ZERO)).isNull();
       assertThat(writeEvent(copy, createEvent(Duration.ofDays(1)))).isEqualTo(WriteStatus.ACCEPTED);
     }
-    assertThat(new TopicStore(List.of(held)).applyCommand(RestoredTopicHold.createRelease(held)).loss())
+    assertThat(
+            new TopicStore(List.of(held))
+                .applyCommand(RestoredTopicHold.createRelease(held))
+                .loss())
         .isNull();
   }
 
@@ -185,7 +188,8 @@ class RestoredRetentionTest {
   private static void applyTopicRetention(StoreFixture cluster, String retention) {
     cluster.test.applyPipeline(
         1,
-        "streams: {payments: {retention: %s, topic: {cluster: main, name: p}}}".formatted(retention));
+        "streams: {payments: {retention: %s, topic: {cluster: main, name: p}}}"
+            .formatted(retention));
     cluster.runSeconds(3);
   }
 

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionChangeTest {
   private static final String PIPELINE =
@@ -103,23 +102,65 @@ class RetentionChangeTest {
         .isEqualTo(extended.findStream("payments").retentionGrowth());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A window that is added under a limited extension ignores the earlier events",
-      withExceptions = InvariantViolation.class)
-  void repeatedApplyEndsALimitBesideALongerWindow() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void repeatedApplyEndsALimitBesideALongerWindow(int featureLevel) {
+    test.close();
+    test =
+        new DirectedCluster(
+            SimulatedCluster.createAtFeatureLevel(new SplittableRandom(1), SHAPE, featureLevel));
     applyVersion("20s", 1, COUNT.formatted("10s"));
+    long expiredTime = test.timeline.getWallMillis();
+    assertThat(tryWriteEvent(expiredTime)).isTrue();
     test.timeline.runFor(40 * SECOND);
     applyVersion("20s", 2, "total: {stream: payments, function: last, value: card}");
+    assertThat(tryWriteEvent(test.timeline.getWallMillis())).isTrue();
     applyVersion("1h", 3, COUNT.formatted("1h"));
     test.runCommand(1, new AdminCommand.Drop("totals", 2));
-    test.timeline.runFor(200 * SECOND);
+    if (featureLevel == 3) {
+      upgradeCluster();
+    }
+    for (int second = 0; second < 200; second++) {
+      assertThat(readTotal(3)).isEqualTo(1L);
+      test.timeline.runFor(SECOND);
+    }
 
     applyVersion("1h", 3, COUNT.formatted("1h"));
 
-    if (!tryWriteEvent(test.timeline.getWallMillis() - TimeUnit.MINUTES.toMillis(30))) {
-      throw new InvariantViolation("a retained event is accepted", "it is 30 minutes old");
-    }
+    assertThat(tryWriteEvent(test.timeline.getWallMillis() - TimeUnit.MINUTES.toMillis(30)))
+        .isTrue();
+    assertThat(readTotal(3)).isEqualTo(2L);
+    assertThat(writeEvent(expiredTime).status()).isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(readTotal(3)).isEqualTo(3L);
+    // This version inherits the history limits of version 3.
+    test.runCommand(
+        1,
+        new AdminCommand.Apply(
+            PIPELINE.formatted("1h", 4, COUNT.formatted("1h")), 0, /* rebuild= */ true, false));
+    test.waitUntilReady("totals", 4);
+    assertThat(readTotal(4)).isEqualTo(3L);
+  }
+
+  @Test
+  void horizonPassesNoEventOfALongerWindowUnderALimitedExtension() {
+    // The first window's resolution keeps the horizon low until that version is dropped.
+    applyVersion("100s", 1, COUNT.formatted("100s, resolution: 100s"));
+    long eventTime = test.timeline.getWallMillis();
+    assertThat(tryWriteEvent(eventTime)).isTrue();
+    test.timeline.runFor(150 * SECOND);
+    applyVersion("100s", 2, "total: {stream: payments, function: last, value: card}");
+    applyVersion("10m", 3, COUNT.formatted("10m, resolution: 1s"));
+    test.runCommand(1, new AdminCommand.Promote("totals", 3, true));
+    test.runCommand(1, new AdminCommand.Drop("totals", 1));
+    test.runCommand(1, new AdminCommand.Drop("totals", 2));
+    test.timeline.runFor(30 * SECOND);
+    assertThat(readTotal(3)).isEqualTo(1L);
+    assertThat(getCatalog().findStream("payments").retentionHorizon()).isLessThan(eventTime);
+
+    applyVersion("10m", 3, COUNT.formatted("10m, resolution: 1s"));
+
+    assertThat(writeEvent(eventTime).status()).isEqualTo(WriteStatus.DUPLICATE);
+    assertThat(readTotal(3)).isEqualTo(1L);
   }
 
   @Test
@@ -276,6 +317,17 @@ class RetentionChangeTest {
 
     assertThat(getCatalog().findView("totals", 2).definition().features().getFirst().windowMillis())
         .isEqualTo(3_600_000L);
+  }
+
+  private void upgradeCluster() {
+    for (SimulatedMachine machine : test.cluster.getMachines()) {
+      machine.killProcess();
+      machine.setNextRelease(true);
+      machine.startProcess();
+    }
+    test.timeline.runFor(10 * SECOND);
+    assertThat(test.runCommand(1, new AdminCommand.FinalizeUpgrade()).status())
+        .isEqualTo(AdminResult.Status.OK);
   }
 
   private void applyVersion(String retention, int version, String features) {

@@ -1,6 +1,8 @@
 package io.freshpipe.protocol.catalog;
 
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.catalog.ViewEntry.FeatureLocation;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
@@ -11,9 +13,29 @@ import java.util.List;
  * @param built whether every partition serves {@code group}
  */
 public record Regrouping(ViewDefinition group, List<FeatureLocation> sources, boolean built) {
-  /** Returns {@code view} with its features in the new group instead of the replaced ones. */
+  /** Returns {@code view} with the locations and history limits of the new group's features. */
   public ViewEntry relocateFeatures(ViewEntry view) {
-    return view.withLocations(view.locations().stream().map(this::relocateFeature).toList());
+    List<FeatureLocation> locations = new ArrayList<>(view.locations());
+    List<Feature> features = new ArrayList<>(view.definition().features());
+    for (int index = 0; index < locations.size(); index++) {
+      int newIndex = sources.indexOf(locations.get(index));
+      if (newIndex >= 0) {
+        Feature stored = group.features().get(newIndex);
+        locations.set(index, new FeatureLocation(group.id(), newIndex));
+        features.set(
+            index,
+            features
+                .get(index)
+                .withHistoryLimits(stored.minEventTime(), stored.getExpiredRecords()));
+      }
+    }
+    return new ViewEntry(
+        view.definition().withFeatures(List.copyOf(features), view.definition().derived()),
+        view.state(),
+        view.active(),
+        view.maxReplayRate(),
+        view.failure(),
+        List.copyOf(locations));
   }
 
   /**
@@ -40,10 +62,5 @@ public record Regrouping(ViewDefinition group, List<FeatureLocation> sources, bo
     boolean hasReplay = views.stream().anyMatch(view -> view.state() == ViewState.REPLAYING);
     ViewState buildState = hasReplay ? ViewState.PAUSED : ViewState.REPLAYING;
     return new FeatureGroup(group, built ? ViewState.READY : buildState, false, 0);
-  }
-
-  private FeatureLocation relocateFeature(FeatureLocation location) {
-    int featureIndex = sources.indexOf(location);
-    return featureIndex < 0 ? location : new FeatureLocation(group.id(), featureIndex);
   }
 }

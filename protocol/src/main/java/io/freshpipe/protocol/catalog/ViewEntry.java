@@ -55,10 +55,6 @@ public record ViewEntry(
     return new ViewEntry(definition, newState, active, maxReplayRate, newFailure, locations);
   }
 
-  public ViewEntry withLocations(List<FeatureLocation> newLocations) {
-    return new ViewEntry(definition, state, active, maxReplayRate, failure, newLocations);
-  }
-
   public ViewEntry withActive(boolean isActive) {
     return new ViewEntry(definition, state, isActive, maxReplayRate, failure, locations);
   }

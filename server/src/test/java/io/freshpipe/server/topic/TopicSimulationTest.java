@@ -362,7 +362,10 @@ class TopicSimulationTest {
     TopicKey catalogKey = TopicKey.of(later.streams().getFirst());
     String hold =
         RestoredTopicHold.holdTopic(
-                new TopicState(catalogKey, "", Map.of(), Map.of(), null), host.getCurrentStream(), later.streams(), 0)
+                new TopicState(catalogKey, "", Map.of(), Map.of(), null),
+                host.getCurrentStream(),
+                later.streams(),
+                0)
             .loss();
     host.store.applyCommand(new TopicCommand.Advance(state.key(), state.topicId(), Map.of(), hold));
     PARTS.forEach(part -> processes.add(new ReaderProcess(part)));
