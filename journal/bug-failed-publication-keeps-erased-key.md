@@ -11,3 +11,10 @@ Until then the name cannot be created again, since a fetch can reuse it. A resta
 **Cost.** None.
 
 **Test.** `ErasureTest.segmentWhosePublicationFailedAfterItsRenameLosesTheKey`
+
+## A failure after the publication
+
+A review found the same result for a task that published its segment, and then failed to close a file. The scheduler reported a failure and dropped the result, so nothing registered the segment.
+A task has finished its writes before it returns a result, so `ScheduledTask` now logs a failure of `close()` and delivers the result. A task is cancelled only when its whole history is closed or loaded again.
+
+**Test.** `BackgroundSchedulerTest#resultIsDeliveredIfTheTaskFailsToClose`

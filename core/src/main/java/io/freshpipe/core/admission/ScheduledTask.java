@@ -1,5 +1,7 @@
 package io.freshpipe.core.admission;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A submitted {@link SlicedTask} with its callbacks. */
 final class ScheduledTask<T> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScheduledTask.class);
+
   final Executor eventLoop;
   final int jobId;
   final JobKey jobKey;
@@ -75,14 +79,15 @@ final class ScheduledTask<T> {
     try {
       work.close();
     } catch (IOException e) {
-      failure = failure == null ? e : failure;
+      // A result may be a published file, which nobody would register or delete after a failure.
+      LOGGER.warn("Cannot close a task of job {}: {}", jobId, e.toString());
     }
     return createCallback(result, failure);
   }
 
   private Runnable createCallback(@Nullable T result, @Nullable Exception failure) {
     return () -> {
-      if (result != null && (isCancelled || failure != null)) {
+      if (result != null && isCancelled) {
         work.discardResult(result);
       }
       if (isCancelled) {

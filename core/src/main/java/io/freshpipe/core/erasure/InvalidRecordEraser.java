@@ -1,5 +1,7 @@
 package io.freshpipe.core.erasure;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshpipe.core.erasure.JsonScalars.Scalar;
@@ -152,6 +154,15 @@ public final class InvalidRecordEraser {
     return erasure.keyLength() >= KeySearch.MIN_SUBSTRING_KEY_BYTES;
   }
 
+  /** Returns whether an occurrence of one of {@code parts} in {@code text} includes the range. */
+  private static boolean isWithinAny(String text, int start, int end, List<String> parts) {
+    return parts.stream()
+        .anyMatch(
+            part ->
+                IntStream.rangeClosed(end - part.length(), start)
+                    .anyMatch(index -> text.startsWith(part, index)));
+  }
+
   private static byte[] copyField(FieldValues record, int field) {
     int start = record.getStringStart(field);
     return Arrays.copyOfRange(
@@ -198,20 +209,40 @@ public final class InvalidRecordEraser {
         return isChanged;
       }
       byte[] text = properties.getBytes(UTF_8);
-      maskScalars(JsonScalars.parseValue(text), text);
+      JsonScalars recorded = JsonScalars.parseValue(text);
+      maskScalars(recorded, text);
       if (isChanged) {
         // The decoders do not report which bytes of the value a property comes from.
         Arrays.fill(chunk, MASK);
         properties = null;
       } else if (!isFirstChunk || !isLastChunk) {
-        // The recorded properties lack those that the stream does not know.
+        // The recorded properties can lack those that the stream does not know.
         if (recordSearch != null) {
           maskChunk(Set.copyOf(namedEntities));
         }
-      } else if (!namesAllEntities(namedEntities)) {
-        searchRemainder(0, namedEntities);
+      } else if (recordSearch != null) {
+        searchUnrecordedBytes(recordSearch, recorded);
+        if (!namesAllEntities(namedEntities)) {
+          searchRemainder(0, namedEntities);
+        }
       }
       return isChanged;
+    }
+
+    /** Searches what no property records, such as an array or a field that the schema lacks. */
+    private void searchUnrecordedBytes(KeySearch keySearch, JsonScalars recorded) {
+      BitSet matches = keySearch.findInBinary(chunk, InvalidRecordEraser::isDistinctive);
+      matches.or(keySearch.findShortStrings(chunk));
+      String bytes = new String(chunk, ISO_8859_1);
+      List<String> encodings = matches.isEmpty() ? List.of() : recorded.listBinaryEncodings();
+      for (int start = matches.nextSetBit(0); start >= 0; ) {
+        int end = matches.nextClearBit(start);
+        if (!isWithinAny(bytes, start, end, encodings)) {
+          Arrays.fill(chunk, start, end, MASK);
+          isChanged = true;
+        }
+        start = matches.nextSetBit(end);
+      }
     }
 
     private void maskChunk(Set<String> decodedEntities) {

@@ -1,5 +1,8 @@
 package io.freshpipe.core.erasure;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.freshpipe.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.core.JacksonException;
@@ -63,6 +66,27 @@ record JsonScalars(List<Scalar> scalars, int parsedEnd) {
     } catch (JacksonException _) {
       return new JsonScalars(scalars, parsedEnd);
     }
+  }
+
+  /**
+   * Returns each scalar's UTF-8, and an integer's varints of Avro and Protobuf, with one character
+   * for each byte.
+   */
+  List<String> listBinaryEncodings() {
+    List<byte[]> encodings = new ArrayList<>();
+    for (Scalar scalar : scalars) {
+      encodings.add(scalar.text().getBytes(UTF_8));
+      String integer = LongKeys.findCanonicalKey(scalar.text());
+      if (integer != null) {
+        ByteWriter varint = new ByteWriter();
+        varint.writeVarLong(Long.parseLong(integer));
+        encodings.add(varint.toByteArray());
+        varint.truncate(0);
+        varint.writeSignedVarLong(Long.parseLong(integer));
+        encodings.add(varint.toByteArray());
+      }
+    }
+    return encodings.stream().map(bytes -> new String(bytes, ISO_8859_1)).toList();
   }
 
   /** The parser's own position can be past the token, since it reads ahead after a name. */

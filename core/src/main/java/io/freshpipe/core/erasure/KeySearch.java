@@ -89,6 +89,22 @@ public final class KeySearch {
     return matches;
   }
 
+  /** Finds the short keys that follow their length, as a string of Avro or Protobuf does. */
+  BitSet findShortStrings(byte[] value) {
+    BitSet matches = new BitSet();
+    for (int length : keyLengths) {
+      for (int start = 1;
+          length < MIN_SUBSTRING_KEY_BYTES && start + length <= value.length;
+          start++) {
+        if ((value[start - 1] == length || value[start - 1] == 2 * length)
+            && isErased(value, start, length, _ -> true)) {
+          matches.set(start, start + length);
+        }
+      }
+    }
+    return matches;
+  }
+
   private BitSet findSubstrings(byte[] text, int minSubstringBytes, Predicate<Erasure> filter) {
     BitSet matches = new BitSet();
     for (int length : keyLengths) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.admission;
 
+import java.io.IOException;
 import static io.freshpipe.core.admission.VirtualWorkers.MILLISECOND;
 import static io.freshpipe.core.admission.VirtualWorkers.SLICE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -179,6 +180,29 @@ class BackgroundSchedulerTest {
     EndlessTask task = workers.startTask(WorkClass.REPAIR, 0, 50 * MILLISECOND, 1 << 20);
 
     assertThat(workers.measureRate(() -> task.usedBytes, 1000)).isEqualTo(20 << 20);
+  }
+
+  /** The result may be a published file, which only its receiver registers and later deletes. */
+  @Test
+  void resultIsDeliveredIfTheTaskFailsToClose() {
+    SlicedTask<String> task =
+        new SlicedTask<>() {
+          @Override
+          public String runSlice() {
+            return "segment";
+          }
+
+          @Override
+          public void close() throws IOException {
+            throw new IOException("cannot close an input file");
+          }
+        };
+    List<Object> outcomes = new ArrayList<>();
+    var _ = scheduler.submitTask(WorkClass.SEALING, 1, task, outcomes::add, outcomes::add);
+
+    workers.runForMillis(1);
+
+    assertThat(outcomes).containsExactly("segment");
   }
 
   @Test

@@ -149,6 +149,48 @@ class InvalidRecordEraserTest {
   }
 
   @Test
+  void binaryValueLosesKeysOutsideItsRecordedProperties() {
+    String reason =
+        RejectedFormat.appendProperties(
+            "reason",
+            "{'card_id':'card-100001','merchant.id':7,'amount':4111111111111111}"
+                .replace('\'', '"'));
+    ByteWriter value = new ByteWriter();
+    value.writeRaw(new byte[] {0, 0, 0, 0, 1}, 0, 5);
+    value.writeString("card-100001");
+    value.writeSignedVarLong(4111111111111111L);
+    ByteWriter expected = new ByteWriter();
+    expected.writeRaw(value.getArray(), 0, value.getSize());
+    List.of("c-1", "c-17", "card-10000").forEach(value::writeString);
+    List.of("***", "c-17", "**********").forEach(expected::writeString);
+    value.writeVarLong(4111111111111111L);
+    expected.writeRaw("********".getBytes(UTF_8), 0, 8);
+
+    assertThat(eraseValue(value.toByteArray(), reason, Long.MAX_VALUE))
+        .isEqualTo(expected.toByteArray());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          "old_card":"c-1"                  | true
+          "before":{"merchant":{"id":1250}} | true
+          "old_card":"card-100001"          | false
+          "tip":1250                        | false
+          """)
+  void binaryValueIsMaskedByItsUnknownProperties(String property, boolean isMasked) {
+    byte[] value = "\0\0\0\0\1card-100001".getBytes(UTF_8);
+    String reason =
+        RejectedFormat.appendProperties(
+            "reason", "{\"card_id\":\"card-100001\",\"merchant.id\":7,%s}".formatted(property));
+    assertThat(eraseValue(value, reason, Long.MAX_VALUE))
+        .isEqualTo(isMasked ? "*".repeat(value.length).getBytes(UTF_8) : value);
+  }
+
+  @Test
   void undecodedBinaryValueLosesLongKeysAnywhereAndAsVarints() {
     ByteWriter value = new ByteWriter();
     byte[] text = "\0\0\0\0\1xcard-10000y,c-1,c-17,".getBytes(UTF_8);

@@ -1,5 +1,6 @@
 package io.freshpipe.server.format;
 
+import java.util.function.Predicate;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.NumberLiteral;
@@ -40,15 +41,18 @@ public final class DecodedProperties {
       ByteBuffer value,
       LongConsumer heapCounter) {
     StringWriter text = new StringWriter();
-    if (value.remaining() > RejectedFormat.CHUNK_BYTES
-        || (stream.getTopic().format() != Format.JSON && ValueDecoder.hasPrefix(value))) {
+    boolean isBinary = stream.getTopic().format() != Format.JSON && ValueDecoder.hasPrefix(value);
+    if (isBinary || value.remaining() > RejectedFormat.CHUNK_BYTES) {
       try {
         decoder.decodeValue(
             stream,
             value,
             heapCounter,
             properties -> {
-              writeKnownProperties(properties, new InputMapping(stream), text);
+              // A search of binary data would miss a short key in an unknown property.
+              if (!isBinary || !tryWriteProperties(properties, _ -> true, text)) {
+                tryWriteProperties(properties, new InputMapping(stream)::isKnownName, text);
+              }
               return EncodedEvent.createInvalid(reason);
             });
       } catch (SchemaPendingException | IllegalArgumentException _) {
@@ -56,23 +60,29 @@ public final class DecodedProperties {
         return RejectedFormat.escapeReason(reason);
       }
     }
-    return text.getBuffer().isEmpty() || text.getBuffer().length() > MAX_JSON_LENGTH
+    return text.getBuffer().isEmpty()
         ? RejectedFormat.escapeReason(reason)
         : RejectedFormat.appendProperties(reason, text.toString());
   }
 
-  private static void writeKnownProperties(
-      Map<String, @Nullable Object> properties, InputMapping mapping, StringWriter text) {
+  /** Returns false, and leaves {@code text} empty, beyond {@link #MAX_JSON_LENGTH}. */
+  private static boolean tryWriteProperties(
+      Map<String, @Nullable Object> properties, Predicate<String> isIncluded, StringWriter text) {
     try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
       json.writeStartObject();
       properties.forEach(
           (name, value) -> {
-            if (mapping.isKnownName(name)) {
+            if (isIncluded.test(name) && text.getBuffer().length() <= MAX_JSON_LENGTH) {
               writeProperty(json, name, value, MAX_DEPTH);
             }
           });
       json.writeEndObject();
     }
+    boolean fits = text.getBuffer().length() <= MAX_JSON_LENGTH;
+    if (!fits) {
+      text.getBuffer().setLength(0);
+    }
+    return fits;
   }
 
   /** Omits a value that can be no key, so that the erasure searches for that field's entity. */

@@ -1,5 +1,6 @@
 package io.freshpipe.server.format;
 
+import io.freshpipe.protocol.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -157,6 +158,33 @@ class ValueDecoderTest {
             findStoredProperties(
                 json.formatted("x".repeat(RejectedFormat.CHUNK_BYTES)).getBytes(UTF_8)))
         .isEqualTo("{\"shop\":{\"id\":\"s\"}}");
+  }
+
+  @Test
+  void recordsTheUnknownPropertiesOfABinaryValueIfTheyFit() {
+    registerSchema(
+        1,
+        """
+        {"type": "record", "name": "R", "fields": [{"name": "c", "type": "int"},
+          {"name": "old", "type": {"type": "map", "values": "long"}}]}
+        """);
+    assertThat(decodeRecord("avro", 1)).doesNotStartWith("waits");
+    assertThat(findStoredProperties(encodeOldCards(1))).contains("\"c\":1", "\"old\":{\"c0\":1250}");
+    assertThat(findStoredProperties(encodeOldCards(5000))).isEqualTo("{\"c\":1}");
+  }
+
+  private static byte[] encodeOldCards(int count) {
+    ByteWriter value = new ByteWriter();
+    value.writeRaw(new byte[] {0, 0, 0, 0, 1, 2}, 0, 6);
+    value.writeSignedVarLong(count);
+    for (int index = 0; index < count; index++) {
+      byte[] name = ("c" + index).getBytes(UTF_8);
+      value.writeSignedVarLong(name.length);
+      value.writeRaw(name, 0, name.length);
+      value.writeSignedVarLong(1250);
+    }
+    value.writeByte(0);
+    return value.toByteArray();
   }
 
   private String findStoredProperties(byte[] value) {
