@@ -19,7 +19,8 @@ Storing the key until the rebuild would also correct the count, but not for a re
 
 A third fix masks computed strings, such as `lower(email)` and `card || ':' || country`. `EmbeddedVariables` derives from the expression where the key can be, and `EmbeddedKeySearch` hashes those parts of each value.
 The erasure also records a hash of the key in lower case, since a change of case cannot be undone. A match replaces the whole value, and names the feature as incomplete.
-Without a separator in the expression, a longer key that contains the erased one matches too. So do all older values once an answer has hashed 2 MiB.
+Without a separator in the expression, [a longer key that contains the erased one](bug-masking-replaces-unrelated-values.md) matches too.
+The same search finds the key in a computed group, which is then folded from its later records and named as incomplete. It does so only if the expression delimits the key, or another key's group would lose its counts.
 
 **What remains.** `min`, `max` and `top_k` merge the occurrences of a value, so they have the surrogate for later events too, and are named as incomplete. The exact answer needs a fold of the row's whole history, mostly from the object store, for each such read.
 A part of the key, or a number that is computed from it, cannot be traced to it. Hashing the expression's result at acceptance would also mask every other key with the same prefix, and masking all such values would empty the feature for as long as any erasure is pending.

@@ -1,7 +1,5 @@
 package io.freshpipe.core.admission;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
@@ -9,6 +7,8 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A submitted {@link SlicedTask} with its callbacks. */
 final class ScheduledTask<T> {

@@ -2,6 +2,7 @@ package io.freshpipe.core.erasure;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.freshpipe.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.freshpipe.core.expression;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -12,16 +13,28 @@ import net.sf.jsqlparser.schema.Column;
 
 /** Finds where the text of a variable can be in the result of an expression. */
 public final class EmbeddedVariables {
-  /** By ascending number of possible positions. */
-  public enum Embedding {
-    NONE,
-    /** The result is the variable's value. */
-    UNCHANGED,
-    /** The whole result, perhaps trimmed or in another case. */
-    CONVERTED,
-    /** A part of the result that no ASCII letter or digit adjoins. */
-    WORD,
-    SUBSTRING
+  /**
+   * One side of a variable's text.
+   *
+   * @param literal the constant text that adjoins the variable
+   * @param isAnchored whether the result has no text beyond {@code literal}
+   */
+  public record Boundary(String literal, boolean isAnchored) {
+    static final Boundary EDGE = new Boundary("", true);
+    static final Boundary UNKNOWN = new Boundary("", false);
+
+    public boolean isUnknown() {
+      return equals(UNKNOWN);
+    }
+  }
+
+  /**
+   * One occurrence of a variable in a result.
+   *
+   * @param isConverted whether the variable may be trimmed or in another case
+   */
+  public record Embedding(Boundary start, Boundary end, boolean isConverted) {
+    public static final Embedding UNCHANGED = new Embedding(Boundary.EDGE, Boundary.EDGE, false);
   }
 
   private final SqlSyntax syntax;
@@ -33,62 +46,81 @@ public final class EmbeddedVariables {
   }
 
   /** {@code sql} must be a valid expression. */
-  public static Embedding findEmbedding(String sql, String variableName) {
+  public static List<Embedding> listEmbeddings(String sql, String variableName) {
     SqlSyntax syntax = new SqlSyntax(sql);
-    return new EmbeddedVariables(syntax, variableName).analyzeExpression(syntax.parse());
+    return new EmbeddedVariables(syntax, variableName)
+        .analyzeExpression(syntax.parse())
+        .distinct()
+        .toList();
   }
 
-  private Embedding analyzeExpression(Expression expression) {
+  private Stream<Embedding> analyzeExpression(Expression expression) {
     return switch (expression) {
       case Column column
           when syntax.getText(column.getColumnName()).equalsIgnoreCase(variableName) ->
-          Embedding.UNCHANGED;
+          Stream.of(Embedding.UNCHANGED);
       case Concat concat -> analyzeConcatenation(flattenConcatenation(concat).toList());
       case TrimFunction trim ->
-          analyzeConversion(
+          analyzeTruncation(
               trim.isUsingFromKeyword() ? trim.getFromExpression() : trim.getExpression());
       case Function function ->
           switch (syntax.getText(function.getName()).toLowerCase(Locale.ROOT)) {
             case "concat" -> analyzeConcatenation(listArguments(function));
-            case "lower", "upper", "trim", "ltrim", "rtrim", "substring", "substr" ->
-                analyzeConversion(listArguments(function).getFirst());
+            case "lower", "upper" ->
+                analyzeExpression(listArguments(function).getFirst())
+                    .map(inner -> new Embedding(inner.start(), inner.end(), true));
+            case "trim", "ltrim", "rtrim", "substring", "substr" ->
+                analyzeTruncation(listArguments(function).getFirst());
             default -> analyzeSelection(function);
           };
       default -> analyzeSelection(expression);
     };
   }
 
-  private Embedding analyzeSelection(Expression expression) {
+  private Stream<Embedding> analyzeSelection(Expression expression) {
     return ReturnedVariables.listResults(syntax, expression).stream()
-        .map(this::analyzeExpression)
-        .reduce(Embedding.NONE, EmbeddedVariables::selectWider);
+        .flatMap(this::analyzeExpression);
   }
 
-  private Embedding analyzeConversion(Expression operand) {
-    Embedding embedding = analyzeExpression(operand);
-    return embedding == Embedding.UNCHANGED ? Embedding.CONVERTED : embedding;
+  /** The result may lack any part of the text beside the variable. */
+  private Stream<Embedding> analyzeTruncation(Expression operand) {
+    return analyzeExpression(operand)
+        .map(
+            inner ->
+                new Embedding(
+                    inner.start().equals(Boundary.EDGE) ? Boundary.EDGE : Boundary.UNKNOWN,
+                    inner.end().equals(Boundary.EDGE) ? Boundary.EDGE : Boundary.UNKNOWN,
+                    true));
   }
 
-  private Embedding analyzeConcatenation(List<? extends Expression> operands) {
-    Embedding widest = Embedding.NONE;
+  private Stream<Embedding> analyzeConcatenation(List<? extends Expression> operands) {
+    List<Embedding> embeddings = new ArrayList<>();
     for (int index = 0; index < operands.size(); index++) {
-      Embedding embedding = analyzeExpression(operands.get(index));
-      if (embedding != Embedding.NONE) {
-        boolean isDelimited =
-            (index == 0 || matchesLiteral(operands.get(index - 1), "(?s).*\\P{Alnum}"))
-                && (index == operands.size() - 1
-                    || matchesLiteral(operands.get(index + 1), "(?s)\\P{Alnum}.*"));
-        widest =
-            selectWider(
-                widest, isDelimited ? selectWider(embedding, Embedding.WORD) : Embedding.SUBSTRING);
+      for (Embedding inner : analyzeExpression(operands.get(index)).distinct().toList()) {
+        embeddings.add(
+            new Embedding(
+                extendBoundary(inner.start(), operands.subList(0, index).reversed(), true),
+                extendBoundary(inner.end(), operands.subList(index + 1, operands.size()), false),
+                inner.isConverted()));
       }
     }
-    return widest;
+    return embeddings.stream();
   }
 
-  private boolean matchesLiteral(Expression expression, String regex) {
-    return expression instanceof StringValue string
-        && syntax.getText(string.getValue()).matches(regex);
+  /** {@code neighbors} are the operands on that side, by ascending distance from the variable. */
+  private Boundary extendBoundary(
+      Boundary inner, List<? extends Expression> neighbors, boolean isStart) {
+    if (!inner.isAnchored()) {
+      return inner;
+    }
+    StringBuilder literal = new StringBuilder(inner.literal());
+    for (Expression neighbor : neighbors) {
+      if (!(neighbor instanceof StringValue string)) {
+        return new Boundary(literal.toString(), false);
+      }
+      literal.insert(isStart ? 0 : literal.length(), syntax.getText(string.getValue()));
+    }
+    return new Boundary(literal.toString(), true);
   }
 
   private static Stream<Expression> flattenConcatenation(Expression expression) {
@@ -102,9 +134,5 @@ public final class EmbeddedVariables {
     return function.getParameters() == null
         ? function.getNamedParameters()
         : function.getParameters();
-  }
-
-  public static Embedding selectWider(Embedding first, Embedding second) {
-    return first.compareTo(second) >= 0 ? first : second;
   }
 }

@@ -2,10 +2,10 @@ package io.freshpipe.core.serving;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.freshpipe.core.expression.EmbeddedVariables;
 import io.freshpipe.core.expression.EmbeddedVariables.Embedding;
 import io.freshpipe.core.expression.ReturnedVariables;
 import io.freshpipe.core.expression.Value;
+import io.freshpipe.core.serving.EmbeddedKeySearch.EmbeddedKey;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -21,12 +21,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +44,17 @@ public final class ErasedValueMasker {
           FeatureFunction.LAST_N,
           FeatureFunction.TOP_K);
 
+  private static final String SEARCH_LIMIT_ERROR =
+      "withheld until the next batch of erasures, since the search for erased keys exceeds %d MiB of hashing; put a separator on both sides of the key field"
+          .formatted(EmbeddedKeySearch.MAX_HASHED_BYTES >> 20);
+
   private final Erasures erasures;
   private final PendingErasures pendingErasures;
   private final List<ViewDefinition.Feature> definitions;
   // For each feature, the entities whose keys it can return or count.
   private final List<Set<String>> entitiesByFeature;
-  // For each feature, the entities whose keys its string functions can put into a value.
-  private final List<Map<String, Embedding>> embeddingsByFeature;
+  // For each feature, the keys that its string functions can put into a value.
+  private final List<List<EmbeddedKey>> embeddingsByFeature;
   private final Map<Long, Erasure> erasuresBySurrogate;
   private final @Nullable EmbeddedKeySearch keySearch;
 
@@ -79,7 +81,7 @@ public final class ErasedValueMasker {
             .map(feature -> findEmbeddings(catalog.findStream(feature.streamId()), group, feature))
             .toList();
     keySearch =
-        embeddingsByFeature.stream().allMatch(Map::isEmpty)
+        embeddingsByFeature.stream().allMatch(List::isEmpty)
             ? null
             : new EmbeddedKeySearch(erasures, pendingErasures.listErasures());
   }
@@ -122,6 +124,7 @@ public final class ErasedValueMasker {
     private final BitSet incompleteFeatures = new BitSet();
     private boolean isChanged;
     private int featureIndex;
+    private boolean isSearchIncomplete;
     private long @Nullable [] minRecordTimes;
 
     Masking(EvaluatedRow row, ByteReader input) {
@@ -133,7 +136,15 @@ public final class ErasedValueMasker {
     boolean copyFeatures() {
       for (; featureIndex < definitions.size(); featureIndex++) {
         minRecordTimes = null;
+        isSearchIncomplete = false;
+        int outputStart = output.getSize();
         copyValue(0);
+        if (isSearchIncomplete) {
+          output.truncate(outputStart);
+          output.writeByte(ValueTag.ERROR);
+          output.writeString(SEARCH_LIMIT_ERROR);
+          isChanged = true;
+        }
       }
       IncompleteFeatures.readIndexes(input, incompleteFeatures);
       IncompleteFeatures.writeIndexes(incompleteFeatures, output);
@@ -197,13 +208,11 @@ public final class ErasedValueMasker {
     }
 
     private void addEmbeddedKeys(EmbeddedKeySearch search, List<Erasure> candidates) {
-      for (Map.Entry<String, Embedding> entry : embeddingsByFeature.get(featureIndex).entrySet()) {
+      for (EmbeddedKey key : embeddingsByFeature.get(featureIndex)) {
         String text =
             new String(
                 value.getStringArray(), value.getStringStart(), value.getStringLength(), UTF_8);
-        search.findErasures(text, entry.getValue()).stream()
-            .filter(erasure -> erasure.entity().equals(entry.getKey()))
-            .forEach(candidates::add);
+        isSearchIncomplete |= !search.tryFindErasures(text, key, candidates);
       }
     }
 
@@ -283,42 +292,23 @@ public final class ErasedValueMasker {
         .collect(Collectors.toSet());
   }
 
-  private static Map<String, Embedding> findEmbeddings(
+  private static List<EmbeddedKey> findEmbeddings(
       @Nullable StreamSchema stream, ViewDefinition group, ViewDefinition.Feature feature) {
     String expression = feature.value();
     if (stream == null || expression == null || !SELECTING_FUNCTIONS.contains(feature.function())) {
-      return Map.of();
+      return List.of();
     }
-    Map<String, Embedding> embeddingsByEntity = new HashMap<>();
-    for (StreamSchema.KeyBinding key : stream.keys()) {
-      StreamSchema.Field field = stream.fields().get(key.fieldIndex());
-      if (key.entityId() != group.entityId()
-          && hasFieldName(expression, field)
-          && !isField(expression, field)) {
-        Embedding embedding = EmbeddedVariables.findEmbedding(expression, field.name());
-        if (embedding.compareTo(Embedding.UNCHANGED) > 0) {
-          embeddingsByEntity.merge(key.entity(), embedding, EmbeddedVariables::selectWider);
-        }
-      }
-    }
-    return embeddingsByEntity;
-  }
-
-  private static boolean hasFieldName(String expression, StreamSchema.Field field) {
-    return Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(field.name()) + "(?!\\w)")
-        .matcher(expression.replace("\"", "").strip())
-        .find();
+    return EmbeddedKeySearch.listEmbeddedKeys(stream, expression).stream()
+        .filter(key -> !key.entity().equals(group.entity()))
+        .filter(key -> !key.embedding().equals(Embedding.UNCHANGED))
+        .toList();
   }
 
   /** A computed number can equal a key by chance, so a long must be selected or cast. */
   private static boolean mayReturnField(String expression, StreamSchema.Field field) {
-    return hasFieldName(expression, field)
+    return EmbeddedKeySearch.hasFieldName(expression, field)
         && (field.type() != FieldType.LONG
-            || isField(expression, field)
+            || EmbeddedKeySearch.isField(expression, field)
             || ReturnedVariables.mayReturnVariable(expression, field.name()));
-  }
-
-  static boolean isField(String expression, StreamSchema.Field field) {
-    return expression.replace("\"", "").strip().equalsIgnoreCase(field.name());
   }
 }

@@ -35,7 +35,7 @@ public final class ReadPlan {
     for (int i = 0; i < groupIds.length; i++) {
       maskers[i] = ErasedValueMasker.createMasker(catalog, groupIds[i], surrogates);
     }
-    erasedGroups = ErasedGroups.findParts(catalog, view.definition());
+    erasedGroups = ErasedGroups.findParts(catalog, view);
   }
 
   /** Returns null unless the group's features can have other entities' erased keys. */
@@ -47,13 +47,13 @@ public final class ReadPlan {
   public long findErasureTime(byte[] key, List<Object> group, RowStore[] groups) {
     return Math.max(
         ErasedKeyRows.findErasureTime(catalog, view.definition().entity(), key, groups),
-        erasedGroups.findErasureTime(catalog, group, groups));
+        erasedGroups.findErasureTime(group, groups));
   }
 
   /** See {@link ErasedGroups#markUnkeyedFeatures}. */
   public void markUnkeyedFeatures(
       List<Object> group, RowStore[] groups, int groupIndex, ByteWriter features, int start) {
-    erasedGroups.markUnkeyedFeatures(catalog, group, groups, groupIndex, features, start);
+    erasedGroups.markUnkeyedFeatures(group, groups, groupIndex, features, start);
   }
 
   public ViewEntry getView() {

@@ -1,6 +1,5 @@
 package io.freshpipe.core.admission;
 
-import java.io.IOException;
 import static io.freshpipe.core.admission.VirtualWorkers.MILLISECOND;
 import static io.freshpipe.core.admission.VirtualWorkers.SLICE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.freshpipe.core.runtime.ManualClock;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

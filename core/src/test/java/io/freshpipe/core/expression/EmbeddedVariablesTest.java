@@ -3,6 +3,7 @@ package io.freshpipe.core.expression;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.expression.EmbeddedVariables.Embedding;
+import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,26 +14,42 @@ class EmbeddedVariablesTest {
       quoteCharacter = '`',
       textBlock =
           """
-          length(card)                                ; NONE
-          if(card = 'a', upper(city), 'card')         ; NONE
-          trim(card FROM city)                        ; NONE
-          substring(city, card)                       ; NONE
-          coalesce("Card", 'none')                    ; UNCHANGED
-          UPPER(card)                                 ; CONVERTED
-          coalesce(lower(trim(card)), card)           ; CONVERTED
-          trim(BOTH FROM card)                        ; CONVERTED
-          trim(LEADING 'x' FROM card)                 ; CONVERTED
-          trim(card, 'x')                             ; CONVERTED
-          rtrim(card)                                 ; CONVERTED
-          substring(card FROM 1 FOR 20)               ; CONVERTED
-          substr(card, 1, 20)                         ; CONVERTED
-          city || ':' || card || ' in ' || city       ; WORD
-          upper(concat('card ', card::VARCHAR))       ; WORD
-          concat(card, city)                          ; SUBSTRING
-          'k' || lower(card)                          ; SUBSTRING
-          (card || '') || ':'                         ; SUBSTRING
+          length(card)                                ;
+          if(card = 'a', upper(city), 'card')         ;
+          trim(card FROM city)                        ;
+          substring(city, card)                       ;
+          coalesce("Card", 'none')                    ; <exact>
+          UPPER(card)                                 ; <converted>
+          coalesce(lower(trim(card)), card)           ; <converted>, <exact>
+          trim(BOTH FROM card)                        ; <converted>
+          trim(LEADING 'x' FROM card)                 ; <converted>
+          trim(card, 'x')                             ; <converted>
+          rtrim(card)                                 ; <converted>
+          substring(card FROM 1 FOR 20)               ; <converted>
+          substr(card, 1, 20)                         ; <converted>
+          city || ':' || card || ' in ' || city       ; *:<exact> in *
+          upper(concat('card ', card::VARCHAR))       ; card <converted>
+          concat(card, city)                          ; <exact>*
+          'k' || lower(card)                          ; k<converted>
+          (card || '') || ':'                         ; <exact>:
+          'a' || 'b''' || concat('c', card, 'd') || 'e' ; ab'c<exact>de
+          'a' || concat(city, card, city) || 'b'      ; *<exact>*
+          substring('ab' || card, 2)                  ; *<converted>
+          card || ':' || card                         ; <exact>:*, *:<exact>
           """)
-  void findsThePossiblePositionsOfAVariable(String sql, Embedding expected) {
-    assertThat(EmbeddedVariables.findEmbedding(sql, "card")).isEqualTo(expected);
+  void findsThePossiblePositionsOfAVariable(String sql, String expected) {
+    assertThat(
+            EmbeddedVariables.listEmbeddings(sql, "card").stream()
+                .map(EmbeddedVariablesTest::formatEmbedding)
+                .collect(Collectors.joining(", ")))
+        .isEqualTo(expected == null ? "" : expected);
+  }
+
+  private static String formatEmbedding(Embedding embedding) {
+    return (embedding.start().isAnchored() ? "" : "*")
+        + embedding.start().literal()
+        + (embedding.isConverted() ? "<converted>" : "<exact>")
+        + embedding.end().literal()
+        + (embedding.end().isAnchored() ? "" : "*");
   }
 }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
-import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.rejected.RejectedCommand;
@@ -93,31 +92,6 @@ class ErasureLimitsTest {
     cluster.writePayments(1);
     cluster.eraseKey("card", CARD, false);
     failIfLimitExists(cluster.readFeature("labels", "7", "label").toString().contains("forgotten"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only a group of the key field itself is folded from later events",
-      withExceptions = LimitError.class)
-  void computedGroupLosesTheKeysEventsBeforeTheBatch() {
-    cluster.test.applyPipeline(
-        1,
-        """
-        views:
-          pairs:
-            version: 1
-            entity: merchant
-            group_by: ["lower(card)"]
-            features: {total: {stream: payments, function: sum, value: amount, window: 1d}}
-        """);
-    cluster.test.waitUntilReady("pairs", 1);
-    cluster.postponeBatches();
-    cluster.writePayments(1);
-    cluster.eraseKey("card", CARD, false);
-    KeyRead read = new KeyRead("pairs", 1, "7").withGroup(CARD);
-    Object total = cluster.test.readKey(cluster.client, read).features().getValue("total");
-    failIfLimitExists(total.equals(10L));
-    assertThat(total).isEqualTo(0L);
   }
 
   @Test

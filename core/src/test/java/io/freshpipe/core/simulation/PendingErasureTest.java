@@ -20,8 +20,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Other entities' answers between the acceptance of an erasure and the end of its batch. */
 class PendingErasureTest {
@@ -104,7 +102,7 @@ class PendingErasureTest {
       assertThat(cluster.readFeature("labels", "7", "delimited").toString())
           .matches("\\[CUS_GRÖẞE17:2, 5500-OTHER-CARD:1, CUS_GRÖẞE170:1, erased-\\w+]");
       assertThat(cluster.readFeature("labels", "7", "joined").toString())
-          .matches("\\[2Cus_Größe17, 15500-other-card, erased-\\w+, erased-\\w+]");
+          .matches("\\[2Cus_Größe17, 15500-other-card, 1Cus_Größe170, erased-\\w+]");
       assertThat(cluster.readFeature("labels", "7", "frequent").toString())
           .contains("5500-OTHER-CARD", "CUS_GRÖẞE170")
           .doesNotContainPattern("17\\b(?<!erased-\\w{16})");
@@ -205,31 +203,132 @@ class PendingErasureTest {
   }
 
   @Test
-  void valuesBeyondTheLimitOfTheSearchAreMasked() {
-    assertThat(readValuesBeyondTheLimit()).matches("\\[erased-\\w+, erased-\\w+]");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Beyond its limit, the search takes every value for one with an erased key",
-      withExceptions = AssertionFailedError.class)
-  void unrelatedValueBeyondTheLimitOfTheSearchIsUnchanged() {
-    assertThat(readValuesBeyondTheLimit().contains("x".repeat(1000))).isTrue();
-  }
-
-  private String readValuesBeyondTheLimit() {
+  void manyPendingErasuresChangeNoUnrelatedValue() {
     try (ErasureFixture cluster = createCluster(0)) {
       cluster.test.applyPipeline(1, COMPUTED_VIEWS);
       cluster.test.waitUntilReady("labels", 1);
       cluster.postponeBatches();
       writePayment(cluster, "erased", 0, CARD, 7, 1);
       writePayment(cluster, "long-key", 0, "x".repeat(1000), 7, 1);
-      for (int length = 100; length < 140; length++) {
-        cluster.eraseKey("card", "y".repeat(length), false);
-      }
+      eraseLongKeys(cluster);
       cluster.eraseKey("card", CARD, false);
 
-      return cluster.readFeature("labels", "7", "joined").toString();
+      assertThat(cluster.readFeature("labels", "7", "joined").toString())
+          .matches("\\[1x{1000}, erased-\\w+]");
+      assertThat(cluster.readFeature("labels", "7", "delimited").toString())
+          .matches("\\[X{1000}:1, erased-\\w+]");
+    }
+  }
+
+  @Test
+  void keyThatContainsTheErasedOneIsUnchanged() {
+    try (ErasureFixture cluster = createCluster(0)) {
+      cluster.test.applyPipeline(
+          1,
+          """
+          views:
+            labels:
+              version: 1
+              entity: merchant
+              features:
+                exact: {stream: payments, function: last_n, n: 9, value: "'É' || card || ':' || amount", window: 1d}
+                converted: {stream: payments, function: last_n, n: 9, value: "lower('É' || card || ':' || amount)", window: 1d}
+                unseparated: {stream: payments, function: last_n, n: 9, value: "concat(amount, card, amount)", window: 1d}
+          """);
+      cluster.test.waitUntilReady("labels", 1);
+      cluster.postponeBatches();
+      for (String card :
+          List.of(" ann@a.org ", "jo. ann@a.org ", " ann@a.org .uk", " Ann@a.org ")) {
+        writePayment(cluster, "e" + card, 0, card, 7, 1);
+      }
+      cluster.eraseKey("card", " ann@a.org ", false);
+
+      assertThat(cluster.readFeature("labels", "7", "exact").toString())
+          .matches("\\[É Ann@a.org :1, É ann@a.org .uk:1, Éjo. ann@a.org :1, erased-\\w+]");
+      assertThat(cluster.readFeature("labels", "7", "converted").toString())
+          .matches("\\[erased-\\w+, é ann@a.org .uk:1, éjo. ann@a.org :1, erased-\\w+]");
+      assertThat(cluster.readFeature("labels", "7", "unseparated").toString())
+          .matches("\\[1 Ann@a.org 1, .*erased-\\w+]");
+    }
+  }
+
+  @Test
+  void featureBeyondTheLimitOfTheSearchIsAnError() {
+    try (ErasureFixture cluster = createCluster(0)) {
+      cluster.test.applyPipeline(
+          1,
+          """
+          views:
+            labels:
+              version: 1
+              entity: merchant
+              features:
+                unseparated: {stream: payments, function: last_n, n: 20, value: "concat(amount, card, amount)", window: 1d}
+                converted: {stream: payments, function: last, value: "upper(card)"}
+                total: {stream: payments, function: sum, value: amount, window: 1d}
+          """);
+      cluster.test.waitUntilReady("labels", 1);
+      cluster.postponeBatches();
+      writePayment(cluster, "erased", 0, CARD, 7, 1);
+      for (int index = 0; index < 10; index++) {
+        writePayment(cluster, "long-key-" + index, 0, "x".repeat(1000), 7, 1);
+      }
+      eraseLongKeys(cluster);
+      cluster.eraseKey("card", CARD, false);
+
+      Features features =
+          cluster.test.readKey(cluster.client, new KeyRead("labels", 1, "7")).features();
+      assertThat(features.getErrors()).containsOnlyKeys("unseparated");
+      assertThat(features.getErrors().get("unseparated")).contains("32 MiB");
+      assertThat(features.getValue("converted")).isEqualTo("X".repeat(1000));
+      assertThat(features.getValue("total")).isEqualTo(11L);
+    }
+  }
+
+  private static void eraseLongKeys(ErasureFixture cluster) {
+    for (int length = 100; length < 140; length++) {
+      cluster.eraseKey("card", "y".repeat(length), false);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void computedGroupLosesOnlyTheErasedKeysEvents(int indexNodeCount) {
+    try (ErasureFixture cluster = createCluster(indexNodeCount)) {
+      cluster.test.applyPipeline(
+          1,
+          """
+          views:
+            converted:
+              version: 1
+              entity: merchant
+              group_by: ["lower(card)"]
+              features: {total: {stream: payments, function: sum, value: amount, window: 1d}}
+            labeled:
+              version: 1
+              entity: merchant
+              group_by: ["upper(card) || ':' || merchant"]
+              features: {total: {stream: payments, function: sum, value: amount, window: 1d}}
+          """);
+      List.of("converted", "labeled").forEach(view -> cluster.test.waitUntilReady(view, 1));
+      cluster.postponeBatches();
+      writePayment(cluster, "erased", 0, "card-one", 7, 1);
+      writePayment(cluster, "longer-key", 0, "card-one-b", 7, 2);
+      cluster.eraseKey("card", "card-one", false);
+      KeyRead converted = new KeyRead("converted", 1, "7").withGroup("card-one");
+      assertThat(cluster.test.readKey(cluster.client, converted).features().getValue("total"))
+          .isEqualTo(0L);
+      writePayment(cluster, "later", 0, "card-one", 7, 10);
+
+      KeyRead read = new KeyRead("labeled", 1, "7");
+      Features erased =
+          cluster.test.readKey(cluster.client, read.withGroup("CARD-ONE:7")).features();
+      assertThat(erased.getValue("total")).isEqualTo(10L);
+      assertThat(erased.getIncompleteFeatures()).containsExactly("total");
+      Features other =
+          cluster.test.readKey(cluster.client, read.withGroup("CARD-ONE-B:7")).features();
+      assertThat(other.getValue("total")).isEqualTo(2L);
+      assertThat(other.getIncompleteFeatures()).isEmpty();
     }
   }
 

@@ -1,6 +1,5 @@
 package io.freshpipe.server.format;
 
-import java.util.function.Predicate;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.NumberLiteral;
@@ -11,6 +10,7 @@ import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;

@@ -1,6 +1,5 @@
 package io.freshpipe.server.format;
 
-import io.freshpipe.protocol.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -10,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.rejected.RejectedFormat;
@@ -169,7 +169,8 @@ class ValueDecoderTest {
           {"name": "old", "type": {"type": "map", "values": "long"}}]}
         """);
     assertThat(decodeRecord("avro", 1)).doesNotStartWith("waits");
-    assertThat(findStoredProperties(encodeOldCards(1))).contains("\"c\":1", "\"old\":{\"c0\":1250}");
+    assertThat(findStoredProperties(encodeOldCards(1)))
+        .contains("\"c\":1", "\"old\":{\"c0\":1250}");
     assertThat(findStoredProperties(encodeOldCards(5000))).isEqualTo("{\"c\":1}");
   }
 
