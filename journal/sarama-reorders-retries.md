@@ -16,12 +16,28 @@ Every inversion starts in the client, whose retry queue mixes older and newer me
 | --- | --- | --- |
 | One batch has its records out of order, or omits one that comes later. | 10 | Cannot see it: a batch has one sequence number. |
 | New records have the sequence 0. Sarama 1.46.3 fixed that. | 3 | Takes them for a resend, which it writes again. |
-| Sarama fails a send with `message out of sequence added to a batch`, raises its epoch, and goes on sending in both epochs. | 6 | Refuses the batch after the gap for 6 s, and then stores it. |
+| Sarama fails a send with `message out of sequence added to a batch`, raises its epoch, and goes on sending in both epochs. | 6 | Refused the batch after the gap for 6 s, and then stored it. |
 
-**Declined.** Refusing the last two kinds for good would fail those sends instead. Features order events by their time, so a late event costs less than a missing one.
+**The last kind is fixed.** As in Kafka, a stored batch fences its producer's earlier epochs on that topic, and their batches get `INVALID_PRODUCER_EPOCH`. The highest stored epoch is one more
+position on the sequence's quorum, so it holds on any connection. A first batch of epoch 0 does not read it, since that would delay every new producer.
+
+**Cost.** Those sends fail instead of arriving late, in a producer that has already failed one. A write in an epoch above 0 sends a third sequence request, in parallel. A node of 0.3.0 fences nothing.
+The fix was tested with the request sequence above, and not with Sarama itself.
+
+**No fix exists for the others**, since no byte has the intended order.
+
+| execution 1 | execution 2, with the same requests |
+| --- | --- |
+| Sarama puts B before A in one batch, or numbers it first. | The application sends B before A. |
+| KafkaJS sends A and B without waiting, and both attempts are lost. It takes back their numbers, and B's retry is due first. | The same. |
+| Sarama sends the older A late, with the sequence 0. | Sarama sends a new A with the sequence 0. Refusing it fails an event that is in order. |
+
+Only events with equal times, or from a fast clock, are affected, since features order events by their time.
 
 **Wrong guess.** From the code, the sequence 0 looked like the whole cause. Running 1.46.3 refuted that.
 
 **A node's bug.** After it raises its epoch, Sarama sends a request with no topic before a retry. The node closed the connection,
 [for the sake of KafkaJS](bug-kafkajs-empty-request-loses-events.md), so Sarama repeated both until the run ended. Such a request now gets a retriable error.
 Four producers that sent one then continued, at one record a request. Nine KafkaJS producers, made to send two each, retried all of them.
+
+**Tests.** `ProduceHandlerTest.refusesABatchOfAnEarlierEpochOnceALaterOneIsStored`. `keepsTheOrderOfRetriesThatTheProducerHasRenumbered` is an expected failure.

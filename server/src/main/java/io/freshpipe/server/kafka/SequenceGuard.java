@@ -25,12 +25,18 @@ import org.apache.kafka.common.protocol.Errors;
  *
  * <p>The same applies to a certain gap that lasts, since librdkafka skips the numbers of records
  * that it has failed or purged.
+ *
+ * <p>As in Kafka, a stored batch fences the earlier epochs of its sequence, whose records are
+ * older.
  */
 final class SequenceGuard {
   private static final int MAX_TRACKED_SEQUENCES = 1024;
 
   /** Above the id of any stream. */
   private static final int MIN_TOPIC_ID = 1 << 30;
+
+  /** Above the epoch of any batch. */
+  private static final int EPOCH_SEQUENCE_EPOCH = Short.MAX_VALUE + 1;
 
   private final KafkaBackend backend;
   private final Executor eventLoop;
@@ -53,6 +59,15 @@ final class SequenceGuard {
       int nextSequence) {
     Range(String topic, ProducerSequence streamSequence, int baseSequence, int nextSequence) {
       this(createTopicSequence(topic, streamSequence), streamSequence, baseSequence, nextSequence);
+    }
+
+    /** Returns the sequence whose position is the highest stored epoch, if that is above 0. */
+    ProducerSequence createEpochSequence() {
+      return new ProducerSequence(
+          sequence.producerId(),
+          EPOCH_SEQUENCE_EPOCH,
+          sequence.streamId(),
+          sequence.topicPartition());
     }
 
     /** Replaces the stream id and the topic's partition by 62 bits of a hash. */
@@ -89,15 +104,30 @@ final class SequenceGuard {
     listRanges(batches).forEach(range -> firstRanges.putIfAbsent(range.sequence(), range));
     return CompletableFuture.allOf(
         firstRanges.values().stream()
-            .filter(range -> !isAdmissible(getStoredPosition(range.sequence()), range))
-            .map(
-                range ->
-                    advanceQuorum(range, ProducerSequence.UNKNOWN_POSITION)
-                        .thenAcceptAsync(result -> adoptPosition(range, result), eventLoop))
+            .filter(this::needsQuorumRead)
+            .map(this::loadPosition)
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Fails each batch that follows a gap, which a failed batch leaves too. */
+  private boolean needsQuorumRead(Range range) {
+    int position = getStoredPosition(range.sequence());
+    return !isAdmissible(position, range)
+        || (position == ProducerSequence.UNKNOWN_POSITION && range.sequence().epoch() > 0);
+  }
+
+  private CompletableFuture<Void> loadPosition(Range range) {
+    ProducerSequence epochSequence = range.createEpochSequence();
+    return advanceQuorum(range, ProducerSequence.UNKNOWN_POSITION)
+        .thenAcceptBothAsync(
+            backend.advanceSequence(epochSequence, ProducerSequence.UNKNOWN_POSITION),
+            (result, epochResult) -> {
+              adoptPosition(range, result);
+              advancePosition(epochSequence, epochResult.position());
+            },
+            eventLoop);
+  }
+
+  /** Fails each batch that is fenced or follows a gap, which a failed batch leaves too. */
   void refuseBatchesAfterGaps(List<ProduceBatch> batches) {
     Map<ProducerSequence, Integer> positions = new HashMap<>();
     for (ProduceBatch batch : batches) {
@@ -106,7 +136,16 @@ final class SequenceGuard {
         continue;
       }
       int position = positions.computeIfAbsent(range.sequence(), this::getStoredPosition);
-      if (isAdmissible(position, range)) {
+      ProducerSequence epochSequence = range.createEpochSequence();
+      int epoch = range.sequence().epoch();
+      int storedEpoch = positions.computeIfAbsent(epochSequence, this::getStoredPosition);
+      if (storedEpoch > 0 && epoch < storedEpoch) {
+        batch.fail(
+            Errors.INVALID_PRODUCER_EPOCH,
+            "the batch has the epoch %d, but later records with the epoch %d are stored"
+                .formatted(epoch, storedEpoch));
+      } else if (isAdmissible(position, range)) {
+        positions.put(epochSequence, epoch);
         positions.put(
             range.sequence(), ProducerSequence.selectLaterPosition(position, range.nextSequence()));
       } else {
@@ -143,13 +182,21 @@ final class SequenceGuard {
       advancePosition(range.sequence(), range.nextSequence());
       lastRanges.put(range.sequence(), range);
     }
-    CompletableFuture<Boolean> isPublished = CompletableFuture.completedFuture(true);
+    List<CompletableFuture<SequenceQuorum.Result>> advances = new ArrayList<>();
     for (Range range : lastRanges.values()) {
       gaps.remove(range.sequence());
+      advances.add(advanceQuorum(range, getStoredPosition(range.sequence())));
+      if (range.sequence().epoch() > 0) {
+        ProducerSequence epochSequence = range.createEpochSequence();
+        advances.add(
+            backend.advanceSequence(
+                epochSequence, advancePosition(epochSequence, range.sequence().epoch())));
+      }
+    }
+    CompletableFuture<Boolean> isPublished = CompletableFuture.completedFuture(true);
+    for (CompletableFuture<SequenceQuorum.Result> advance : advances) {
       isPublished =
-          isPublished.thenCombine(
-              advanceQuorum(range, getStoredPosition(range.sequence())),
-              (hasOthers, result) -> hasOthers && result.hasQuorum());
+          isPublished.thenCombine(advance, (hasOthers, result) -> hasOthers && result.hasQuorum());
     }
     return isPublished;
   }

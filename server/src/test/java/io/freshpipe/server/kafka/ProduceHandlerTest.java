@@ -1,6 +1,7 @@
 package io.freshpipe.server.kafka;
 
 import static io.freshpipe.server.kafka.TestRequests.createBatch;
+import static io.freshpipe.server.kafka.TestRequests.createEpochBatch;
 import static io.freshpipe.server.kafka.TestRequests.createEvent;
 import static io.freshpipe.server.kafka.TestRequests.createRequest;
 import static io.freshpipe.server.kafka.TestRequests.createSequencedBatch;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProduceHandlerTest {
   private static final int CHECKSUM_OFFSET = 17;
@@ -75,6 +77,58 @@ class ProduceHandlerTest {
     assertThat(writeBatches(createSequencedBatch(2, createEvent("renumbered"))))
         .containsOnly(Errors.NONE);
     assertThat(backend.getStoredIds()).containsExactly("0", "2", "1", "renumbered");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesABatchOfAnEarlierEpochOnceALaterOneIsStored(boolean reconnects) {
+    backend.advanceClock(0);
+    assertThat(writeSequence(0)).isEqualTo(Errors.NONE);
+    assertThat(writeSequence(2)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(writeBatches(createEpochBatch(3, 0, createEvent(3)))).containsOnly(Errors.NONE);
+    handler = reconnects ? createHandler() : handler;
+    backend.advanceClock(7000);
+
+    assertThat(IntStream.of(2, 2, 1).mapToObj(this::writeSequence))
+        .containsOnly(Errors.INVALID_PRODUCER_EPOCH);
+    handler = reconnects ? createHandler() : handler;
+    assertThat(
+            writeBatches(
+                createEpochBatch(2, 0, createEvent(2)), createBatch("none", createEvent("other"))))
+        .containsExactly(Errors.INVALID_PRODUCER_EPOCH, Errors.NONE);
+
+    assertThat(writeBatches(createEpochBatch(3, 1, createEvent(4)))).containsOnly(Errors.NONE);
+    assertThat(backend.getStoredIds()).containsExactly("0", "3", "other", "4");
+  }
+
+  @Test
+  void refusesOnlyTheBatchesThatFollowALaterEpochInOneWrite() {
+    List<ProduceRequestData> requests =
+        List.of(
+            createRequest(createSequencedBatch(0)),
+            createRequest(createEpochBatch(1, 0, createEvent(2))),
+            createRequest(createSequencedBatch(1)));
+
+    assertThat(listErrors(handler.writeRequests("test", requests).join()))
+        .containsExactly(Errors.NONE, Errors.NONE, Errors.INVALID_PRODUCER_EPOCH);
+  }
+
+  @Test
+  void laterEpochOfAnotherPartitionRefusesNoBatch() {
+    assertThat(writeBatches(createEpochBatch(1, 0, createEvent(0)), createSequencedBatch(0)))
+        .containsOnly(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The requests equal those of a producer that sent the events in that order",
+      withExceptions = AssertionError.class)
+  void keepsTheOrderOfRetriesThatTheProducerHasRenumbered() {
+    // Both first attempts went to a node that is cut off. The second send's retry is due first.
+    writeBatches(createSequencedBatch(0, createEvent("second")));
+    writeBatches(createSequencedBatch(1, createEvent("first")));
+
+    assertThat(backend.getStoredIds()).containsExactly("first", "second");
   }
 
   @Test

@@ -49,10 +49,14 @@ final class TestRequests {
   }
 
   static MemoryRecords createSequencedBatch(int sequence, String... values) {
+    return createEpochBatch(0, sequence, values);
+  }
+
+  static MemoryRecords createEpochBatch(int epoch, int sequence, String... values) {
     return MemoryRecords.withIdempotentRecords(
         Compression.NONE,
         PRODUCER_ID,
-        (short) 0,
+        (short) epoch,
         sequence,
         Stream.of(values)
             .map(value -> new SimpleRecord(value.getBytes(UTF_8)))
