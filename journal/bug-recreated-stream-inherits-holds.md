@@ -9,7 +9,11 @@
 **Fix.** It keeps them only while the stream has the id for which the source last reported.
 The first fix used the id at the time of opening. Another tester then showed that a source which stayed open across the recreation lost its later holds at the next `openSource`.
 
-**Open.** A third tester showed the other side: such a source also keeps its earlier holds, so those partitions' reads are refused. No fix was built.
-Dropping them at the change of id is unsafe by itself, since `replaceEvent` takes a pending record without a hold for acknowledged. `sourceThatOutlivedItsStreamHasNoEarlierHold` is expected to fail.
+A third tester showed the other side: such a source also kept its earlier holds, so those partitions' reads were refused.
+A change of the id now ends the hold of each `UNKNOWN` event that was written before the former stream accepted its last report.
 
-**Test.** `DeclaredSourceTest.sourceOfARecreatedStreamHasNoEarlierHold` and `sourceThatOutlivedItsStreamKeepsItsLaterHolds`.
+**Rejected.** Ending all holds at that change. A pending write may be encoded for the new stream. And an event that a client with an outdated catalog wrote after the recreation
+is input of the new stream, which its watermark must not pass. Those hold until their resend or `abandonEvent`. The expected failure recreated the stream
+with no report in between, so it now waits for one, and also asserts the hold.
+
+**Test.** `DeclaredSourceTest.sourceOfARecreatedStreamHasNoEarlierHold`, `sourceThatOutlivedItsStreamHasNoEarlierHold`, `SourceTrackerTest` and `sourceThatOutlivedItsStreamKeepsItsLaterHolds`.

@@ -95,12 +95,10 @@ class DeclaredSourceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A source that stays open keeps all of its holds under the new stream's id",
-      withExceptions = AssertionError.class)
   void sourceThatOutlivedItsStreamHasNoEarlierHold() throws InterruptedException {
     node.ignoresWrites = true;
     source.write(List.of(client.encode("payments", EVENT)), SHORT_TIMEOUT).join();
+    assertThat(awaitCurrentReport().olderBarriers()).isNotEmpty();
 
     defineStream(2, FieldType.STRING, CARD);
     client.refreshRouting().join();

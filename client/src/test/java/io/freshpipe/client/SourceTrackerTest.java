@@ -220,6 +220,22 @@ class SourceTrackerTest {
   }
 
   @Test
+  void recreatedStreamKeepsTheHoldsOfPendingAndLaterWrites() {
+    List<EncodedEvent> pending = createEvent(2, 2000);
+    recordWrite(createEvent(1, 1000), WriteStatus.UNKNOWN);
+    tracker.addEvents(pending);
+    tracker.recordAcceptedReport(tracker.startReport());
+    recordWrite(createEvent(3, 3000), WriteStatus.UNKNOWN);
+    tracker.advanceTo(5000);
+
+    tracker.setStreamId(2);
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(1999);
+
+    tracker.recordResults(pending, List.of(new WriteResult(WriteStatus.UNKNOWN, 0, Map.of(), null)));
+    assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(2999);
+  }
+
+  @Test
   void rejectedResendReleasesNoUnknownEvent() {
     recordWrite(createEvent(1, 500), WriteStatus.REJECTED);
     recordWrite(createEvent(2, 1000), WriteStatus.UNKNOWN);

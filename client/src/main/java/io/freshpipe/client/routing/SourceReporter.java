@@ -63,16 +63,18 @@ public final class SourceReporter {
     if (!isStopped) {
       tracker.setStreamId(schema.id());
     }
+    long reportNumber = tracker.startReport();
     core.reportSource(
         schema.id(),
         source,
         tracker.publishProgress(),
         tracker.getNewestBarrier().nodeId(),
-        this::onResponse);
+        response -> onResponse(reportNumber, response));
   }
 
-  private void onResponse(Response response) {
+  private void onResponse(long reportNumber, Response response) {
     if (response instanceof Response.SourceWatermark answer) {
+      tracker.recordAcceptedReport(reportNumber);
       tracker.addBarrier(answer.barrier(), scheduler.getNow());
       if (firstResultListener != null) {
         tracker.inheritWatermark(answer.watermark());

@@ -46,6 +46,7 @@ public final class SourceTracker {
   // The unencoded events whose writes have ended as UNKNOWN.
   private final List<EncodedEvent> unsentEvents = new ArrayList<>();
   private volatile int streamId;
+  private long acceptedReportNumber;
   private long encodedVersion;
   private long encodedMillis;
   private long maxDisorderMillis;
@@ -67,8 +68,24 @@ public final class SourceTracker {
     return streamId;
   }
 
-  public void setStreamId(int streamId) {
+  /**
+   * Another id ends the holds of the {@code UNKNOWN} events that were written before the former
+   * stream accepted its last report. A later event may have been meant for the new stream.
+   */
+  public synchronized void setStreamId(int streamId) {
+    if (streamId != this.streamId) {
+      unacknowledgedRecords.releaseWritesBefore(acceptedReportNumber);
+    }
     this.streamId = streamId;
+  }
+
+  /** Returns the number of a report that starts now. */
+  public synchronized long startReport() {
+    return unacknowledgedRecords.startReport();
+  }
+
+  public synchronized void recordAcceptedReport(long reportNumber) {
+    acceptedReportNumber = Math.max(acceptedReportNumber, reportNumber);
   }
 
   /** Starts another instance of the source. The earlier instances' events keep their holds. */
@@ -167,6 +184,7 @@ public final class SourceTracker {
           ReceivedBarrier heldBarrier = unacknowledgedRecords.removeUnencodedEvent(event);
           if (heldBarrier != null) {
             addEvent(newEvent, heldBarrier, record -> true);
+            recordUnknownResult(newEvent);
           }
           return heldBarrier == null || newEvent.getError() == null;
         });
@@ -200,6 +218,8 @@ public final class SourceTracker {
         // The client's catalog may already be newer than the one that encoded the event.
         encodedVersion = -1;
         unsentEvents.add(events.get(index));
+      } else {
+        recordUnknownResult(events.get(index));
       }
     }
   }
@@ -265,6 +285,12 @@ public final class SourceTracker {
       finishedTime = Math.max(finishedTime, eventTime - maxDisorderMillis - 1);
     }
     return isLate(event, watermark) || isLate(event, inheritedWatermark);
+  }
+
+  private void recordUnknownResult(EncodedEvent event) {
+    event
+        .getRecords()
+        .forEach(record -> unacknowledgedRecords.recordUnknownResult(event.getEventTime(), record));
   }
 
   private void cancelAttempt(EncodedEvent event) {

@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import java.util.List;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EncodedEvent.KeyRecord;
 import io.freshpipe.protocol.PartitionKeys;
@@ -23,6 +24,8 @@ final class UnacknowledgedRecords {
   private final Map<Map<String, ?>, ReceivedBarrier> barriersByProperties = new HashMap<>();
   private final PartitionHolds<Long> timeHolds = new PartitionHolds<>();
   private final PartitionHolds<ReceivedBarrier> barrierHolds = new PartitionHolds<>();
+  private long reportCount;
+  private long obsoleteReportNumber;
 
   /** What a resend has in common with a record, even after its stream has changed. */
   private record Identity(String entity, ByteBuffer key, ByteBuffer eventId, long eventTime) {
@@ -38,12 +41,47 @@ final class UnacknowledgedRecords {
     }
   }
 
-  /** {@code count} writes of a record are pending or have ended as {@code UNKNOWN}. */
+  /**
+   * {@code count} writes of a record are pending or have ended as {@code UNKNOWN}.
+   *
+   * @param reportCount the number of reports that had started before the last of those writes
+   */
   private record Attempts(
-      PartitionKeys partition, long heldTime, ReceivedBarrier heldBarrier, int count) {
-    Attempts addCount(int delta) {
-      return new Attempts(partition, heldTime, heldBarrier, count + delta);
+      PartitionKeys partition,
+      long heldTime,
+      ReceivedBarrier heldBarrier,
+      int count,
+      int unknownCount,
+      long reportCount) {
+    Attempts withCounts(int newCount, int newUnknownCount, long newReportCount) {
+      return new Attempts(
+          partition, heldTime, heldBarrier, newCount, newUnknownCount, newReportCount);
     }
+  }
+
+  /** Returns the number of a report that starts now. */
+  long startReport() {
+    return ++reportCount;
+  }
+
+  /**
+   * Ends the holds of the writes that began before report {@code reportNumber}, whose stream has been
+   * dropped. A pending write holds until it ends, since it may be encoded for a new stream.
+   */
+  void releaseWritesBefore(long reportNumber) {
+    obsoleteReportNumber = reportNumber;
+    List.copyOf(attemptsByIdentity.keySet()).forEach(this::removeIfObsolete);
+  }
+
+  /** Records that one write of {@code record} has ended as {@code UNKNOWN}. */
+  void recordUnknownResult(long eventTime, KeyRecord record) {
+    Identity identity = Identity.fromRecord(eventTime, record);
+    attemptsByIdentity.computeIfPresent(
+        identity,
+        (key, attempts) ->
+            attempts.withCounts(
+                attempts.count(), attempts.unknownCount() + 1, attempts.reportCount()));
+    removeIfObsolete(identity);
   }
 
   int getSize() {
@@ -92,8 +130,8 @@ final class UnacknowledgedRecords {
                 new PartitionKeys(record.partition(), record.partitionCount()),
                 heldTime,
                 heldBarrier,
-                1),
-            (earlier, added) -> earlier.addCount(1));
+                1, 0, reportCount),
+            (earlier, added) -> earlier.withCounts(earlier.count() + 1, earlier.unknownCount(), reportCount));
     if (attempts.count() == 1) {
       addHolds(attempts, 1);
     }
@@ -119,10 +157,19 @@ final class UnacknowledgedRecords {
             Math.max(1, barrier.sequence() - MIN_LISTED_LAG_BARRIERS), Barrier.NONE));
   }
 
+  private void removeIfObsolete(Identity identity) {
+    Attempts attempts = attemptsByIdentity.get(identity);
+    if (attempts != null
+        && attempts.unknownCount() >= attempts.count()
+        && attempts.reportCount() < obsoleteReportNumber) {
+      removeAttempts(identity, attempts.count());
+    }
+  }
+
   private void removeAttempts(Identity identity, int count) {
     Attempts attempts = attemptsByIdentity.remove(identity);
     if (attempts != null && attempts.count() > count) {
-      attemptsByIdentity.put(identity, attempts.addCount(-count));
+      attemptsByIdentity.put(identity, attempts.withCounts(attempts.count() - count, attempts.unknownCount(), attempts.reportCount()));
     } else if (attempts != null) {
       addHolds(attempts, -1);
     }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import java.util.function.LongSupplier;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.runtime.NodeClock;
 import java.nio.ByteBuffer;
@@ -47,33 +48,42 @@ final class LargeAnswerBudget {
   // costly.
   private final SequencedMap<RowId, Long> slowRows = new LinkedHashMap<>();
 
-  // By view id, the instant until which all rows count as costly, since new ones used up the
-  // budget.
-  private final Map<Integer, Long> costlyViews = new HashMap<>();
+  private final Map<Integer, CostlyRows> costlyRowsByViewId = new HashMap<>();
   private int remainingMeasuredCount;
 
   private final PermitBucket bucket = new PermitBucket(TimeUnit.MILLISECONDS.toNanos(250));
 
   private record RowId(int viewId, ByteBuffer rowKey) {}
 
+  /**
+   * New costly rows of a view have used up the budget, so its other rows from {@code minRowBytes} on
+   * count as costly until {@code endNanos}.
+   */
+  private record CostlyRows(long endNanos, long minRowBytes) {}
+
   /** Measures one evaluation of a row. */
   final class Evaluation {
     private final RowId row;
     private final @Nullable Long costlyEndNanos;
     private final boolean isMeasured;
+    private final LongSupplier rowSize;
+    private long rowBytes;
     private long startNanos;
     private long startCpuNanos;
 
-    private Evaluation(RowId row) {
+    private Evaluation(RowId row, LongSupplier rowSize) {
       this.row = row;
+      this.rowSize = rowSize;
       costlyEndNanos = slowRows.isEmpty() ? null : slowRows.get(row);
       isMeasured = costlyEndNanos != null || remainingMeasuredCount > 0;
     }
 
     boolean isRowCostly(long nowNanos) {
+      CostlyRows costlyRows = costlyRowsByViewId.get(row.viewId());
       return isKnownCostly(nowNanos)
-          || (!costlyViews.isEmpty()
-              && nowNanos < costlyViews.getOrDefault(row.viewId(), Long.MIN_VALUE));
+          || (costlyRows != null
+              && nowNanos < costlyRows.endNanos()
+              && rowSize.getAsLong() >= costlyRows.minRowBytes());
     }
 
     private boolean isKnownCostly(long nowNanos) {
@@ -81,6 +91,8 @@ final class LargeAnswerBudget {
     }
 
     void startTimer() {
+      // The evaluation may change the form in which the row is stored.
+      rowBytes = isMeasured ? rowSize.getAsLong() : 0;
       startNanos = clock.getMonotonicNanos();
       // This clock is too slow for every read.
       startCpuNanos = isMeasured ? clock.getThreadCpuNanos() : 0;
@@ -100,8 +112,13 @@ final class LargeAnswerBudget {
           bucket.charge((double) cpuNanos);
         }
         if (!isKnownCostly(nowNanos) && !hasPermit(nowNanos)) {
-          costlyViews.values().removeIf(endNanos -> endNanos <= nowNanos);
-          costlyViews.put(row.viewId(), nowNanos + bucket.computeWaitNanos(nowNanos));
+          costlyRowsByViewId.values().removeIf(rows -> rows.endNanos() <= nowNanos);
+          costlyRowsByViewId.merge(
+              row.viewId(),
+              new CostlyRows(nowNanos + bucket.computeWaitNanos(nowNanos), rowBytes / 2),
+              (earlier, later) ->
+                  new CostlyRows(
+                      later.endNanos(), Math.min(earlier.minRowBytes(), later.minRowBytes())));
         }
         recordSlowRow(nowNanos + COSTLY_PERIOD_NANOS);
       } else if (!isMeasured && nowNanos - startNanos > COSTLY_EVALUATION_NANOS) {
@@ -154,7 +171,8 @@ final class LargeAnswerBudget {
     return listenerCount > 0;
   }
 
-  Evaluation createEvaluation(int viewId, byte[] rowKey) {
-    return new Evaluation(new RowId(viewId, ByteBuffer.wrap(rowKey)));
+  /** {@code rowSize} gives the row's stored bytes, and is called only beside costly rows. */
+  Evaluation createEvaluation(int viewId, byte[] rowKey, LongSupplier rowSize) {
+    return new Evaluation(new RowId(viewId, ByteBuffer.wrap(rowKey)), rowSize);
   }
 }

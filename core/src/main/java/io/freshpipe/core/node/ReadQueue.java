@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import java.util.Arrays;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.freshness.FreshnessBudget;
@@ -542,7 +543,7 @@ final class ReadQueue implements ReadHandler {
     }
     boolean hasPermit = context.getLargeAnswerBudget().hasPermit(nowNanos);
     LargeAnswerBudget.Evaluation evaluation =
-        context.getLargeAnswerBudget().createEvaluation(view.id(), key);
+        context.getLargeAnswerBudget().createEvaluation(view.id(), key, () -> Arrays.stream(groups).mapToLong(rows -> rows.estimateRowBytes(key, watermark.offset())).sum());
     if (!hasPermit && largeReads.contains(read)) {
       return deferLargeRead(read, nowNanos);
     }

@@ -54,6 +54,18 @@ final class CachedRows implements AutoCloseable {
     return table.findRow(hash, array, keyStart, keyLength);
   }
 
+  /** Returns the size of a row in its current form, or 0 if it is not here. */
+  long getRowBytes(int hash, byte[] key) {
+    int location = table.findRow(hash, key, 0, key.length);
+    if (location == RowIndex.NO_LOCATION) {
+      return 0;
+    }
+    int stateLength = table.getStateLength(location);
+    return HeapRows.isHeapRowId(stateLength)
+        ? heapRows.getRowBytes(stateLength)
+        : table.getDataLength(location);
+  }
+
   long prefetchSlot(int hash) {
     return table.prefetchSlot(hash);
   }

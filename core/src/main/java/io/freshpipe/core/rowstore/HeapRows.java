@@ -40,6 +40,10 @@ final class HeapRows {
     return id;
   }
 
+  long getRowBytes(int id) {
+    return getEntry(id).accountedBytes;
+  }
+
   RowState getRow(int id) {
     return getEntry(id).row;
   }

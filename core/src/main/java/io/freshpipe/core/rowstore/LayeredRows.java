@@ -255,6 +255,29 @@ public final class LayeredRows implements RowStore, AutoCloseable {
         && countBytes(prefixes) <= MAX_INLINE_CHAIN_BYTES;
   }
 
+  /** A row that is only on the disk counts with its whole block. */
+  @Override
+  public long estimateRowBytes(byte[] key, long offset) {
+    int hash = RowTable.hashKey(key, 0, key.length);
+    flushKey(hash);
+    long chainBytes = countBytes(listPrefixes(hash, key, offset));
+    if (cache.hasRow(hash, key)) {
+      return chainBytes + cache.getRowBytes(hash, key);
+    }
+    if (base.getLeaves() == null) {
+      return chainBytes + base.getSizeBytes();
+    }
+    RowBase.Extent extent = base.findRows(hash, key);
+    if (!base.isResident() || extent.length() > MAX_INLINE_ROW_BYTES) {
+      return chainBytes + extent.length();
+    }
+    BlockCursor cursor = new BlockCursor();
+    cursor.reset(new byte[extent.length()], extent.length());
+    base.copyRows(extent, cursor.array);
+    cursor.seekRow(key);
+    return chainBytes + cursor.dataLength;
+  }
+
   @Override
   public RowState openRow(byte[] key, long offset, RowWorkspace workspace) {
     int hash = RowTable.hashKey(key, 0, key.length);

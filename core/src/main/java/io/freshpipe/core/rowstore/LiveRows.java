@@ -144,6 +144,11 @@ public final class LiveRows implements RowStore, AutoCloseable {
   }
 
   @Override
+  public long estimateRowBytes(byte[] key, long offset) {
+    return rows.estimateRowBytes(key, offset);
+  }
+
+  @Override
   public RowState openRow(byte[] key, long offset, RowWorkspace workspace) {
     return pastRows.hasRow(key, offset) && !rows.prepareRow(key, offset, () -> {})
         ? pastRows.openRow(key, offset, workspace)

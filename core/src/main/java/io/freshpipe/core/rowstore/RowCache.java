@@ -42,6 +42,10 @@ final class RowCache {
         || old.findRow(hash, key, 0, key.length) != NO_LOCATION;
   }
 
+  long getRowBytes(int hash, byte[] key) {
+    return young.getRowBytes(hash, key) + old.getRowBytes(hash, key);
+  }
+
   /** Returns whether a row is cached, and has no update beyond {@code prefixes}. */
   boolean hasRowWithin(int hash, byte[] key, List<Prefix> prefixes) {
     for (Prefix prefix : prefixes) {

@@ -32,6 +32,9 @@ public interface RowStore {
    */
   boolean prepareRow(byte[] key, long offset, Runnable onLoaded);
 
+  /** Returns the stored size of a prepared row, without decoding it. */
+  long estimateRowBytes(byte[] key, long offset);
+
   /**
    * Returns a row with the applied updates through {@code offset}. It is valid until the next use
    * of this store or of {@code workspace}. {@link #prepareRow} must have returned true in this

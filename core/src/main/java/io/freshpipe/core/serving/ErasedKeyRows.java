@@ -134,6 +134,11 @@ public final class ErasedKeyRows {
     }
 
     @Override
+    public long estimateRowBytes(byte[] key, long offset) {
+      return Objects.requireNonNull(state).length;
+    }
+
+    @Override
     public RowState openRow(byte[] key, long offset, RowWorkspace workspace) {
       byte[] encoding = Objects.requireNonNull(state);
       return workspace.decodeRow(

@@ -48,15 +48,21 @@ class LargeAnswerBudgetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A row's cost is known only after its evaluation, so the whole view waits",
-      withExceptions = AssertionError.class)
   void manyDifferentCostlyRowsDeferNoCheapRowOfTheirView() {
     for (int index = 0; index < 1000; index++) {
       tryEvaluateRow(1, "busy-" + index, 5 * MILLISECOND, 0);
     }
 
     assertThat(tryEvaluateRow(1, "cheap", CHEAP_NANOS, 0)).isTrue();
+  }
+
+  @Test
+  void smallCostlyRowsDoNotHoldTheEventLoopBesideLargeOnes() {
+    for (int index = 0; index < 1000; index++) {
+      tryEvaluateRow(1, (index < 100 ? "busy-" : "small-") + index, 5 * MILLISECOND, 0);
+    }
+
+    assertThat(cpuNanos).isLessThan(150 * MILLISECOND);
   }
 
   @Test
@@ -82,7 +88,7 @@ class LargeAnswerBudgetTest {
   /** Returns false if a read of the row must wait. */
   private boolean tryEvaluateRow(int viewId, String key, long costNanos, long descheduledNanos) {
     LargeAnswerBudget.Evaluation evaluation =
-        budget.createEvaluation(viewId, key.getBytes(StandardCharsets.UTF_8));
+        budget.createEvaluation(viewId, key.getBytes(StandardCharsets.UTF_8), () -> key.length() + (key.startsWith("busy") ? 10_000L : 0));
     if (!budget.hasPermit(nowNanos) && evaluation.isRowCostly(nowNanos)) {
       return false;
     }
