@@ -4,8 +4,10 @@ Found by an independent tester (a model). A request above its share's maximum wa
 But a request's size is known only as it is decoded. One recent id put the second limit below the first, so no request reached the refusal.
 
 Refusing always at the lower limit would discard ordinary batches during a burst, when ids leave 3% of a small heap. So the lower limit refuses
-only while it is at least half of the maximum. Below that, a request still times out until resident data shrinks, and status names the cause.
+only while it is at least half of the maximum. Below that, a request that could never fit still timed out on every resend.
 
-That case is open. The node cannot tell a request that never fits from one that fits later, unless it decodes it with memory that it lacks. A decoder that only counts would, and was not built.
+Such a write is now decoded once more, one event at a time, and only counted. It is refused if the count exceeds the maximum, and otherwise times out at once as before.
 
-Test: `ProduceHeapTest`, whose `batchThatCanNeverFitAlsoFailsBesideManyRecentIds` is expected to fail.
+**Cost.** That decoding takes CPU time, only for writes that would time out anyway. A single event or Snappy block that exceeds the free heap cannot be counted, and still times out.
+
+Tests: `ProduceHeapTest` and `RequestHeapTest`.

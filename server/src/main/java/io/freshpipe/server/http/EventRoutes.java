@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import java.util.function.Supplier;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.Session;
@@ -145,7 +146,15 @@ final class EventRoutes {
       Session session,
       Optional<WriteAdmission.Lease> lease) {
     long startNanos = System.nanoTime();
-    return memory.runRequest(
+    Supplier<CompletableFuture<ApiResponse>> onTimeout =
+        () -> {
+          recordBlockedProducer(request, startNanos, RequestMemory.TIMEOUT_REASON);
+          return CompletableFuture.completedFuture(
+              ApiException.unavailable(
+                      RequestMemory.TIMEOUT_REASON + "; nothing was applied, so resend the request")
+                  .toResponse());
+        };
+    return memory.runWrite(
         EventHeap.BYTES_PER_JSON_BYTE * request.body().length,
         computeRemainingTimeout(request),
         request.executor(),
@@ -153,18 +162,47 @@ final class EventRoutes {
           try {
             return writeBatch(client, schema, watermark, request, session, lease, reservation);
           } catch (RequestMemory.LimitException e) {
-            throw new ApiException(
-                HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
-                e.getMessage() + "; no event was applied");
+            throw createTooLargeException(e);
           }
         },
-        () -> {
-          recordBlockedProducer(request, startNanos, RequestMemory.TIMEOUT_REASON);
-          return CompletableFuture.completedFuture(
-              ApiException.unavailable(
-                      RequestMemory.TIMEOUT_REASON + "; nothing was applied, so resend the request")
-                  .toResponse());
-        });
+        measurement -> {
+          measureBatch(client, schema, request, measurement);
+          return onTimeout.get();
+        },
+        onTimeout);
+  }
+
+  private static void measureBatch(
+      FreshpipeClient client,
+      StreamSchema schema,
+      ApiRequest request,
+      RequestMemory.Measurement measurement) {
+    try {
+      var _ =
+          EventBatchParser.<Long>parseBatch(
+              request.body(),
+              measurement,
+              eventBytes -> {
+                measurement.releaseBytes();
+                return eventBytes;
+              },
+              parsed -> EventHeap.estimateBytes(encodeEvent(client, schema, parsed)));
+    } catch (RequestMemory.LimitException e) {
+      throw createTooLargeException(e);
+    }
+  }
+
+  private static ApiException createTooLargeException(RequestMemory.LimitException cause) {
+    return new ApiException(
+        HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, cause.getMessage() + "; no event was applied");
+  }
+
+  private static EncodedEvent encodeEvent(
+      FreshpipeClient client, StreamSchema schema, ParsedEvent parsed) {
+    return switch (parsed) {
+      case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
+      case ParsedEvent.Valid valid -> client.encode(schema.name(), valid.properties());
+    };
   }
 
   private CompletableFuture<ApiResponse> writeBatch(
@@ -181,11 +219,7 @@ final class EventRoutes {
             request.body(),
             reservation::addBytes,
             EventHeap::estimateBytes,
-            parsed ->
-                switch (parsed) {
-                  case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
-                  case ParsedEvent.Valid valid -> client.encode(schema.name(), valid.properties());
-                });
+            parsed -> encodeEvent(client, schema, parsed));
     metrics.recordUnknownFields(
         schema.name(), events.stream().mapToLong(EncodedEvent::getUnknownFieldCount).sum());
     // A connection has one request at a time, and concurrent requests have no order.

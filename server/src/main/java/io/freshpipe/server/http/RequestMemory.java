@@ -1,5 +1,7 @@
 package io.freshpipe.server.http;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import java.time.Duration;
@@ -114,6 +116,33 @@ public final class RequestMemory {
     }
   }
 
+  /**
+   * Counts the heap that a request would take, in a decoding that keeps no event. It throws like
+   * {@link Reservation#addBytes}.
+   */
+  public final class Measurement implements LongConsumer {
+    private final Reservation reservation;
+    private long totalBytes;
+
+    private Measurement(Reservation reservation) {
+      this.reservation = reservation;
+    }
+
+    @Override
+    public void accept(long byteCount) {
+      if (totalBytes + byteCount > largePool.share.getMaxBytes()) {
+        throw new LimitException(largePool.share.getMaxBytes());
+      }
+      reservation.addBytes(Math.max(byteCount, -reservation.usedBytes));
+      totalBytes += byteCount;
+    }
+
+    /** Records that all bytes so far are garbage. They stay in the total. */
+    public void releaseBytes() {
+      reservation.addBytes(-reservation.usedBytes);
+    }
+  }
+
   public RequestMemory(HeapBudget budget, Duration maxWait) {
     this.budget = budget;
     this.maxWait = maxWait;
@@ -142,9 +171,38 @@ public final class RequestMemory {
       Executor executor,
       Function<Reservation, CompletableFuture<T>> attempt,
       Supplier<CompletableFuture<T>> onTimeout) {
-    long waitNanos = Math.min(maxWait.toNanos(), timeout.toNanos());
-    return new Request<>(executor, attempt, onTimeout, System.nanoTime() + waitNanos)
+    return new Request<>(executor, attempt, onTimeout, onTimeout, computeDeadline(timeout))
         .reserveAndRun(estimatedBytes, 0);
+  }
+
+  /**
+   * Like {@link #runRequest}. If recent event ids leave too little heap to decode the request,
+   * {@code measurement} runs instead of {@code onTimeout}, to find whether it can ever fit.
+   *
+   * @param timeout null for the maximum
+   */
+  public <T> CompletableFuture<T> runWrite(
+      long estimatedBytes,
+      @Nullable Duration timeout,
+      Executor executor,
+      Function<Reservation, CompletableFuture<T>> attempt,
+      Function<Measurement, CompletableFuture<T>> measurement,
+      Supplier<CompletableFuture<T>> onTimeout) {
+    long deadlineNanos = computeDeadline(timeout == null ? maxWait : timeout);
+    Request<T> measuringRequest =
+        new Request<>(
+            executor,
+            reservation -> measurement.apply(new Measurement(reservation)),
+            onTimeout,
+            onTimeout,
+            deadlineNanos);
+    return new Request<>(
+            executor, attempt, () -> measuringRequest.reserveAndRun(0, 0), onTimeout, deadlineNanos)
+        .reserveAndRun(estimatedBytes, 0);
+  }
+
+  private long computeDeadline(Duration timeout) {
+    return System.nanoTime() + Math.min(maxWait.toNanos(), timeout.toNanos());
   }
 
   HeapBudget getBudget() {
@@ -154,7 +212,7 @@ public final class RequestMemory {
   /**
    * Decoding stops at the reachable size, which any ids can put below the maximum, so that size
    * must refuse a request. While live ids take most of the share, ordinary requests reach it too.
-   * They then time out instead, so that their producers resend them.
+   * They then time out instead, so that their producers resend them, unless a {@link Measurement} exceeds the maximum.
    */
   private void checkRequestLimit(long requiredBytes) {
     long maxBytes = largePool.share.getMaxBytes();
@@ -191,14 +249,17 @@ public final class RequestMemory {
   private final class Request<T> {
     private final Executor executor;
     private final Function<Reservation, CompletableFuture<T>> attempt;
+    private final Supplier<CompletableFuture<T>> onUnreachable;
     private final Supplier<CompletableFuture<T>> onTimeout;
     private final long deadlineNanos;
 
     Request(
         Executor executor,
         Function<Reservation, CompletableFuture<T>> attempt,
+        Supplier<CompletableFuture<T>> onUnreachable,
         Supplier<CompletableFuture<T>> onTimeout,
         long deadlineNanos) {
+      this.onUnreachable = onUnreachable;
       this.executor = executor;
       this.attempt = attempt;
       this.onTimeout = onTimeout;
@@ -217,8 +278,9 @@ public final class RequestMemory {
     /** In the queue, the request would hold back those that fit. */
     private CompletableFuture<T> runAfterRecall(long estimatedBytes, long requiredBytes) {
       boolean fits = requiredBytes <= largePool.share.computeIdleLimitBytes();
+      boolean isReachable = requiredBytes <= computeReachableBytes();
       if (!fits
-          && requiredBytes <= computeReachableBytes()
+          && isReachable
           && System.nanoTime() - deadlineNanos < 0) {
         return new CompletableFuture<Boolean>()
             .completeOnTimeout(true, RECALL_POLL_MILLIS, TimeUnit.MILLISECONDS)
@@ -229,7 +291,7 @@ public final class RequestMemory {
       CompletableFuture<T> result =
           fits
               ? runWhenGranted(estimatedBytes, requiredBytes)
-              : CompletableFuture.completedFuture(onTimeout)
+              : CompletableFuture.completedFuture(isReachable ? onTimeout : onUnreachable)
                   .thenComposeAsync(Supplier::get, executor);
       grantWaitingRequests();
       return result;

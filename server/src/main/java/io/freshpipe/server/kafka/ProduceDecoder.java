@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import java.util.function.Consumer;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.core.topic.TopicKey;
@@ -52,7 +53,7 @@ final class ProduceDecoder {
   private @Nullable SchemaPendingException pendingSchema;
   private @Nullable StreamSchema pendingStream;
 
-  /** See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. */
+  /** See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. With a {@link RequestMemory.Measurement}, the batches keep no records. */
   ProduceDecoder(
       KafkaBackend backend,
       KafkaLimits limits,
@@ -193,16 +194,27 @@ final class ProduceDecoder {
     DefaultRecordBatch header = RecordBatchReader.openBatch(partition.records());
     batch.identifyBatch(
         schema, findRange(schema, partition.index(), header), header.maxTimestamp());
-    reader.readRecords(
-        header,
-        ((MemoryRecords) partition.records()).buffer(),
+    ByteBuffer serialized = ((MemoryRecords) partition.records()).buffer();
+    Consumer<KafkaRecord> consumer =
         record -> {
           if (record.value() == null) {
             batch.addTombstone();
           } else if (!batch.hasFailed()) {
             decodeRecord(batch, record);
           }
-        });
+        };
+    if (heapCounter instanceof RequestMemory.Measurement measurement) {
+      reader.streamRecords(
+          header,
+          serialized,
+          consumer,
+          () -> {
+            batch.discardRecords();
+            measurement.releaseBytes();
+          });
+      return;
+    }
+    reader.readRecords(header, serialized, consumer);
     if (schema.rejectsInvalidBatch() && !batch.getInvalidRecords().isEmpty()) {
       batch.failWithRecordErrors("the stream has 'on_invalid: reject_batch'");
     }

@@ -65,10 +65,12 @@ final class ProduceHandler {
     writeStartNanos = System.nanoTime();
     return backend
         .getRequestMemory()
-        .runRequest(
+        .runWrite(
             ProduceDecoder.estimateHeapBytes(requests),
+ null,
             eventLoop,
             reservation -> new Attempt(clientId, requests, true, reservation::addBytes).start(),
+            measurement -> new Attempt(clientId, requests, true, measurement).finishMeasurement(),
             () ->
                 new Attempt(
                         clientId,
@@ -179,6 +181,17 @@ final class ProduceHandler {
     private CompletableFuture<Outcome> decodeAgain() {
       decoder.discardRecords();
       return new Attempt(clientId, requests, false, heapCounter).start();
+    }
+
+    /** Lets the batches time out that can fit once the node has more free memory. */
+    CompletableFuture<Outcome> finishMeasurement() {
+      for (ProduceBatch batch : batches) {
+        if (batch.getError() != Errors.RECORD_LIST_TOO_LARGE) {
+          batch.clearRecordErrors();
+          batch.fail(Errors.REQUEST_TIMED_OUT, RequestMemory.TIMEOUT_REASON);
+        }
+      }
+      return finishWithoutMemory();
     }
 
     /** Answers batches that have all failed, since they got no memory. */

@@ -1,5 +1,7 @@
 package io.freshpipe.server.kafka;
 
+import java.util.LongSummaryStatistics;
+import java.io.DataInputStream;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.server.http.RequestMemory;
 import java.io.IOException;
@@ -79,6 +81,52 @@ final class RecordBatchReader {
     }
   }
 
+  /**
+   * Like {@link #readRecords}, with the same count of heap, but holds only one record at a time.
+   * {@code onReleased} runs whenever the counted bytes have become garbage.
+   */
+  void streamRecords(
+      DefaultRecordBatch batch,
+      ByteBuffer serialized,
+      Consumer<KafkaRecord> consumer,
+      Runnable onReleased) {
+    Consumer<KafkaRecord> releasingConsumer = consumer.andThen(_ -> onReleased.run());
+    if (!batch.isCompressed()) {
+      readRecords(batch, serialized, releasingConsumer);
+      return;
+    }
+    try {
+      if (batch.compressionType() == CompressionType.SNAPPY) {
+        visitSnappyLengths(slicePayload(serialized), heapCounter.andThen(_ -> onReleased.run()));
+      }
+      try (DataInputStream input =
+          new DataInputStream(batch.recordInputStream(BufferSupplier.NO_CACHING))) {
+        for (int index = 0; index < batch.countOrNull(); index++) {
+          int bodyBytes = ByteUtils.readVarint(input);
+          long recordBytes = ByteUtils.sizeOfVarint(bodyBytes) + Integer.toUnsignedLong(bodyBytes);
+          checkSize(recordBytes);
+          decompressedBytes += (int) recordBytes;
+          heapCounter.accept(2 * recordBytes);
+          ByteBuffer record = ByteBuffer.allocate((int) recordBytes);
+          ByteUtils.writeVarint(bodyBytes, record);
+          input.readFully(record.array(), record.position(), bodyBytes);
+          releasingConsumer.accept(readRecord(record.rewind(), batch.baseTimestamp()));
+        }
+      }
+    } catch (RequestMemory.LimitException | RequestMemory.RetryException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      decompressedBytes = maxDecompressedBytes;
+      throw convertFailure(e);
+    }
+  }
+
+  private static ByteBuffer slicePayload(ByteBuffer serialized) {
+    int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    return serialized.slice(
+        serialized.position() + headerBytes, serialized.remaining() - headerBytes);
+  }
+
   private static KafkaRecord readRecord(ByteBuffer records, long baseTimestamp) {
     try {
       return KafkaRecord.readFrom(records, baseTimestamp);
@@ -89,15 +137,13 @@ final class RecordBatchReader {
 
   private ByteBuffer readPayload(DefaultRecordBatch batch, ByteBuffer serialized) {
     try {
-      int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-      ByteBuffer payload =
-          serialized.slice(
-              serialized.position() + headerBytes, serialized.remaining() - headerBytes);
-      heapCounter.accept(headerBytes);
+      ByteBuffer payload = slicePayload(serialized);
+      heapCounter.accept(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
       if (batch.compressionType() == CompressionType.SNAPPY) {
-        long byteCount = sumSnappyLengths(payload.duplicate());
-        checkSize(byteCount);
-        heapCounter.accept(byteCount);
+        LongSummaryStatistics blocks = new LongSummaryStatistics();
+        visitSnappyLengths(payload.duplicate(), blocks);
+        checkSize(blocks.getSum());
+        heapCounter.accept(blocks.getSum());
       }
       if (batch.isCompressed()) {
         try (InputStream input = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
@@ -140,21 +186,20 @@ final class RecordBatchReader {
   /**
    * The Snappy library allocates the lengths that its input declares, so they are checked first.
    */
-  private static long sumSnappyLengths(ByteBuffer payload) {
+  private static void visitSnappyLengths(ByteBuffer payload, LongConsumer visitor) {
     if (payload.remaining() < SNAPPY_STREAM_HEADER_BYTES
         || payload.getLong(0) != SNAPPY_STREAM_MAGIC) {
-      return Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(payload));
+      visitor.accept(Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(payload)));
+      return;
     }
-    long byteCount = 0;
     payload.position(SNAPPY_STREAM_HEADER_BYTES);
     while (payload.hasRemaining()) {
       int blockLength = payload.getInt();
-      byteCount +=
+      visitor.accept(
           Integer.toUnsignedLong(
-              ByteUtils.readUnsignedVarint(payload.slice(payload.position(), blockLength)));
+              ByteUtils.readUnsignedVarint(payload.slice(payload.position(), blockLength))));
       payload.position(payload.position() + blockLength);
     }
-    return byteCount;
   }
 
   /** Only damage in transit, which a checksum shows, is retriable. */

@@ -138,6 +138,21 @@ class RequestHeapTest {
   }
 
   @Test
+  void onlyABodyThatCanNeverFitIsRefusedBesideManyRecentIds() {
+    HeapBudget.Account ids = BUDGET.getAccount(HeapShare.RECENT_IDS);
+    String smallerBody = createEvent("\"f999\":1").repeat(1000);
+    ids.setUsedBytes(ids.getMaxBytes());
+    try {
+      assertTooLarge(createEvent("\"f999\":1").repeat(10_000));
+      assertThat(new String(writeEvents(smallerBody).body(), UTF_8))
+          .contains(RequestMemory.TIMEOUT_REASON);
+    } finally {
+      ids.setUsedBytes(0);
+    }
+    assertThat(new String(writeEvents(smallerBody).body(), UTF_8)).contains(CLUSTER_ERROR);
+  }
+
+  @Test
   void eventWithTooManyPropertiesIsRefusedWhileItIsParsed() {
     assertTooLarge(createEvent(repeatMember("1", 100_000)));
     assertTooLarge(createEvent("\"merchant\":{" + repeatMember("1", 100_000) + "}"));

@@ -1,5 +1,7 @@
 package io.freshpipe.server.kafka;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.freshpipe.server.kafka.TestRequests.createBatch;
 import static io.freshpipe.server.kafka.TestRequests.createEvent;
 import static io.freshpipe.server.kafka.TestRequests.createRequest;
@@ -83,21 +85,22 @@ class ProduceHeapTest {
     assertThat(backend.getStoredCount()).isEqualTo(2000);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Decoding stops at the free memory, before it shows that the batch can never fit",
-      withExceptions = TimeoutException.class)
-  void batchThatCanNeverFitAlsoFailsBesideManyRecentIds() throws TimeoutException {
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void batchThatCanNeverFitAlsoFailsBesideManyRecentIds(String compression) {
     HeapBudget budget = new HeapBudget(41 << 20);
     budget.getAccount(HeapShare.RECENT_IDS).setUsedBytes(16 << 20);
-    backend.memory = new RequestMemory(budget, Duration.ofMillis(100));
+    backend.memory = new RequestMemory(budget, Duration.ofMinutes(1));
+    MemoryRecords smallerBatch = createBacklog(compression, 2, 5000);
 
-    List<Errors> errors = listErrors(startWrite(createBacklog(1, 20_000)).join());
+    assertThat(listErrors(startWrite(createBacklog(compression, 1, 20_000)).join()))
+        .containsExactly(Errors.RECORD_LIST_TOO_LARGE);
+    assertThat(listErrors(startWrite(smallerBatch).join()))
+        .containsExactly(Errors.REQUEST_TIMED_OUT);
+    assertThat(backend.getStoredCount()).isZero();
 
-    if (errors.equals(List.of(Errors.REQUEST_TIMED_OUT))) {
-      throw new TimeoutException();
-    }
-    assertThat(errors).containsExactly(Errors.RECORD_LIST_TOO_LARGE);
+    budget.getAccount(HeapShare.RECENT_IDS).setUsedBytes(0);
+    assertThat(listErrors(startWrite(smallerBatch).join())).containsExactly(Errors.NONE);
   }
 
   @Test
@@ -130,8 +133,12 @@ class ProduceHeapTest {
   }
 
   private static MemoryRecords createBacklog(int producer, int eventCount) {
+    return createBacklog("zstd", producer, eventCount);
+  }
+
+  private static MemoryRecords createBacklog(String compression, int producer, int eventCount) {
     return createBatch(
-        "zstd",
+        compression,
         IntStream.range(0, eventCount)
             .mapToObj(index -> createEvent(producer + "-" + index))
             .toArray(String[]::new));
