@@ -231,7 +231,8 @@ class SourceTrackerTest {
     tracker.setStreamId(2);
     assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(1999);
 
-    tracker.recordResults(pending, List.of(new WriteResult(WriteStatus.UNKNOWN, 0, Map.of(), null)));
+    tracker.recordResults(
+        pending, List.of(new WriteResult(WriteStatus.UNKNOWN, 0, Map.of(), null)));
     assertThat(tracker.publishProgress().eventTimes().getValue(0)).isEqualTo(2999);
   }
 

@@ -1,6 +1,5 @@
 package io.freshpipe.client.routing;
 
-import java.util.List;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EncodedEvent.KeyRecord;
 import io.freshpipe.protocol.PartitionKeys;
@@ -9,6 +8,7 @@ import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +65,8 @@ final class UnacknowledgedRecords {
   }
 
   /**
-   * Ends the holds of the writes that began before report {@code reportNumber}, whose stream has been
-   * dropped. A pending write holds until it ends, since it may be encoded for a new stream.
+   * Ends the holds of the writes that began before report {@code reportNumber}, whose stream has
+   * been dropped. A pending write holds until it ends, since it may be encoded for a new stream.
    */
   void releaseWritesBefore(long reportNumber) {
     obsoleteReportNumber = reportNumber;
@@ -130,8 +130,11 @@ final class UnacknowledgedRecords {
                 new PartitionKeys(record.partition(), record.partitionCount()),
                 heldTime,
                 heldBarrier,
-                1, 0, reportCount),
-            (earlier, added) -> earlier.withCounts(earlier.count() + 1, earlier.unknownCount(), reportCount));
+                1,
+                0,
+                reportCount),
+            (earlier, added) ->
+                earlier.withCounts(earlier.count() + 1, earlier.unknownCount(), reportCount));
     if (attempts.count() == 1) {
       addHolds(attempts, 1);
     }
@@ -169,7 +172,10 @@ final class UnacknowledgedRecords {
   private void removeAttempts(Identity identity, int count) {
     Attempts attempts = attemptsByIdentity.remove(identity);
     if (attempts != null && attempts.count() > count) {
-      attemptsByIdentity.put(identity, attempts.withCounts(attempts.count() - count, attempts.unknownCount(), attempts.reportCount()));
+      attemptsByIdentity.put(
+          identity,
+          attempts.withCounts(
+              attempts.count() - count, attempts.unknownCount(), attempts.reportCount()));
     } else if (attempts != null) {
       addHolds(attempts, -1);
     }

@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-import java.util.function.LongSupplier;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.runtime.NodeClock;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +56,8 @@ final class LargeAnswerBudget {
   private record RowId(int viewId, ByteBuffer rowKey) {}
 
   /**
-   * New costly rows of a view have used up the budget, so its other rows from {@code minRowBytes} on
-   * count as costly until {@code endNanos}.
+   * New costly rows of a view have used up the budget, so its other rows from {@code minRowBytes}
+   * on count as costly until {@code endNanos}.
    */
   private record CostlyRows(long endNanos, long minRowBytes) {}
 

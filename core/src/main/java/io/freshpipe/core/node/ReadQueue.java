@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-import java.util.Arrays;
 import io.freshpipe.core.expression.RowKeys;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.freshness.FreshnessBudget;
@@ -30,6 +29,7 @@ import io.freshpipe.protocol.message.WireCodec;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -543,7 +543,15 @@ final class ReadQueue implements ReadHandler {
     }
     boolean hasPermit = context.getLargeAnswerBudget().hasPermit(nowNanos);
     LargeAnswerBudget.Evaluation evaluation =
-        context.getLargeAnswerBudget().createEvaluation(view.id(), key, () -> Arrays.stream(groups).mapToLong(rows -> rows.estimateRowBytes(key, watermark.offset())).sum());
+        context
+            .getLargeAnswerBudget()
+            .createEvaluation(
+                view.id(),
+                key,
+                () ->
+                    Arrays.stream(groups)
+                        .mapToLong(rows -> rows.estimateRowBytes(key, watermark.offset()))
+                        .sum());
     if (!hasPermit && largeReads.contains(read)) {
       return deferLargeRead(read, nowNanos);
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.runtime.NodeClock;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeAnswerBudgetTest {
   private static final long MILLISECOND = 1_000_000;
@@ -88,7 +87,10 @@ class LargeAnswerBudgetTest {
   /** Returns false if a read of the row must wait. */
   private boolean tryEvaluateRow(int viewId, String key, long costNanos, long descheduledNanos) {
     LargeAnswerBudget.Evaluation evaluation =
-        budget.createEvaluation(viewId, key.getBytes(StandardCharsets.UTF_8), () -> key.length() + (key.startsWith("busy") ? 10_000L : 0));
+        budget.createEvaluation(
+            viewId,
+            key.getBytes(StandardCharsets.UTF_8),
+            () -> key.length() + (key.startsWith("busy") ? 10_000L : 0));
     if (!budget.hasPermit(nowNanos) && evaluation.isRowCostly(nowNanos)) {
       return false;
     }

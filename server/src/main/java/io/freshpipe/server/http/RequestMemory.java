@@ -1,7 +1,5 @@
 package io.freshpipe.server.http;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongConsumer;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.HeapShare;
 import java.time.Duration;
@@ -15,7 +13,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the heap of a node's decoded HTTP and Kafka requests, which can be a hundred times their
@@ -212,7 +212,8 @@ public final class RequestMemory {
   /**
    * Decoding stops at the reachable size, which any ids can put below the maximum, so that size
    * must refuse a request. While live ids take most of the share, ordinary requests reach it too.
-   * They then time out instead, so that their producers resend them, unless a {@link Measurement} exceeds the maximum.
+   * They then time out instead, so that their producers resend them, unless a {@link Measurement}
+   * exceeds the maximum.
    */
   private void checkRequestLimit(long requiredBytes) {
     long maxBytes = largePool.share.getMaxBytes();
@@ -279,9 +280,7 @@ public final class RequestMemory {
     private CompletableFuture<T> runAfterRecall(long estimatedBytes, long requiredBytes) {
       boolean fits = requiredBytes <= largePool.share.computeIdleLimitBytes();
       boolean isReachable = requiredBytes <= computeReachableBytes();
-      if (!fits
-          && isReachable
-          && System.nanoTime() - deadlineNanos < 0) {
+      if (!fits && isReachable && System.nanoTime() - deadlineNanos < 0) {
         return new CompletableFuture<Boolean>()
             .completeOnTimeout(true, RECALL_POLL_MILLIS, TimeUnit.MILLISECONDS)
             .thenComposeAsync(_ -> runAfterRecall(estimatedBytes, requiredBytes), executor);

@@ -1,6 +1,5 @@
 package io.freshpipe.server.kafka;
 
-import java.util.function.Consumer;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.core.topic.TopicKey;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
@@ -53,7 +53,10 @@ final class ProduceDecoder {
   private @Nullable SchemaPendingException pendingSchema;
   private @Nullable StreamSchema pendingStream;
 
-  /** See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. With a {@link RequestMemory.Measurement}, the batches keep no records. */
+  /**
+   * See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. With a {@link
+   * RequestMemory.Measurement}, the batches keep no records.
+   */
   ProduceDecoder(
       KafkaBackend backend,
       KafkaLimits limits,

@@ -67,7 +67,7 @@ final class ProduceHandler {
         .getRequestMemory()
         .runWrite(
             ProduceDecoder.estimateHeapBytes(requests),
- null,
+            null,
             eventLoop,
             reservation -> new Attempt(clientId, requests, true, reservation::addBytes).start(),
             measurement -> new Attempt(clientId, requests, true, measurement).finishMeasurement(),

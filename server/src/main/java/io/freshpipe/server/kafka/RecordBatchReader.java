@@ -1,12 +1,12 @@
 package io.freshpipe.server.kafka;
 
-import java.util.LongSummaryStatistics;
-import java.io.DataInputStream;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.server.http.RequestMemory;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
