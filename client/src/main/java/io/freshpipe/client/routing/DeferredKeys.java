@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * records wait here, which keeps their order. See journal/cold-cluster.md.
  */
 final class DeferredKeys {
-  /** About the age from which a leader needs a lookup. An error here costs only latency. */
-  private static final long MIN_LATE_AGE_MILLIS = 120_000;
+  /**
+   * About the age from which a leader needs a lookup. An error here costs only latency or
+   * positions.
+   */
+  static final long MIN_LATE_AGE_MILLIS = 120_000;
 
   private final Consumer<PendingRecord> deferredSink;
   private final Map<ProducerKey, KeyState> statesByKey = new LinkedHashMap<>();

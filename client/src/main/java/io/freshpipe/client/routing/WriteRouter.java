@@ -33,7 +33,7 @@ final class WriteRouter {
   static final Profile BACKFILL =
       new Profile(true, false, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
 
-  // Concurrent decisions have no order, so none waits for another's batch, up to this many.
+  // Up to this many decisions wait for no other's batch, except in a LateDecisionOrder.
   private static final int MAX_DECISION_WRITERS_PER_PARTITION = 32;
 
   private final CoreContext context;
@@ -42,6 +42,7 @@ final class WriteRouter {
   private final Deque<QueuedOperation> queuedOperations = new ArrayDeque<>();
   private final Map<Integer, List<PartitionWriter>> writersByPartition = new HashMap<>();
   private final NodeQueues nodeQueues;
+  private final LateDecisionOrder lateDecisionOrder;
   private final BacklogDetector backlogDetector = new BacklogDetector();
   private @Nullable RelayGroups relayGroups;
   private BooleanSupplier isBufferHalfFull = () -> false;
@@ -108,6 +109,7 @@ final class WriteRouter {
     this.profile = profile;
     this.encoder = encoder;
     nodeQueues = new NodeQueues(context, profile.targetNodeBytes(), maxLinger);
+    lateDecisionOrder = new LateDecisionOrder(context, this::routeBatch);
     evictionTimer = context.scheduler().createTimer(this::runEviction);
     context.routing().addPartitionCountListener(this::rerouteRecords);
     context.routing().addWrittenKeyListener(this::addNewKeys);
@@ -140,7 +142,20 @@ final class WriteRouter {
     writersByPartition
         .values()
         .forEach(writers -> writers.forEach(writer -> writer.drainRecords(records)));
+    lateDecisionOrder.drainRecords(records);
     return records;
+  }
+
+  /** Gives {@code records} of one key to one writer. */
+  private void routeBatch(List<PendingRecord> records) {
+    PartitionWriter writer = null;
+    for (PendingRecord record : records) {
+      if (!record.isSettled()) {
+        record.writer = writer;
+        writer = getWriter(record);
+        writer.addRecord(record);
+      }
+    }
   }
 
   private void routeRecord(PendingRecord record) {
@@ -230,6 +245,7 @@ final class WriteRouter {
   /** {@code waitingSince} is the time from which the writer had records and no acknowledgment. */
   void recordAcknowledgment(long roundTripNanos, long waitingSince) {
     nodeQueues.recordRoundTrip(roundTripNanos);
+    lateDecisionOrder.scheduleRelease();
     long now = context.scheduler().getNow();
     if (now - Math.max(waitingSince, lastAcknowledgedAt) > Limits.STALENESS_BUDGET.toNanos()) {
       outageEndedAt = now;
@@ -311,7 +327,8 @@ final class WriteRouter {
       PartitionWriter sender = writer.selectSender(record);
       if (sender.isStalledSince(stallStart)) {
         sender.failStalledRecord(record);
-      } else {
+      } else if (!profile.isDecision()
+          || !lateDecisionOrder.tryHoldRecord(record, maxDelayNanos / 2)) {
         writer.addRecord(record);
       }
     }

@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Concurrent payments of one merchant, of which some have a card on a slow partition. See
@@ -124,9 +123,6 @@ class DecisionOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "later batches overtake a late event's history lookup",
-      withExceptions = AssertionError.class)
   void lateEventsKeepTheOrderOfTheirCallsAndTheirPositions() {
     nodes.timeline.runFor(300_000 * MILLISECOND);
 
@@ -141,7 +137,7 @@ class DecisionOrderTest {
   }
 
   @Test
-  void stalledLookupFailsNoOtherWriteOfItsKey() {
+  void stalledLookupHoldsTheRecordsOfItsKeyOnlyUntilATimeout() {
     nodes.timeline.runFor(300_000 * MILLISECOND);
     nodes
         .cluster
