@@ -190,11 +190,8 @@ final class LogObserver {
     allowsMetadataFailures = true;
   }
 
-  void observeNode(SimulatedProcess process) {
-    String metadataFailure = process.getNode().getMetadataGuard().findFailure();
-    if (metadataFailure != null && !allowsMetadataFailures) {
-      throw new AssertionError("node " + process.getNodeId() + ": " + metadataFailure);
-    }
+  /** Unlike {@link #observeNode}, this may run inside a duty cycle. */
+  void observeMetadata(SimulatedProcess process) {
     ClusterMetadata metadata = process.getNode().getMetadata();
     if (metadata != null
         && (newestMetadata == null || metadata.version() > newestMetadata.version())) {
@@ -206,6 +203,14 @@ final class LogObserver {
       newestMetadata = metadata;
       views.observeCatalog(metadata.catalog(), timeline.getWallMillis());
     }
+  }
+
+  void observeNode(SimulatedProcess process) {
+    String metadataFailure = process.getNode().getMetadataGuard().findFailure();
+    if (metadataFailure != null && !allowsMetadataFailures) {
+      throw new AssertionError("node " + process.getNodeId() + ": " + metadataFailure);
+    }
+    observeMetadata(process);
     for (IndexCopy copy : NodeInspector.getIndexCopies(process.getNode())) {
       if (isDiscardedChild(process, copy.partition())) {
         continue;

@@ -104,6 +104,10 @@ final class SimulatedClock implements NodeClock {
     stoppedNanos = timeline.getNowNanos();
   }
 
+  long getSuspendedNanos() {
+    return suspendedNanos;
+  }
+
   /** Makes the monotonic clock omit the time since {@code startNanos}, as a suspended VM does. */
   void omitTimeSince(long startNanos) {
     stoppedNanos = Long.MAX_VALUE;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -129,14 +130,18 @@ final class TransferHistory {
   /** Lists the erasures of {@code key}, and the committed records that have it. */
   String describeKey(String key) {
     return describeErasures(listErasures(key))
-        + IntStream.range(0, cluster.getNewestMetadata().getPartitionCount())
-            .boxed()
-            .flatMap(
-                partition ->
-                    cluster.getObserver().getRecords(partition).stream()
-                        .filter(record -> record.values().contains(key))
-                        .map(record -> "\n  partition " + partition + ": " + record))
-            .collect(Collectors.joining());
+        + describeRecords(record -> record.values().contains(key));
+  }
+
+  private String describeRecords(Predicate<TrueRecord> filter) {
+    return IntStream.range(0, cluster.getNewestMetadata().getPartitionCount())
+        .boxed()
+        .flatMap(
+            partition ->
+                cluster.getObserver().getRecords(partition).stream()
+                    .filter(filter)
+                    .map(record -> "\n  partition " + partition + ": " + record))
+        .collect(Collectors.joining());
   }
 
   void checkAnswer(Answer answer) {
@@ -241,14 +246,15 @@ final class TransferHistory {
     if (invariant != null) {
       throw new InvariantViolation(
           invariant,
-          "%s is %s as %s at %d ms, with %s, in %s"
+          "%s is %s as %s at %d ms, with %s, in %s, after%s"
               .formatted(
                   transfer,
                   isErased ? "erased" : "served",
                   key,
                   timeline.getNowNanos() / Timeline.MILLISECOND,
                   describeErasures(erasures),
-                  answer));
+                  answer,
+                  describeRecords(record -> record.eventId().equals("t-" + transfer.amount))));
     }
   }
 

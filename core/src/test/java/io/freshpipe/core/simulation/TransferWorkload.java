@@ -172,10 +172,16 @@ final class TransferWorkload {
     ReplicaProbe.readAllReplicas(
         cluster,
         read,
-        (nodeId, _, context, features) ->
-            history.checkAnswer(
-                new TransferHistory.Answer(
-                    read.view(), read.key(), features, sentNanos - context.boundNanos(), nodeId)));
+        (nodeId, _, context, features) -> {
+          SimulatedProcess process = cluster.findProcess(nodeId);
+          // The duty cycle that answers can also be the first to apply an erasure.
+          cluster.getObserver().observeMetadata(process);
+          // A client adds the node's last suspensions to the bound.
+          long boundNanos = context.boundNanos() + process.getClock().getSuspendedNanos();
+          history.checkAnswer(
+              new TransferHistory.Answer(
+                  read.view(), read.key(), features, sentNanos - boundNanos, nodeId));
+        });
   }
 
   /** No key is a substring of another, so that files can be searched for it. */
