@@ -10,7 +10,7 @@ For Avro, Protobuf and values of several chunks, the decoding node appends the p
 Only bytes of no known field are searched (`KeySearch`), and only in rewrites. A seal that meets a record from before the batch leaves its segment marked as not erased.
 
 **What remains.** No search of undecodable bytes is both complete and exact: `1250` in such text can be a key or an amount.
-Keys in event ids and other fields stay, as in valid events. Invalid records from before 0.3.0 are in the metadata group, which no batch rewrites (`ErasureLimitsTest#invalidRecordOfAnEarlierReleaseLosesTheKey`, an expected failure).
+Keys in event ids and other fields stay, as in valid events.
 
 **Costs.** An invalid Avro, Protobuf or large record is decoded twice, stores up to 32 KiB more in each chunk, and is overwritten whole if it has the key.
 An undecodable record that arrives after an erasure is searched only by the next batch.

@@ -46,6 +46,11 @@ public record UploadHistory(ClusterMetadata metadata, List<ClusterKey> positionK
    */
   record Listing(List<UploadHistory> intact, Map<HistoryId, String> problemsByOwner) {}
 
+  /** Other clusters may have the same first history id, so nothing is stored under it. */
+  public static boolean hasOwnId(ClusterHistory history) {
+    return history.ids().size() > 1;
+  }
+
   /** Stores the positions of Kafka topics that were read before {@code timeMillis}. */
   public static void writePositions(
       ObjectStore store, ClusterHistory history, List<TopicState> topics, long timeMillis)

@@ -156,7 +156,7 @@ public final class ControlPlane {
             store::getVersion,
             envelope -> dispatchMessage(self.id(), self.id(), envelope));
     relay = new ControlRelay(channel);
-    rejectedRecords = new RejectedStoreService(channel, host, runtime);
+    rejectedRecords = new RejectedStoreService(channel, host, runtime, executor);
     topics = new TopicStoreService(channel, host, runtime);
     reporter = new NodeReporter(self, seedIds, channel, relay, host, cache::getStoredVersion);
     adminRequests = new RequestForwarder<>(channel, CommandQueue.COMMAND_TIMEOUT_NANOS);

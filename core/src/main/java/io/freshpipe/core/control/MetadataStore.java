@@ -139,8 +139,11 @@ final class MetadataStore {
                 >= rejectedRecords.listUsages().stream()
                     .mapToLong(RejectedStore.Usage::sizeBytes)
                     .sum();
-    if (savesSpace || (isBaseFromBeforeRestore && appliedIndex > base.index())) {
+    InvalidRecordPurger purger = rejectedRecords.getPurger();
+    if (savesSpace
+        || ((isBaseFromBeforeRestore || purger.isCompactionDue()) && appliedIndex > base.index())) {
       isBaseFromBeforeRestore = false;
+      purger.recordCompaction();
       // The state may be newer than appliedIndex; the deltas that it includes are then skipped.
       group.compact(
           appliedIndex,

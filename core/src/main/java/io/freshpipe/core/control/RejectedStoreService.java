@@ -2,10 +2,12 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -32,6 +34,7 @@ public final class RejectedStoreService {
   private final NodeRuntime runtime;
   private final RequestForwarder<RejectedResult> requests;
   private final LeaderRoute route;
+  private final InvalidRecordPurger purger;
   private RejectedStore store = new RejectedStore();
   private int leaderId = NodeAddress.NO_NODE;
   private long expiryDeadlineNanos;
@@ -39,7 +42,9 @@ public final class RejectedStoreService {
   /** The payload of a log entry. */
   record Proposal(int originId, long requestId, long timeMillis, RejectedCommand command) {}
 
-  RejectedStoreService(ControlChannel channel, ControlHost host, NodeRuntime runtime) {
+  RejectedStoreService(
+      ControlChannel channel, ControlHost host, NodeRuntime runtime, TaskExecutor executor) {
+    purger = new InvalidRecordPurger(host, executor, this::appendLogEntry);
     this.channel = channel;
     this.host = host;
     this.runtime = runtime;
@@ -68,6 +73,15 @@ public final class RejectedStoreService {
     requests.onTick(leaderId, nowNanos);
   }
 
+  /** See {@link InvalidRecordPurger#pollReport}. */
+  public PurgeReport pollPurgeReport(SharedWal wal) {
+    return purger.pollReport(wal);
+  }
+
+  InvalidRecordPurger getPurger() {
+    return purger;
+  }
+
   void onRequest(int originId, int hopId, ControlMessage.RejectedRequest request) {
     route.recordReturnHop(originId, hopId);
     proposeCommand(originId, request.requestId(), request.command());
@@ -81,6 +95,9 @@ public final class RejectedStoreService {
     leaderId = newLeaderId;
     route.updateRelays(metadata, leaderId);
     requests.onTick(leaderId, nowNanos);
+    if (metadata != null) {
+      purger.onTick(metadata, store, nowNanos);
+    }
     if (metadata != null && leaderId == channel.getNodeId() && nowNanos >= expiryDeadlineNanos) {
       expiryDeadlineNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
       store
@@ -96,6 +113,9 @@ public final class RejectedStoreService {
     }
     Proposal proposal = PROPOSALS.decodeValue(entry.payload());
     RejectedResult result = store.applyCommand(proposal.command(), proposal.timeMillis());
+    if (proposal.command() instanceof RejectedCommand.AddBatches) {
+      purger.restartPurge();
+    }
     if (group.isLeader() && entry.term() == group.getTerm()) {
       route.sendReply(
           proposal.originId(), new ControlMessage.RejectedReply(proposal.requestId(), result));
@@ -118,6 +138,7 @@ public final class RejectedStoreService {
 
   /** Restores the store, and returns the encoded metadata, which is all that 0.1.0 wrote. */
   byte[] installSnapshot(byte[] state) {
+    purger.restartPurge();
     ByteReader reader = new ByteReader(state);
     if (!reader.hasRemaining() || reader.readByte() != FORMAT_VERSION) {
       store = new RejectedStore();
@@ -126,6 +147,10 @@ public final class RejectedStoreService {
     byte[] encodedMetadata = reader.readBytes();
     store = RejectedStore.readSnapshot(reader);
     return encodedMetadata;
+  }
+
+  private void appendLogEntry() {
+    submitCommand(new RejectedCommand.ListEntries(0, 0), _ -> {});
   }
 
   /** Proposes a command, or drops it for its origin to resend. */

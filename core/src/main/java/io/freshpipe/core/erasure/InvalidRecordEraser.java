@@ -12,7 +12,11 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.InputRules;
 import io.freshpipe.protocol.record.KeyFields;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordWriter;
+import io.freshpipe.protocol.rejected.RejectedEntry;
 import io.freshpipe.protocol.rejected.RejectedFormat;
+import io.freshpipe.protocol.rejected.RejectedRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -106,6 +110,45 @@ public final class InvalidRecordEraser {
     erased.replaceField(RejectedFormat.REASON_FIELD, 0, masking.formatReason().getBytes(UTF_8));
     erased.replaceField(RejectedFormat.CHUNK_FIELD, 0, masking.chunk);
     return erased;
+  }
+
+  /** Masks an entry that is stored whole, as if it were stored in chunks. */
+  public RejectedEntry eraseEntry(RejectedEntry entry) {
+    if (erasures.entries().isEmpty()) {
+      return entry;
+    }
+    RejectedRecord record = entry.record();
+    byte[] value = record.value().clone();
+    String reason = RejectedFormat.escapeReason(record.reason());
+    int start = 0;
+    do {
+      int nextStart = start + RejectedFormat.CHUNK_BYTES;
+      FieldValues erased =
+          eraseRecord(
+              encodeChunk(record, reason, start),
+              nextStart < value.length ? encodeChunk(record, reason, nextStart) : null);
+      byte[] chunk = copyField(erased, RejectedFormat.CHUNK_FIELD);
+      System.arraycopy(chunk, 0, value, start, chunk.length);
+      reason = new String(copyField(erased, RejectedFormat.REASON_FIELD), UTF_8);
+      start = nextStart;
+    } while (start < value.length);
+    return new RejectedEntry(
+        entry.id(),
+        entry.storedAtMillis(),
+        new RejectedRecord(record.identity(), record.clientId(), reason, value));
+  }
+
+  private FieldValues encodeChunk(RejectedRecord record, String reason, int start) {
+    RecordWriter writer = new RecordWriter();
+    RejectedFormat.beginChunk(
+        writer,
+        new RejectedRecord(record.identity(), record.clientId(), reason, record.value()),
+        0,
+        start,
+        0);
+    ByteWriter output = new ByteWriter();
+    writer.writeRecord(stream.id(), RejectedFormat.ENTITY_ID, new byte[1], output);
+    return RecordCursor.openRecord(output.toByteArray());
   }
 
   private boolean isSearched(FieldValues record) {

@@ -7,6 +7,8 @@ import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.control.PurgeReport;
+import io.freshpipe.core.control.RejectedStoreService;
 import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.FreshnessBudget;
@@ -18,7 +20,6 @@ import io.freshpipe.core.partition.StoreStatus;
 import io.freshpipe.core.partition.TailUploader;
 import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.core.raft.RaftGroup;
-import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rekey.RekeyReport;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.WorkClass;
@@ -55,7 +56,7 @@ final class NodeMonitor {
   private final ViewManager views;
   private final IndexService indexes;
   private final AdmissionController admission;
-  private final Supplier<List<RejectedStore.Usage>> rejectedUsages;
+  private final Supplier<RejectedStoreService> rejectedRecords;
   private final ProducerMonitor producers;
   private final UnusedFilePurger purger;
   private List<TopicReaderStatus> topicReaders = List.of();
@@ -70,7 +71,7 @@ final class NodeMonitor {
       IndexService indexes,
       AdmissionController admission,
       ScanService scans,
-      Supplier<List<RejectedStore.Usage>> rejectedUsages) {
+      Supplier<RejectedStoreService> rejectedRecords) {
     this.context = context;
     this.self = self;
     this.replicaSet = replicaSet;
@@ -78,7 +79,7 @@ final class NodeMonitor {
     this.indexes = indexes;
     this.admission = admission;
     this.scans = scans;
-    this.rejectedUsages = rejectedUsages;
+    this.rejectedRecords = rejectedRecords;
     purger = new UnusedFilePurger(context, replicaSet, indexes);
     producers = new ProducerMonitor(context.getRuntime().clock());
   }
@@ -265,8 +266,9 @@ final class NodeMonitor {
     Map<Integer, Long> countsById = new HashMap<>();
     RaftGroup metadataGroup = replicaSet.findGroup(ClusterMetadata.METADATA_GROUP);
     if (metadataGroup != null && metadataGroup.isLeader()) {
-      rejectedUsages
+      rejectedRecords
           .get()
+          .listUsages()
           .forEach(usage -> countsById.put(usage.streamId(), (long) usage.recordCount()));
     }
     replicaSet.getReplicas().forEach(replica -> replica.getRejectedRecords().addCounts(countsById));
@@ -296,7 +298,7 @@ final class NodeMonitor {
         describeActivity(),
         rekeyReports.get(),
         findStoreProblem(),
-        purger.pollReport(),
+        pollPurgeReport(),
         findMaxLogAppendTime(),
         context.getTrustedTimeMillis());
   }
@@ -356,5 +358,13 @@ final class NodeMonitor {
       return indexes.createViewReports(admission.getThrottleReason());
     }
     return views.createReports(isGroupSelected, admission.getThrottleReason());
+  }
+
+  private PurgeReport pollPurgeReport() {
+    PurgeReport report = purger.pollReport();
+    return context.getShardId().hasControlPlane()
+        ? report.mergeReport(
+            rejectedRecords.get().pollPurgeReport(context.getReplication().getWal()))
+        : report;
   }
 }

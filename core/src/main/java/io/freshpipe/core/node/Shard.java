@@ -5,6 +5,7 @@ import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataGuard;
 import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.control.RejectedStoreService;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.FeedMessage;
@@ -18,7 +19,6 @@ import io.freshpipe.core.raft.Heartbeats;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
-import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.ShardId;
@@ -118,7 +118,7 @@ public final class Shard {
             indexes,
             admission,
             scans,
-            this::listRejectedUsages);
+            this::getRejectedRecords);
     control =
         new ControlLink(
             controlService,
@@ -383,8 +383,8 @@ public final class Shard {
     return views;
   }
 
-  private List<RejectedStore.Usage> listRejectedUsages() {
-    return controlService.getPlane().getRejectedRecords().listUsages();
+  private RejectedStoreService getRejectedRecords() {
+    return controlService.getPlane().getRejectedRecords();
   }
 
   private void applyForwardedFrame(byte[] frame) {

@@ -58,6 +58,35 @@ public final class RejectedStore {
     return streams.keySet().stream().map(this::getUsage).toList();
   }
 
+  /** Returns whether the store, or the log that led to it, may have a record. */
+  public boolean hasHadEntries() {
+    return lastId > 0;
+  }
+
+  public RejectedStore copyStore() {
+    RejectedStore copy = new RejectedStore();
+    streams.keySet().forEach(id -> listEntries(id).forEach(entry -> copy.addEntry(id, entry)));
+    return copy;
+  }
+
+  /** Replaces the entries that {@code replacements} also has. It adds none. */
+  public void replaceEntries(RejectedStore replacements) {
+    for (int streamId : replacements.streams.keySet()) {
+      StreamEntries stream = getEntries(streamId);
+      for (RejectedEntry entry : replacements.listEntries(streamId)) {
+        RejectedEntry former = stream.entriesByIdentity.replace(entry.record().identity(), entry);
+        if (former != null) {
+          stream.sizeBytes +=
+              entry.record().computeSizeBytes() - former.record().computeSizeBytes();
+        }
+      }
+    }
+  }
+
+  List<RejectedEntry> listEntries(int streamId) {
+    return List.copyOf(getEntries(streamId).entriesByIdentity.values());
+  }
+
   /** Returns the commands that remove the entries past retention, and those of dropped streams. */
   public List<RejectedCommand> planExpiry(Catalog catalog, long timeMillis) {
     List<RejectedCommand> commands = new ArrayList<>();

@@ -1,17 +1,12 @@
 package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.routing.RoutingCore;
-import io.freshpipe.core.rejected.RejectedCommand;
-import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.runtime.ObjectStorage;
-import io.freshpipe.protocol.rejected.RejectedRecord;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -94,35 +89,10 @@ class ErasureLimitsTest {
     failIfLimitExists(cluster.readFeature("labels", "7", "label").toString().contains("forgotten"));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "No batch searches the invalid records in the metadata group",
-      withExceptions = LimitError.class)
-  void invalidRecordOfAnEarlierReleaseLosesTheKey() {
-    RejectedRecord record = new RejectedRecord(1, "client", "reason", CARD.getBytes(UTF_8));
-    runCommand(
-        new RejectedCommand.AddBatches(List.of(new RejectedCommand.Batch(1, List.of(record)))));
-    cluster.eraseKey("card", CARD, true);
-    cluster.waitUntilComplete();
-    RejectedResult.Page page =
-        (RejectedResult.Page) runCommand(new RejectedCommand.ListEntries(1, 0));
-    String value = new String(page.entries().getFirst().record().value(), UTF_8);
-    failIfLimitExists(value.equals(CARD));
-    assertThat(value).isEqualTo("*".repeat(CARD.length()));
-  }
-
   private static void failIfLimitExists(boolean hasLimit) {
     if (hasLimit) {
       throw new LimitError();
     }
-  }
-
-  private RejectedResult runCommand(RejectedCommand command) {
-    List<RejectedResult> results = new ArrayList<>();
-    SimulatedProcess process = cluster.test.cluster.findProcess(1);
-    process.runOnLoop(() -> process.getNode().handleRejectedCommand(command, results::add));
-    cluster.test.waitUntil(() -> !results.isEmpty());
-    return results.getFirst();
   }
 
   private Map<String, Object> createPayment() {

@@ -4,6 +4,7 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.erasure.InvalidRecordEraser;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
@@ -51,10 +52,12 @@ final class RejectedRoutes {
     return getStream(request)
         .thenCompose(
             stream ->
-                listPage(new RejectedQuery(stream.id(), afterId, Long.MAX_VALUE, Long.MAX_VALUE)));
+                listPage(
+                    stream,
+                    new RejectedQuery(stream.id(), afterId, Long.MAX_VALUE, Long.MAX_VALUE)));
   }
 
-  private CompletableFuture<ApiResponse> listPage(RejectedQuery query) {
+  private CompletableFuture<ApiResponse> listPage(StreamSchema stream, RejectedQuery query) {
     return RejectedPartitions.countRecords(client, workers, query)
         .thenCompose(
             partitions ->
@@ -63,11 +66,25 @@ final class RejectedRoutes {
                     workers,
                     reservation ->
                         queryMetadataGroup(query)
+                            .thenApplyAsync(page -> maskKeyFields(stream, page), workers)
                             .thenComposeAsync(partitions::mergePages, workers)
                             .thenApplyAsync(page -> encodePage(page, reservation), workers),
                     () ->
                         CompletableFuture.failedFuture(
                             ApiException.unavailable(RequestMemory.TIMEOUT_REASON))));
+  }
+
+  /** The metadata group has an erased key until its batch. */
+  private RejectedPage maskKeyFields(StreamSchema stream, RejectedPage page) {
+    InvalidRecordEraser eraser =
+        new InvalidRecordEraser(
+            node.getCatalog().getErasures(), stream, InvalidRecordEraser.NO_SEARCH);
+    return new RejectedPage(
+        page.entries().stream().map(eraser::eraseEntry).toList(),
+        page.maxListedId(),
+        page.lastId(),
+        page.recordCount(),
+        page.sizeBytes());
   }
 
   private CompletableFuture<ApiResponse> clearRecords(ApiRequest request) {

@@ -339,8 +339,7 @@ public final class BackupService {
   }
 
   private boolean isResponsible(ClusterMetadata metadata) {
-    // Other clusters may have the same first history id.
-    return metadata.history().ids().size() > 1
+    return UploadHistory.hasOwnId(metadata.history())
         && metadata.getPlacement(0).hosts().contains(nodeId)
         && client.inspectPartition(0).join().stream()
             .anyMatch(replica -> replica.status() != null && replica.status().leaderId() == nodeId);

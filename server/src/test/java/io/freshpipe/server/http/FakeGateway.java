@@ -35,6 +35,7 @@ final class FakeGateway implements NodeGateway {
   final List<Object> received = new CopyOnWriteArrayList<>();
   final List<BlockedProducer> blockedProducers = new CopyOnWriteArrayList<>();
   volatile boolean hasAdoptedStore;
+  volatile Catalog catalog = Catalog.EMPTY;
   volatile RejectedResult rejectedResult = new RejectedResult.Unavailable("no leader");
   volatile AdminResult adminResult = AdminResult.of(AdminResult.Status.OK, "done");
 
@@ -149,7 +150,7 @@ final class FakeGateway implements NodeGateway {
 
   @Override
   public Catalog getCatalog() {
-    return Catalog.EMPTY;
+    return catalog;
   }
 
   @Override

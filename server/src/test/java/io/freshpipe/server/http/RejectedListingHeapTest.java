@@ -8,6 +8,9 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.rejected.RejectedEntry;
@@ -48,6 +51,7 @@ class RejectedListingHeapTest {
   private final EventLoopGroup loops = Sockets.createEventLoops("test", 2);
   private final EventLoop eventLoop = loops.next();
   private final NodeLoop loop = new NodeLoop(eventLoop, new SystemClock(), _ -> {});
+  private final FakeGateway gateway = new FakeGateway();
   private final Router router = new Router();
   private final AtomicInteger pendingPageCount = new AtomicInteger();
   private final AtomicInteger maxPendingPageCount = new AtomicInteger();
@@ -76,6 +80,22 @@ class RejectedListingHeapTest {
 
     // The client can send one query to each of three replicas.
     assertThat(maxPendingPageCount.get()).isBetween(1, 3);
+  }
+
+  @Test
+  void recordOfAnEarlierReleaseIsListedWithoutItsErasedKey() throws IOException {
+    startCluster(256 << 20);
+    Erasure erasure =
+        new Erasure(0, "card", 1, Erasure.hashKey(1, "4711".getBytes(UTF_8), 0, 4), 4, 2, 3);
+    gateway.catalog = Catalog.EMPTY.withErasures(Erasures.NONE.addErasures(List.of(erasure), 1));
+    gateway.rejectedResult =
+        new RejectedResult.Page(
+            createPage(1, "{\"f0\":4711}".getBytes(UTF_8)).entries(),
+            new RejectedStore.Usage(1, 1, 100, 1));
+
+    JsonNode page = Json.MAPPER.readTree(startListing().join().body());
+
+    assertThat(page.findValuesAsString("value").getFirst()).isEqualTo("{\"f0\":\"**\"}");
   }
 
   @Test
@@ -137,7 +157,6 @@ class RejectedListingHeapTest {
                 .localAddress();
     address = "localhost:" + bound.getPort();
     client = FreshpipeClient.builder().eventLoop(loops.next()).bootstrap(address).build();
-    FakeGateway gateway = new FakeGateway();
     gateway.rejectedResult =
         new RejectedResult.Page(List.of(), new RejectedStore.Usage(1, 0, 0, 0));
     RequestMemory memory = new RequestMemory(new HeapBudget(heapBytes), Duration.ofMinutes(1));
