@@ -115,7 +115,10 @@ public final class ErasedIdSelector {
                   eventId.remaining()),
               record,
               !isBackfill && !record.isRetryAlias(),
-              recordBinding.rekeyedTime());
+              stream.keys().stream()
+                  .mapToLong(StreamSchema.KeyBinding::rekeyedTime)
+                  .max()
+                  .orElse(0));
         }
       }
     }
@@ -152,7 +155,7 @@ public final class ErasedIdSelector {
     long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
     long windowEnd = startsResendWindow ? logAppendTime + WINDOW_MILLIS : 0;
     if (Math.min(record.getTimeMillis(), logAppendTime) > erasureTime) {
-      // A rekey's copy of an alias has the log append time of the copying.
+      // A rekey stores covered events under any key, and copies aliases with new log append times.
       if (record.isAlias() && logAppendTime <= Math.max(erasureTime, rekeyedTime) + WINDOW_MILLIS) {
         candidates.laterAliasIds.add(idHash);
         candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);

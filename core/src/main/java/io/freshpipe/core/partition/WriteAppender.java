@@ -5,6 +5,7 @@ import io.freshpipe.core.erasure.MaskedAliases;
 import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordKind;
@@ -98,6 +99,9 @@ final class WriteAppender {
         continue;
       }
       FieldValues fields = eraser.eraseLogRecord(cursor, logAppendTime);
+      if (fields == null) {
+        fields = selectKeyEraser(logAppendTime).eraseLogRecord(cursor, logAppendTime);
+      }
       if (fields == null
           || recentIds.mayHaveMaskedAliases()
           || write.duplicates.findMaskedHistoryCopy(i) != null) {
@@ -161,6 +165,21 @@ final class WriteAppender {
     return logAppendTime <= catalog.getErasures().getResendFilter().requestedId()
         ? RecordEraser.forBatch(catalog, catalog.getErasureProgress().batchId())
         : RecordEraser.forRequestedBatch(catalog);
+  }
+
+  /**
+   * Returns the erasures for which the record at the cursor is replaced by a masked alias. For any
+   * other it is stored, and reads skip it until the batch. A rekey may have skipped the event's
+   * other keys, and needs this record. A record from before an erasure's time can be the only one
+   * that shows the collection of event ids that its event is covered.
+   */
+  private RecordEraser selectKeyEraser(long logAppendTime) {
+    Catalog catalog = host.getCatalog();
+    StreamSchema stream = Objects.requireNonNull(catalog.findStream(cursor.getStreamId()));
+    return stream.keys().stream().anyMatch(StreamSchema.KeyBinding::isRekeying)
+        ? selectStorageEraser(logAppendTime)
+        : new RecordEraser(
+            catalog, Math.max(catalog.getErasureProgress().batchId(), logAppendTime - 1));
   }
 
   /**

@@ -6,22 +6,26 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Features;
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.control.ErasureRepeater;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Erasures that precede an added key of their entity, until the batch that repeats them. */
+/** Erasures before and during a rekey, until their batches are complete. */
 class AddedKeyErasureTest {
   private static final String IP = "ip-1";
   private static final String SURROGATE = "erased-0000000000000002";
@@ -119,6 +123,43 @@ class AddedKeyErasureTest {
     writeEvent(2, IP, test.timeline.getWallMillis());
 
     checkUntilErasuresComplete(() -> assertThat(readAmounts()).isEqualTo(List.of()));
+  }
+
+  @Test
+  void eventCountsIfItsFirstKeyIsErasedAfterTheScanOfItsOtherKey() {
+    Map<String, Object> event =
+        Map.of(
+            "event_id",
+            "p-1",
+            "event_time",
+            startTime,
+            "card",
+            "erased",
+            "device",
+            "d",
+            "amount",
+            1,
+            "ip",
+            IP);
+    RoutingCore core = client.getCore();
+    List<EncodedEvent> part =
+        List.of(core.getEncoder().encode(STREAM, event).selectEntity("device"));
+    client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
+    IntStream.range(2, 100).forEach(amount -> writeEvent(amount, "other", startTime));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 20));
+    test.waitUntil(
+        () ->
+            fixture.findKey().progress() != null && fixture.findKey().progress().countEvents() > 0);
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    test.runCommand(1, new AdminCommand.Erase("card", "erased", true, 1, 2));
+    test.timeline.runFor(SECOND);
+
+    assertThat(test.writeEvents(client, STREAM, List.of(event)))
+        .allMatch(WriteResult::isAcknowledged);
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntilReady("ips", 1);
+
+    checkUntilErasuresComplete(() -> assertThat(readAmounts()).isEqualTo(List.of(1L)));
   }
 
   private Catalog getCatalog() {

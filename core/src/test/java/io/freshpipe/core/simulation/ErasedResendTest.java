@@ -8,6 +8,7 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStorage;
 import java.io.IOException;
@@ -172,6 +173,24 @@ class ErasedResendTest {
       writeEvent(cluster, createEvent(cluster, "partial", 0));
       assertThat(cluster.findCopies(CARD)).isEmpty();
       assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(10L);
+    }
+  }
+
+  @Test
+  void futureDatedEventThatReachesOnlyItsKeyBeforeTheErasureTimeLeavesNoKey() throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      DirectedCluster test = cluster.test;
+      Map<String, Object> event = createEvent(cluster, "partial", 200_000);
+      test.runCommand(1, new AdminCommand.Erase("card", CARD, true, 1, 2));
+      long erasureTime = cluster.getErasures().entries().getFirst().timeMillis();
+      test.waitUntil(() -> test.timeline.getWallMillis() >= erasureTime - 30);
+      writeUnderEntity(cluster, event, "card");
+      writeEvent(cluster, event);
+
+      cluster.waitUntilComplete();
+
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(0L);
+      assertThat(cluster.findCopies(CARD)).isEmpty();
     }
   }
 
