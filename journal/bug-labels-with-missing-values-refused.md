@@ -14,7 +14,7 @@ Seven layouts were refused as well. The earlier reader was not restored, since i
 | A quoted heading with a line break | The header is a CSV record instead of a line, unless the quotes would enclose a row. |
 | Rows with a trailing comma | Accepted if every row has it. In one row, an unquoted comma before an empty last cell looks the same. |
 | A repeated key column, or names that differ only in case | The later one passes through with the suffix `_1`. |
-| A repeated heading with CRLF inside, one with many commas, objects with no line break between them, and trailing commas in JSON | A tester found these after the first fixes. Headings' line breaks are normalized, only a line with as many digits as a date can be a row (one digit was too few), and all labels but exports use the JSON parser. |
+| A repeated heading with CRLF inside, one with many commas, objects with no line break between them, and trailing commas in JSON | A tester found these after the first fixes. Headings' line breaks are normalized, only a line with a date's digits in the time column can be a row (counting the whole line's digits, first one and then six, refused valid headings), and all labels but exports use the JSON parser. |
 | Brotli Parquet | The codec is a dependency now. |
 
 **Cost.** Three more jars in the package.

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Maps the cells of the rows below one CSV header to the stream's properties. Thread-safe. */
 final class CsvColumns {
   /** A date alone, such as 07/01/27, has this many digits. */
-  static final int MIN_TIME_DIGITS = 6;
+  private static final int MIN_TIME_DIGITS = 6;
 
   private final InputMapping mapping;
   private final InputOptions options;
@@ -261,6 +261,10 @@ final class CsvColumns {
         return false;
       }
     }
+    return hasDigitsOfTime(cell);
+  }
+
+  static boolean hasDigitsOfTime(String cell) {
     int digitCount = 0;
     for (int index = 0; index < cell.length() && digitCount < MIN_TIME_DIGITS; index++) {
       digitCount += Character.isDigit(cell.charAt(index)) ? 1 : 0;

@@ -1,5 +1,6 @@
 package io.freshpipe.cli.backfill;
 
+import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.io.IOException;
@@ -32,7 +33,8 @@ record CsvHeader(
     List<String> lines = prefix.lines().limit((long) skippedCount + MAX_SEARCHED_LINES).toList();
     for (int index = skippedCount; index < lines.size(); index++) {
       for (char delimiter : DELIMITERS) {
-        int lineCount = index + countRecordLines(lines.subList(index, lines.size()), delimiter);
+        int lineCount =
+            index + countRecordLines(lines.subList(index, lines.size()), delimiter, file.mapping());
         String line =
             ByteOrderMarkFilter.removeMarks(String.join("\n", lines.subList(index, lineCount)));
         List<String> headings = splitLine(line, delimiter);
@@ -70,7 +72,7 @@ record CsvHeader(
    * Returns how many lines the first record has. A stray quote must not join rows, which have a
    * time, to it.
    */
-  private static int countRecordLines(List<String> lines, char delimiter) {
+  private static int countRecordLines(List<String> lines, char delimiter, InputMapping mapping) {
     String text = "";
     for (int index = 0; index < lines.size(); index++) {
       text += (index == 0 ? "" : "\n") + ByteOrderMarkFilter.removeMarks(lines.get(index));
@@ -79,15 +81,24 @@ record CsvHeader(
         boolean hasRow =
             Arrays.stream(cells)
                 .flatMap(String::lines)
-                .filter(
-                    line ->
-                        line.chars().filter(Character::isDigit).count()
-                            >= CsvColumns.MIN_TIME_DIGITS)
-                .anyMatch(line -> splitUnquoted(line, delimiter).length >= cells.length);
+                .anyMatch(line -> canBeRow(splitUnquoted(line, delimiter), cells, mapping));
         return hasRow ? 1 : index + 1;
       }
     }
     return 1;
+  }
+
+  /** If no heading names the event time, any of {@code cells} may be it. */
+  private static boolean canBeRow(String[] cells, String[] headings, InputMapping mapping) {
+    if (cells.length < headings.length) {
+      return false;
+    }
+    for (int index = 0; index < headings.length; index++) {
+      if (mapping.getEventTime().name().equals(mapping.findMatchedName(headings[index].strip()))) {
+        return CsvColumns.hasDigitsOfTime(cells[index]);
+      }
+    }
+    return Arrays.stream(cells).anyMatch(CsvColumns::hasDigitsOfTime);
   }
 
   /** Returns whether the file pads its cells, so that the spaces are not data. */

@@ -180,6 +180,22 @@ class DashboardDisplayIntegrationTest {
   }
 
   @Test
+  void comparisonShowsAnExampleWithoutValues() {
+    editResponses("v1/status", "body.views.push({...body.views[0], version: 9, active: false})");
+    editResponses(
+        "v1/compare",
+        "return Response.json({versions: [1, 9], keys: 2, added_features: [], removed_features: [],"
+            + " features: {ids: {different_keys: 1, different_share: 0.5, example: {key: 'c-7'}}}})");
+    waitForText("version-choice", "v9");
+
+    browser.findElement(By.cssSelector("#version-choice [value='cards:9']")).click();
+    browser.findElement(By.id("compare-versions")).click();
+
+    waitForText("version-result", "(50.0%)");
+    assertThat(browser.findElement(By.id("version-result")).getText()).contains("c-7");
+  }
+
+  @Test
   void busiestKeyIsNamedAsText() {
     AtomicInteger eventCount = new AtomicInteger();
     await()

@@ -163,6 +163,21 @@ class IrregularLabelsIntegrationTest {
   }
 
   @Test
+  void headingWithNumbersOnItsSecondLineIsOneColumn() throws Exception {
+    for (String heading :
+        List.of("fraud\n(after 30, 60, 90, 120 days)", "fraud\n(since 2026-01-01, b, c, d)")) {
+      for (String text :
+          List.of(
+              "%s,'%s'\n%s,1\n".formatted(CSV_HEADER, heading, CSV_ROW),
+              "'%s',%s\n1,%s\n".formatted(heading, CSV_HEADER, CSV_ROW))) {
+        assertThat(buildRows(writeLabels(text)))
+            .map(row -> row.path(heading).toString())
+            .containsExactly("1");
+      }
+    }
+  }
+
+  @Test
   void strayQuoteInAHeadingHidesNoRow() throws Exception {
     String text = CSV_HEADER + ",'size\n" + CSV_ROW + ",5'\n" + CSV_ROW + ",6\n";
     assertThat(buildRows(writeLabels(text))).hasSize(2);

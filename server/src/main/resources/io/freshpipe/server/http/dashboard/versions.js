@@ -39,6 +39,11 @@ async function loadDefinition({ name, version }) {
   return [createElement("pre", {}, await fetchText(`v1/pipeline?${new URLSearchParams({ view: name, version })}`))];
 }
 
+/** The node omits `values` if they are too large. */
+function formatExample({ key, values }) {
+  return JSON.stringify(key) + (values ? `: ${values.map((value) => JSON.stringify(value)).join(", then ")}` : "");
+}
+
 async function loadComparison(view) {
   const result = await postJson("v1/compare", { view: view.name, versions: [findActiveView(view).version, view.version] });
   if (result.error) throw new Error(result.error);
@@ -48,7 +53,7 @@ async function loadComparison(view) {
     `${formatCount(different_keys)} (${(100 * different_share).toFixed(1)}%)`,
     formatDifference(mean_difference),
     formatDifference(max_difference),
-    example ? `${JSON.stringify(example.key)}: ${example.values.map((value) => JSON.stringify(value)).join(", then ")}` : "",
+    example ? formatExample(example) : "",
   ]);
   return [
     createNote(`v${result.versions.join(" against v")} · ${formatCount(result.keys)} keys · ${new Date().toLocaleTimeString()}`),
