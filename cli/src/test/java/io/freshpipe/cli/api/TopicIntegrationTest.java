@@ -34,7 +34,10 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -43,6 +46,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Node processes that read a real broker's topics. Each test has a stream, a topic and a view of
  * one name.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TopicIntegrationTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String AVRO_SCHEMA =
@@ -120,6 +124,31 @@ class TopicIntegrationTest {
     fixture.startNodes();
     sendValue("loaded", 0, createJson(1, Duration.ZERO));
     waitForTotal("loaded", 5007);
+  }
+
+  /** It is last, since the erasure's batch rebuilds every view. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void invalidRecordThatIsReadAfterAnErasureLosesTheKey() throws Exception {
+    kafka.createTopic("backlog", 1);
+    String value = "{\"card\":{\"id\":\"c\"},\"before\":{\"card\":{\"id\":\"%s\"}}}";
+    sendValue("backlog", 0, value.formatted("erased-card").getBytes(UTF_8));
+    String pipeline = createPipeline("backlog", "").replaceAll(".*topic:.*\n", "");
+    fixture.runSuccessfully("apply", fixture.writeFile("backlog.yaml", pipeline), "--wait");
+    fixture.runSuccessfully("erase", "card", "erased-card");
+
+    applyTopic("backlog", "");
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        fixture
+                            .callRoute(1, "GET", "/v1/streams/backlog/rejected", "")
+                            .json()
+                            .findValuesAsString("value"))
+                    .containsExactly(value.formatted("***********")));
   }
 
   @Test

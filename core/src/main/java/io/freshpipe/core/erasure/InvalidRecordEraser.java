@@ -112,40 +112,42 @@ public final class InvalidRecordEraser {
     return erased;
   }
 
-  /** Masks an entry that is stored whole, as if it were stored in chunks. */
+  /** Masks an entry from before 0.3.0, whose reason has no properties. */
   public RejectedEntry eraseEntry(RejectedEntry entry) {
     if (erasures.entries().isEmpty()) {
       return entry;
     }
     RejectedRecord record = entry.record();
-    byte[] value = record.value().clone();
     String reason = RejectedFormat.escapeReason(record.reason());
-    int start = 0;
-    do {
-      int nextStart = start + RejectedFormat.CHUNK_BYTES;
-      FieldValues erased =
-          eraseRecord(
-              encodeChunk(record, reason, start),
-              nextStart < value.length ? encodeChunk(record, reason, nextStart) : null);
-      byte[] chunk = copyField(erased, RejectedFormat.CHUNK_FIELD);
-      System.arraycopy(chunk, 0, value, start, chunk.length);
-      reason = new String(copyField(erased, RejectedFormat.REASON_FIELD), UTF_8);
-      start = nextStart;
-    } while (start < value.length);
     return new RejectedEntry(
         entry.id(),
         entry.storedAtMillis(),
-        new RejectedRecord(record.identity(), record.clientId(), reason, value));
+        eraseWholeRecord(
+            new RejectedRecord(record.identity(), record.clientId(), reason, record.value())));
   }
 
-  private FieldValues encodeChunk(RejectedRecord record, String reason, int start) {
+  /** Masks {@code record} as if it were stored in chunks. */
+  public RejectedRecord eraseWholeRecord(RejectedRecord record) {
+    byte[] value = record.value().clone();
+    String reason = record.reason();
+    for (int start = 0; start == 0 || start < value.length; start += RejectedFormat.CHUNK_BYTES) {
+      int nextStart = start + RejectedFormat.CHUNK_BYTES;
+      FieldValues erased =
+          eraseRecord(
+              encodeChunk(record, start),
+              nextStart < value.length ? encodeChunk(record, nextStart) : null);
+      byte[] chunk = copyField(erased, RejectedFormat.CHUNK_FIELD);
+      System.arraycopy(chunk, 0, value, start, chunk.length);
+      if (start == 0) {
+        reason = new String(copyField(erased, RejectedFormat.REASON_FIELD), UTF_8);
+      }
+    }
+    return new RejectedRecord(record.identity(), record.clientId(), reason, value);
+  }
+
+  private FieldValues encodeChunk(RejectedRecord record, int start) {
     RecordWriter writer = new RecordWriter();
-    RejectedFormat.beginChunk(
-        writer,
-        new RejectedRecord(record.identity(), record.clientId(), reason, record.value()),
-        0,
-        start,
-        0);
+    RejectedFormat.beginChunk(writer, record, 0, start, 0);
     ByteWriter output = new ByteWriter();
     writer.writeRecord(stream.id(), RejectedFormat.ENTITY_ID, new byte[1], output);
     return RecordCursor.openRecord(output.toByteArray());

@@ -8,7 +8,9 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.control.TopicStoreService;
+import io.freshpipe.core.erasure.InvalidRecordEraser;
 import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.Barrier;
 import io.freshpipe.protocol.message.Response;
@@ -153,14 +155,15 @@ final class NodeReaderHost implements ReaderHost {
 
   @Override
   public CompletableFuture<?> storeInvalidRecords(List<QueuedRecord> records) {
-    List<EncodedEvent> events =
-        client
-            .createRejectedRecordEncoder(stream, (long) stream.id() + failedStoreCount.get())
-            .encodeRecords(
-                records.stream().map(this::createRejectedRecord).toList(),
-                /* timestampMillis= */ 0);
-    return client
-        .write(events, WRITE_OPTIONS)
+    return eraseKeys(records)
+        .thenCompose(
+            erased ->
+                client.write(
+                    client
+                        .createRejectedRecordEncoder(
+                            stream, (long) stream.id() + failedStoreCount.get())
+                        .encodeRecords(erased, /* timestampMillis= */ 0),
+                    WRITE_OPTIONS))
         .thenAccept(
             results -> {
               for (WriteResult result : results) {
@@ -250,6 +253,30 @@ final class NodeReaderHost implements ReaderHost {
               + services.heapBytes()
               + " bytes of heap");
     }
+  }
+
+  /**
+   * A batch searches only what was stored before its last erasure, so this searches the records
+   * that were then still in the topic. A restore gives its erasures ids after all earlier records.
+   */
+  private CompletableFuture<List<RejectedRecord>> eraseKeys(List<QueuedRecord> records) {
+    Erasures erasures =
+        Objects.requireNonNull(services.backend().getMetadata()).catalog().getErasures();
+    if (erasures.progress().isImportPending()) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("the cluster has yet to read the object store's erasures"));
+    }
+    List<RejectedRecord> rejected = records.stream().map(this::createRejectedRecord).toList();
+    if (erasures.entries().isEmpty()
+        || records.stream().allMatch(record -> record.timestamp() > erasures.lastId())) {
+      return CompletableFuture.completedFuture(rejected);
+    }
+    InvalidRecordEraser eraser =
+        new InvalidRecordEraser(erasures, getCurrentStream(), Long.MAX_VALUE);
+    // The search of a large value takes seconds, in which the reader must write valid records.
+    return CompletableFuture.supplyAsync(
+        () -> rejected.stream().map(eraser::eraseWholeRecord).toList(),
+        task -> Thread.ofPlatform().name("topic-erasure").daemon().start(task));
   }
 
   private RejectedRecord createRejectedRecord(QueuedRecord record) {
