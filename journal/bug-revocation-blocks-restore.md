@@ -31,7 +31,14 @@ Checked by a review (a model): the argument holds for cold copies of one backup,
 **Cost.** `restore` reads the tokens file. No message changes.
 
 **Limit.** A node that is revoked only after `restore`, or two revoked voters of one group, still need `recover`.
-So do copies of nodes that stopped over a second apart, unless the revoked one stopped first: the voters are then a pair with it, and one of a pair is no quorum. An independent tester (a model) found that, and `RevokedNodeRestoreTest#copiesOfNodesThatStoppedInTurnResume` is expected to fail.
+
+**Nodes that stopped in turn.** An independent tester (a model) found that the copies still waited if the nodes had stopped over a second apart, unless the revoked one stopped first. The voters are then a pair with it, and one of a pair is no quorum.
+
+Such a voter now waits for the removed voter and the learner instead, and then runs the `PairOverride` of `recover` by itself. A non-voter waits for all other members. The three steps above still hold:
+
+- A pair commits on both voters, so the cold copy has all of its entries. If the revoked node had promoted a third voter, that node is among those that must report and vote.
+- A pair [may not take over](two-failures.md) because one voter may restart with only the other's report. That cannot happen between nodes that have refused each other since the restore.
+- Step 3 needs the removed voter to have run with the restored pair. If it has never started, a second restore of the pair's voter with the same time is a second restore of every remaining node, which needs a new time.
 
 **On three processes**, the two restored nodes were ready within 7 s, and took writes.
 

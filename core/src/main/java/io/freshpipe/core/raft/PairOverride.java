@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The operator may do so on both voters, whose placements can differ, and whose logs can be one
  * membership apart. The override therefore adds the removed voter, as the other voter would, and
  * the learner, which the other voter may have promoted. Any two quorums then intersect.
+ *
+ * <p>A restored voter needs no operator if the other one has been revoked since the restore.
  */
 final class PairOverride {
 
@@ -69,7 +71,13 @@ final class PairOverride {
     return true;
   }
 
-  private List<Integer> selectAddedVoters() {
+  /** Returns whether this replica is in a pair with a node that it has refused since a restore. */
+  boolean hasRevokedPeer() {
+    Membership membership = storage.getLog().getMembership();
+    return membership.isPair() && membership.listVotersExcept(host.getNodeId()).stream().anyMatch(host::isRevokedSinceRestore);
+  }
+
+  List<Integer> selectAddedVoters() {
     return selectAddedVoters(storage.getLog(), hostPeerIds, hostsEpoch);
   }
 

@@ -77,7 +77,7 @@ public final class RaftGroup {
     this.listener = listener;
     nodeId = host.getNodeId();
     cutLinks = new CutLinkCheck(host);
-    recovery = new RestartRecovery(host, storage);
+    recovery = new RestartRecovery(host, storage, this::listSubstituteVoters);
     election = new Election(host, storage, recovery, new ElectionRoles());
     transfer = new LeadershipTransfer(host, storage);
     pairOverride = new PairOverride(host, storage, election);
@@ -290,6 +290,10 @@ public final class RaftGroup {
       clearRole();
     }
     return isForced || wasBlocked;
+  }
+
+  private List<Integer> listSubstituteVoters() {
+    return pairOverride.hasRevokedPeer() ? pairOverride.selectAddedVoters() : List.of();
   }
 
   /** Appends an entry, and returns its index; or 0 unless {@link #canPropose}. */
@@ -511,6 +515,9 @@ public final class RaftGroup {
           leadership == null ? nowNanos : leadership.computeQuorumContactNanos());
     }
     recovery.onTick(hostPeerIds, followership != null, nowNanos);
+    if (pairOverride.hasRevokedPeer() && recovery.isParticipating()) {
+      pairOverride.forceElection();
+    }
     if (leadership != null) {
       tickLeader(leadership, nowNanos);
     } else {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +20,15 @@ final class RestartRecovery {
   private final GroupStorage storage;
   private final RaftLog log;
   private final RollbackCheck rollbackCheck;
+  private final Supplier<List<Integer>> substituteVoters;
   // The peers that have exchanged a report with this replica, or that its reports have named.
   private final Set<Integer> contactedPeerIds = new HashSet<>();
   // Null once the recovery is complete.
   private @Nullable RestartRule rule;
 
-  RestartRecovery(RaftHost host, GroupStorage storage) {
+  /** {@code substituteVoters} returns those that the {@link PairOverride} adds for a revoked one. */
+  RestartRecovery(RaftHost host, GroupStorage storage, Supplier<List<Integer>> substituteVoters) {
+    this.substituteVoters = substituteVoters;
     this.host = host;
     this.storage = storage;
     this.log = storage.getLog();
@@ -39,7 +43,7 @@ final class RestartRecovery {
             host.getNodeId(),
             host.getRandom().nextLong(),
             rollbackCheck,
-            host::isRevokedSinceRestore);
+            host::isRevokedSinceRestore, substituteVoters);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * formed a quorum with it, without the other voter's knowledge.
  *
  * <p>A restored replica does not wait for one voter that it has refused ever since the restore,
- * since the two have formed no quorum. See journal/bug-revocation-blocks-restore.md.
+ * since the two have formed no quorum. In a pair with that voter, it waits for those that the {@link
+ * PairOverride} adds instead. See journal/bug-revocation-blocks-restore.md.
  *
  * <p>A node can have two live processes, which must never both have a quorum. So the reports must
  * agree on each voter's incarnation, and a second set is requested once the first is complete. A
@@ -41,6 +43,7 @@ final class RestartRule {
   private final int nodeId;
   private final RollbackCheck rollbackCheck;
   private final IntPredicate isRevokedSinceRestore;
+  private final Supplier<List<Integer>> substituteVoters;
 
   private final Map<Integer, Report> reports = new TreeMap<>();
   private final Map<Integer, Integer> unansweredRoundCounts = new TreeMap<>();
@@ -53,7 +56,8 @@ final class RestartRule {
   private boolean isDiskTrusted;
 
   RestartRule(
-      int nodeId, long requestId, RollbackCheck rollbackCheck, IntPredicate isRevokedSinceRestore) {
+      int nodeId, long requestId, RollbackCheck rollbackCheck, IntPredicate isRevokedSinceRestore, Supplier<List<Integer>> substituteVoters) {
+    this.substituteVoters = substituteVoters;
     this.isRevokedSinceRestore = isRevokedSinceRestore;
     this.rollbackCheck = rollbackCheck;
     this.nodeId = nodeId;
@@ -265,22 +269,41 @@ final class RestartRule {
   }
 
   private Stream<Integer> streamRequiredPeers(Membership membership) {
-    List<Integer> peerIds = membership.listRestartReporters(nodeId);
+    return Objects.requireNonNullElseGet(
+            findPeersWithoutRevokedOne(membership), () -> membership.listRestartReporters(nodeId))
+        .stream();
+  }
+
+  /** Returns the peers that must all report instead of a revoked one, or null if none can. */
+  private @Nullable List<Integer> findPeersWithoutRevokedOne(Membership membership) {
+    boolean hasRevokedPairVoter =
+        membership.isPair() && membership.listVotersExcept(nodeId).stream().anyMatch(isRevokedSinceRestore::test);
+    List<Integer> peerIds =
+        hasRevokedPairVoter
+            ? Stream.concat(membership.getMembers().stream(), substituteVoters.get().stream())
+                .filter(id -> id != nodeId)
+                .distinct()
+                .toList()
+            : membership.listRestartReporters(nodeId);
     List<Integer> admittedIds =
         peerIds.stream().filter(id -> !isRevokedSinceRestore.test(id)).toList();
+    boolean hasQuorum =
+        hasRevokedPairVoter
+            ? !admittedIds.isEmpty()
+            : membership.isVoter(nodeId)
+                && admittedIds.stream().filter(membership::isVoter).count() + 1
+                    >= membership.getQuorumSize();
     // A disk that its peer shows to be old may be from another backup, or restored a second time.
     boolean omitsRevokedPeer =
         admittedIds.size() == peerIds.size() - 1
-            && membership.isVoter(nodeId)
-            && admittedIds.stream().filter(membership::isVoter).count() + 1
-                >= membership.getQuorumSize()
+            && hasQuorum
             && !rollbackCheck.isRolledBack(getReports());
-    return (omitsRevokedPeer ? admittedIds : peerIds).stream();
+    return omitsRevokedPeer ? admittedIds : null;
   }
 
   private boolean hasEnoughReports(Membership membership, Set<Integer> reporterIds) {
     int unresponsiveCount = findUnresponsiveVoters(membership, reporterIds).size();
-    if (membership.isVoter(nodeId)) {
+    if (membership.isVoter(nodeId) || findPeersWithoutRevokedOne(membership) != null) {
       return unresponsiveCount == 0;
     }
     // Any majority would reveal a committed promotion of this replica. It cannot wait for all,

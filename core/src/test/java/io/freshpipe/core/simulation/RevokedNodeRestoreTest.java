@@ -9,12 +9,11 @@ import io.freshpipe.client.Session;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes 1 and 2 restore cold copies from before the revocation of node 3. */
 class RevokedNodeRestoreTest {
@@ -41,24 +40,40 @@ class RevokedNodeRestoreTest {
     assertThat(result.features().getValue("total")).isEqualTo(11L);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Once the first node has stopped, the voters are a pair with the revoked node",
-      withExceptions = TimeoutException.class)
-  void copiesOfNodesThatStoppedInTurnResume() throws IOException, TimeoutException {
+  @ParameterizedTest
+  @CsvSource({"2, 1, 3", "2, 3, 1", "1, 2, 3", "1, 3, 2", "3, 1, 2"})
+  void copiesOfNodesThatStoppedInTurnResume(int firstId, int secondId, int thirdId)
+      throws IOException {
     fixture.writeEvents(new Session(), KEY, 5);
-    fixture.stopNodes(List.of(2));
-    fixture.test.timeline.runFor(15 * SECOND);
-    fixture.stopNodes(List.of(1, 3));
+    stopAndAwaitRemoval(firstId);
+    fixture.writeEvents(new Session(), KEY, 5);
+    stopAndAwaitRemoval(secondId);
+    stopAndAwaitRemoval(thirdId);
     fixture.markRestored(RESTORED_IDS, 1);
 
     startNodes(RESTORED_IDS);
 
-    String reason = fixture.getGroup(1, 0).getBlockedReason();
-    if (reason != null) {
-      assertThat(reason).contains("reports from nodes [3]");
-      throw new TimeoutException(reason);
-    }
+    fixture.writeEvents(new Session(), KEY, 1);
+    ReadResult result = fixture.readKey(fixture.test.connectClient(), new Session(), KEY);
+    assertThat(result.status()).isEqualTo(ReadStatus.FRESH);
+    assertThat(result.features().getValue("total")).isEqualTo(11L);
+  }
+
+  @Test
+  void pairVoterThatIsRestoredAgainAfterACommitWithTheRevokedNodeWaits() throws IOException {
+    stopAndAwaitRemoval(2);
+    RestoreFixture.Backup backup = fixture.takeBackup(List.of(1, 3));
+    fixture.markRestored(fixture.listNodeIds(), 1);
+    fixture.startNodes(fixture.listNodeIds());
+    stopAndAwaitRemoval(2);
+    fixture.writeEvents(new Session(), KEY, 5);
+    fixture.stopNodes(List.of(1, 3));
+    fixture.getMachine(1).replaceDisk(backup.disks().getFirst());
+    fixture.markRestored(List.of(1), 0);
+
+    startNodes(RESTORED_IDS);
+
+    assertThat(fixture.getGroup(1, 0).getBlockedReason()).contains("reports from nodes [3]");
   }
 
   @ParameterizedTest
@@ -107,6 +122,11 @@ class RevokedNodeRestoreTest {
     startNodes(List.of(2));
 
     assertThat(fixture.getGroup(1, 0).getBlockedReason()).contains("reports from nodes [3]");
+  }
+
+  private void stopAndAwaitRemoval(int nodeId) {
+    fixture.stopNodes(List.of(nodeId));
+    fixture.test.timeline.runFor(15 * SECOND);
   }
 
   private void startNodes(List<Integer> revokingIds) {
