@@ -8,7 +8,7 @@
 
 **Fix.** From feature level 4, the metadata leader copies its JDK's rules into the catalog, once a view uses a zone. The copy applies to the groups from the next id on, so a group's rules never change.
 The leader then [replaces](regrouping.md) each earlier group that uses a zone, while that one keeps serving. It does the same when its JDK has a later IANA release than the catalog, and never goes back to an earlier one.
-Derived features and retention use the newest copy. A cluster with one JDK gets the values that it had.
+Derived features use the newest copy, and retention [those of all groups](bug-retention-uses-new-zone-rules.md). A cluster with one JDK gets the values that it had.
 
 | option | why not |
 | --- | --- |

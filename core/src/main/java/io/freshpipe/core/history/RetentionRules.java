@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.expression.SqlTimes;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.protocol.MalformedDataException;
@@ -39,7 +40,7 @@ final class RetentionRules {
   private final Map<Long, RetentionRule> rulesBySectionId = new HashMap<>();
 
   /** Determines the records among which a row's newest values are kept. */
-  private record RowSelection(List<String> groupBy, ExpiredRecords expiredRecords) {}
+  private record RowSelection(List<String> groupBy, @Nullable TimeZoneRules timeZones, ExpiredRecords expiredRecords) {}
 
   RetentionRules(Catalog catalog) {
     this.catalog = catalog;
@@ -119,12 +120,16 @@ final class RetentionRules {
       if (view.groupBy().isEmpty() || view.entityId() == entityId) {
         List<String> groupBy =
             view.groupBy().stream().map(ViewDefinition.GroupPart::expression).toList();
-        for (ViewDefinition.Feature feature : view.features()) {
-          if (feature.streamId() == stream.id()) {
-            featuresBySelection
-                .computeIfAbsent(
-                    new RowSelection(groupBy, feature.getExpiredRecords()), _ -> new ArrayList<>())
-                .add(feature);
+        for (int groupId : listRuleGroupIds(entry, groupBy)) {
+          TimeZoneRules timeZones = catalog.getEvaluationRules().findTimeZones(groupId);
+          for (ViewDefinition.Feature feature : view.features()) {
+            if (feature.streamId() == stream.id()) {
+              featuresBySelection
+                  .computeIfAbsent(
+                      new RowSelection(groupBy, timeZones, feature.getExpiredRecords()),
+                      _ -> new ArrayList<>())
+                  .add(feature);
+            }
           }
         }
       }
@@ -134,21 +139,26 @@ final class RetentionRules {
         featuresBySelection.entrySet().stream()
             .map(
                 features ->
-                    collectValues(
-                        stream,
-                        features.getKey(),
-                        features.getValue(),
-                        catalog.getEvaluationRules().findNewestTimeZones()))
+collectValues(stream, features.getKey(), features.getValue()))
             .filter(values -> !values.isEmpty())
             .toList(),
         stream.retentionMillis());
   }
 
+  /**
+   * Returns the ids that select the time zone rules of a version's rows: those of its groups, and
+   * one for their replacements.
+   */
+  private static List<Integer> listRuleGroupIds(ViewEntry entry, List<String> groupBy) {
+    List<Integer> groupIds = new ArrayList<>(List.of(Integer.MAX_VALUE));
+    if (groupBy.stream().anyMatch(SqlTimes::mayUseTimeZone)) {
+      groupIds.addAll(entry.listGroupIds());
+    }
+    return groupIds;
+  }
+
   private static RetainedValues collectValues(
-      StreamSchema stream,
-      RowSelection selection,
-      List<ViewDefinition.Feature> features,
-      @Nullable TimeZoneRules timeZones) {
+      StreamSchema stream, RowSelection selection, List<ViewDefinition.Feature> features) {
     BitSet retainedFields = new BitSet();
     boolean keepsNewestRecord = false;
     for (ViewDefinition.Feature feature : features) {
@@ -162,7 +172,7 @@ final class RetentionRules {
     }
     return new RetainedValues(
         selection.groupBy(),
-        ViewScopes.createStreamScope(stream).withTimeZones(timeZones),
+        ViewScopes.createStreamScope(stream).withTimeZones(selection.timeZones()),
         retainedFields,
         keepsNewestRecord,
         Objects.requireNonNull(stream.legacyOrder()),

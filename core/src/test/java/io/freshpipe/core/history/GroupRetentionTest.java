@@ -3,6 +3,15 @@ package io.freshpipe.core.history;
 import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.expression.TimeZoneDatabase;
+import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
+import io.freshpipe.protocol.catalog.EvaluationRules;
+import io.freshpipe.protocol.catalog.TimeZoneRules;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -93,6 +102,53 @@ class GroupRetentionTest {
     assertThat(purgeRecords(catalog.withViews(List.of(catalog.findView("cards", 1), failed))))
         .map(TestLog.Row::offset)
         .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void keepsTheValuesOfAGroupWithEarlierTimeZoneRules() throws IOException {
+    Catalog catalog = writeAroundMidnight(/* offsetHours= */ 3);
+
+    assertThat(purgeRecords(EvaluationRulesPlanner.updateRules(catalog, catalog.nextViewId())))
+        .map(TestLog.Row::offset)
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Retention cannot know which expired records later rules put in rows of their own",
+      withExceptions = NoSuchElementException.class)
+  void keepsTheValuesOfAGroupWithLaterTimeZoneRules() throws IOException {
+    Catalog catalog = writeAroundMidnight(/* offsetHours= */ 9);
+
+    List<Long> offsets = purgeRecords(catalog).stream().map(TestLog.Row::offset).toList();
+
+    assertThat(offsets).contains(2L);
+    if (!offsets.contains(1L)) {
+      throw new NoSuchElementException("the value of the first day is deleted");
+    }
+  }
+
+  /**
+   * Seals two records that are on different days only at {@code offsetHours}. Returns a catalog
+   * that groups by day, with earlier rules in which Tokyo has an offset of 3 hours instead of 9.
+   */
+  private Catalog writeAroundMidnight(int offsetHours) {
+    long midnightMillis = (24 - offsetHours) * 3_600_000L;
+    log.appendBatch(
+        START_MILLIS,
+        false,
+        List.of(
+            TestEvent.create("a", "first day", START_MILLIS - 2, "open", midnightMillis - 1),
+            TestEvent.create("a", "second day", START_MILLIS - 1, "open", midnightMillis)));
+    replica.sealBatches(log.batches);
+    String data =
+        new TimeZoneDatabase(Map.of("asia/tokyo", ZoneRules.of(ZoneOffset.ofHours(3)))).encode();
+    return PipelineCompiler.apply(
+            ungroupedCatalog.withEvaluationRules(
+                new EvaluationRules(0, List.of(new TimeZoneRules(1, "1999a", data)))),
+            GROUPED_VIEW.replace("[merchant]", "[\"date_part('day', merchant, 'Asia/Tokyo')\"]"),
+            0)
+        .catalog();
   }
 
   @Test

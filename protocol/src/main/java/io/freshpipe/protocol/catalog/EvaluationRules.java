@@ -24,7 +24,7 @@ public record EvaluationRules(int minExactSumGroupId, List<TimeZoneRules> timeZo
         .orElse(null);
   }
 
-  /** Returns the rules of derived features, of retention and of new groups. */
+  /** Returns the rules of derived features and of new groups. */
   public @Nullable TimeZoneRules findNewestTimeZones() {
     return findTimeZones(Integer.MAX_VALUE);
   }
