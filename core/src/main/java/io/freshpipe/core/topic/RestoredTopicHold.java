@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restored cluster from reading a topic until the stream has the fields and keys that its
- * source added after the backup, and accepts the event times that the source accepted. Each record
+ * source added after the backup, and accepts the records and event times that the source accepted. Each record
  * is read once, so those values or events would be lost. The hold is a {@link TopicState#loss},
  * which makes the views stale, and which an operator can accept.
  */
@@ -23,6 +23,8 @@ public final class RestoredTopicHold {
       "the stream got the fields [%s] after the restored backup, and records that are read without them lose their values";
   private static final String RETENTION_FORMAT =
       "the stream accepted events from %s on after the restored backup, and its retention is now limited to later ones";
+  private static final String UNKNOWN_FIELD_HOLD =
+      "the stream got 'on_unknown_field: ignore' after the restored backup, and records with such a field would be invalid";
   private static final Pattern FIELDS_PATTERN = compileFormat(FIELDS_FORMAT);
   private static final Pattern RETENTION_PATTERN = compileFormat(RETENTION_FORMAT);
 
@@ -48,6 +50,10 @@ public final class RestoredTopicHold {
             .toList();
     if (!addedNames.isEmpty()) {
       losses.add(FIELDS_FORMAT.formatted(String.join(", ", addedNames)));
+    }
+    if (stream.rejectsUnknownFields()
+        && !laterStreams.stream().allMatch(StreamSchema::rejectsUnknownFields)) {
+      losses.add(UNKNOWN_FIELD_HOLD);
     }
     laterStreams.stream()
         .map(later -> computeStartTime(later, timeMillis))
@@ -82,6 +88,8 @@ public final class RestoredTopicHold {
     if (fields.matches()
         && !listNames(stream).containsAll(List.of(fields.group(1).split(", ", -1)))) {
       action = "apply the pipeline with those fields";
+    } else if (loss.equals(UNKNOWN_FIELD_HOLD) && stream.rejectsUnknownFields()) {
+      action = "apply the pipeline with that setting";
     } else if (retention.matches()
         && refusesEvents(stream, Instant.parse(retention.group(1)).toEpochMilli(), timeMillis)) {
       action =
@@ -130,6 +138,6 @@ public final class RestoredTopicHold {
   }
 
   private static boolean isHold(String loss) {
-    return FIELDS_PATTERN.matcher(loss).matches() || RETENTION_PATTERN.matcher(loss).matches();
+    return loss.equals(UNKNOWN_FIELD_HOLD) || FIELDS_PATTERN.matcher(loss).matches() || RETENTION_PATTERN.matcher(loss).matches();
   }
 }

@@ -402,6 +402,27 @@ class OnlineBackupTest {
   }
 
   @Test
+  void restoreHoldsATopicWhoseStreamAcceptedUnknownFieldsAfterTheBackup() throws IOException {
+    addTopic();
+    original.test.applyPipeline(1, "streams: {payments: {on_unknown_field: reject}}");
+    original.runSeconds(3);
+    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
+    original.test.applyPipeline(1, "streams: {payments: {on_unknown_field: ignore}}");
+    original.runSeconds(3);
+
+    RestorePoint point = repository.readRestorePoint(id);
+    TopicState held = point.topics().getFirst();
+    assertThat(RestoredTopicHold.findWaitReason(held, point.metadata().catalog().findStream(1), 0))
+        .contains("on_unknown_field: ignore");
+    assertThat(
+            RestoredTopicHold.findWaitReason(
+                held, original.test.cluster.getNewestMetadata().catalog().findStream(1), 0))
+        .isNull();
+    assertThat(new TopicStore(List.of(held)).applyCommand(RestoredTopicHold.createRelease(held)))
+        .isEqualTo(createTopic(7));
+  }
+
+  @Test
   void restoreAdoptsARetentionThatWasExtendedAfterTheBackup() throws IOException {
     String id = store.tryBackup(original.test.cluster, List.of(), 8);
     original.test.applyPipeline(
