@@ -6,7 +6,9 @@
 
 **Fix.** Each node of a restored cluster records its membership when it starts (`RestoreJoinRecorder`).
 
-**What remains.** If a node never ran in the first restore and is the first to run the second, its command is identical to a late one. Repeating that node's restore joins the others, and the log now says so.
+**What remains.** Node 3 never ran in a first restore, which has started on nodes 1 and 2 and is now stopped. It then runs `restore`. In one execution, nodes 1 and 2 start again, and node 3 must have their id. In the other, they are restored again, and need a new id, or [their former disks would be admitted](bug-repeated-restore-admits-missed-node.md).
+The command and the store are equal in both, so no rule of `restore` gives the right id in each. Nothing is lost: node 3 is refused, and its log says to repeat the command. A node could instead discard its restored disk when its peers have a later attempt, but the product deletes no refused node's data by itself.
+`StoreLineageTest#nodesOfASecondRestoreAgreeIfOneThatMissedTheFirstBegins` is expected to fail.
 
 **Cost.** One listing at each start of a restored cluster's node.
 

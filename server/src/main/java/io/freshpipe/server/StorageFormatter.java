@@ -74,7 +74,7 @@ public final class StorageFormatter {
             RestoreAttempt.selectAttempt(
                 point,
                 createMetadata(config, point.logs().size(), Catalog.EMPTY, _ -> 1),
-                config.getNodeId()),
+                config.getNodeId(), role.role()),
             role));
   }
 

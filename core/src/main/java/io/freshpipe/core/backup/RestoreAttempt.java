@@ -4,6 +4,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.objects.ClusterKey;
 import io.freshpipe.core.objects.RestoreRecord;
+import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.objects.RoleRecord;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.protocol.MalformedDataException;
@@ -13,6 +14,7 @@ import io.freshpipe.protocol.message.HistoryId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
   /** The bits of a first history id's nonce that differ between the restores of one state. */
   private static final long ATTEMPT_MASK = 0xFFFF_FFFFL;
 
+  /** An attempt is abandoned if its source has run for this long since its last command. */
+  private static final long MAX_COMMAND_INTERVAL_MILLIS = TimeUnit.HOURS.toMillis(1);
+
   private static final RecordObjects<Changes> CHANGES =
       new RecordObjects<>("restore changes", Changes.class);
 
@@ -38,10 +43,10 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
    * Returns the newest attempt on the nodes of {@code founding}, or a new one if that has started
    * and {@code nodeId} was part of it. It changes nothing in the store. If the source's catalog has
    * changed since the first command of an attempt that still lacks the node, it returns that
-   * attempt.
+   * attempt, if that has started or is a recent one for a rehearsal.
    */
   public static RestoreAttempt selectAttempt(
-      RestorePoint point, ClusterMetadata founding, int nodeId) throws IOException {
+      RestorePoint point, ClusterMetadata founding, int nodeId, RestoreRole role) throws IOException {
     List<ClusterKey> keys = ClusterKey.listKeys(point.store(), ClusterKey.Kind.RESTORES);
     RestoreAttempt current = selectAttemptOfState(point, founding, nodeId, keys);
     if (keys.stream().anyMatch(key -> key.owner().equals(current.getFirstId()))) {
@@ -62,12 +67,21 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
         RestoreAttempt earlier =
             selectAttemptOfState(
                 point.withChanges(changes.streams(), changes.topics()), founding, nodeId, keys);
-        if (earlier.getFirstId().equals(key.owner())) {
+        // A replacement needs every change, since its source is gone.
+        if (earlier.getFirstId().equals(key.owner())
+            && (keys.contains(RestoreRecord.createStartedKey(key.owner()))
+                || (role == RestoreRole.REHEARSAL && !earlier.isAbandoned()))) {
           return earlier;
         }
       }
     }
     return current;
+  }
+
+  private boolean isAbandoned() throws IOException {
+    RestoreRecord newest = RestoreRecord.findRecord(point.store(), metadata.history());
+    return newest == null
+        || readSourceEndMillis(point) - newest.sourceEndMillis() > MAX_COMMAND_INTERVAL_MILLIS;
   }
 
   private HistoryId getFirstId() {
@@ -123,16 +137,25 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
    * is null if such a cluster has none.
    */
   public @Nullable RoleRecord resolveRole(RoleRecord requested) throws IOException {
-    return !requested.isDeclared()
-            && ClusterKey.listKeys(point.store(), ClusterKey.Kind.RESTORES)
-                .contains(RestoreRecord.createStartedKey(getFirstId()))
+    return !requested.isDeclared() && hasStarted()
         ? RoleRecord.findRecord(point.store(), getFirstId())
         : requested;
   }
 
-  /** Must precede {@link #recordNode}. */
+  /**
+   * Must precede {@link #recordNode}. Until the cluster starts, the newest command decides, since
+   * the other records may be of abandoned commands.
+   */
   public void recordRole(int nodeId, RoleRecord role) throws IOException {
     role.writeObject(point.store(), getFirstId(), nodeId);
+    if (!hasStarted()) {
+      role.replaceNodeRecords(point.store(), getFirstId());
+    }
+  }
+
+  private boolean hasStarted() throws IOException {
+    return ClusterKey.listKeys(point.store(), ClusterKey.Kind.RESTORES)
+        .contains(RestoreRecord.createStartedKey(getFirstId()));
   }
 
   /** Earlier restores keep the time once the source's continuous upload is deleted. */

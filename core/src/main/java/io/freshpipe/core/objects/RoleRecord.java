@@ -34,9 +34,7 @@ public record RoleRecord(RestoreRole role, boolean isDeclared) {
     for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.RESTORE_ROLES)) {
       if (key.owner().equals(firstId)) {
         try {
-          ByteReader reader = Envelope.readContents(store, key.format());
-          records.add(
-              new RoleRecord(RestoreRole.valueOf(reader.readString()), reader.readBoolean()));
+          records.add(readObject(store, key));
         } catch (MalformedDataException e) {
           if (key.number() == OVERRIDE_NUMBER) {
             throw e;
@@ -49,6 +47,27 @@ public record RoleRecord(RestoreRole role, boolean isDeclared) {
       }
     }
     return records.stream().min(PRECEDENCE).orElse(null);
+  }
+
+  private static RoleRecord readObject(ObjectStore store, ClusterKey key) throws IOException {
+    ByteReader reader = Envelope.readContents(store, key.format());
+    return new RoleRecord(RestoreRole.valueOf(reader.readString()), reader.readBoolean());
+  }
+
+  /** Overwrites the nodes' records that have another role. A default replaces no declared one. */
+  public void replaceNodeRecords(ObjectStore store, HistoryId firstId) throws IOException {
+    for (ClusterKey key : ClusterKey.listKeys(store, ClusterKey.Kind.RESTORE_ROLES)) {
+      if (key.owner().equals(firstId) && key.number() != OVERRIDE_NUMBER) {
+        try {
+          RoleRecord other = readObject(store, key);
+          if (other.role != role && (isDeclared || !other.isDeclared)) {
+            writeObject(store, firstId, Math.toIntExact(key.number()));
+          }
+        } catch (MalformedDataException _) {
+          // findRecord skips it too.
+        }
+      }
+    }
   }
 
   /**

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The recorded role of a restored cluster decides which later restores apply its changes. */
 class RestoreRoleTest {
@@ -112,12 +113,7 @@ class RestoreRoleTest {
     HistoryId firstId = getHistory(replacement).ids().getFirst();
     store.deleteObject(new ClusterKey(ClusterKey.Kind.RESTORES, firstId, 3).format());
     RestorePoint point = repository.readRestorePoint(backupId);
-    ClusterMetadata founding =
-        ClusterMetadata.createInitial(
-            replacement.test.cluster.getNewestMetadata().clusterId(),
-            IntStream.rangeClosed(1, 3).mapToObj(replacement.test.cluster::createNodeInfo).toList(),
-            2);
-    RestoreAttempt attempt = RestoreAttempt.selectAttempt(point, founding, 3);
+    RestoreAttempt attempt = selectAttempt(point, 3);
     assertThat(attempt.metadata().history().getCurrentId()).isEqualTo(firstId);
 
     RoleRecord defaultRole = new RoleRecord(selectDefaultRole(point, replacement), false);
@@ -126,6 +122,50 @@ class RestoreRoleTest {
     eraseFirstCard(replacement);
 
     assertThat(readFirstTotal(restoreCluster(backupId))).isZero();
+  }
+
+  @Test
+  void abandonedCommandMakesNoLaterRestoreARehearsal() throws IOException {
+    StoreFixture replacement = restoreCluster(backupId);
+    RestorePoint point = repository.readRestorePoint(backupId);
+    // One emptied node of the running replacement is restored again, which starts a new attempt.
+    RestoreAttempt abandoned = selectAttempt(point, 3);
+    HistoryId firstId = abandoned.metadata().history().getCurrentId();
+    abandoned.recordRole(3, new RoleRecord(selectDefaultRole(point, replacement), false));
+    abandoned.recordNode(3);
+    assertThat(RoleRecord.findRecord(store, firstId).role()).isEqualTo(RestoreRole.REHEARSAL);
+
+    RestoreAttempt attempt = selectAttempt(point, 1);
+    attempt.recordRole(1, attempt.resolveRole(new RoleRecord(selectDefaultRole(point), false)));
+
+    assertThat(attempt.metadata()).isEqualTo(abandoned.metadata());
+    assertThat(RoleRecord.findRecord(store, firstId).role()).isEqualTo(RestoreRole.REPLACEMENT);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void newestDeclaredRoleOutlastsALaterDefault(RestoreRole role) throws IOException {
+    RestoreRole otherRole = RestoreRole.values()[1 - role.ordinal()];
+    RestoreAttempt attempt = selectAttempt(repository.readRestorePoint(backupId), 1);
+
+    attempt.recordRole(1, new RoleRecord(otherRole, true));
+    attempt.recordRole(2, new RoleRecord(role, true));
+    attempt.recordRole(3, new RoleRecord(otherRole, false));
+
+    assertThat(RoleRecord.findRecord(store, attempt.metadata().history().getCurrentId()).role())
+        .isEqualTo(role);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The commands and objects equal those of a replacement, whose erasures must apply",
+      withExceptions = InvariantViolation.class)
+  void restoreSkipsTheErasureOfAnUndeclaredRehearsalOfAStoppedCluster() throws IOException {
+    eraseFirstCard(restoreCluster(backupId));
+
+    if (readFirstTotal(restoreCluster(backupId)) == 0) {
+      throw new InvariantViolation("a rehearsal changes no data of the original", "the key is erased");
+    }
   }
 
   @Test
@@ -175,6 +215,16 @@ class RestoreRoleTest {
     role.writeObject(store, getHistory(cluster).ids().getFirst(), 1);
     cluster.runSeconds(5);
     return cluster;
+  }
+
+  private RestoreAttempt selectAttempt(RestorePoint point, int nodeId) throws IOException {
+    SimulatedCluster cluster = clusters.getLast().test.cluster;
+    ClusterMetadata founding =
+        ClusterMetadata.createInitial(
+            cluster.getNewestMetadata().clusterId(),
+            IntStream.rangeClosed(1, 3).mapToObj(cluster::createNodeInfo).toList(),
+            2);
+    return RestoreAttempt.selectAttempt(point, founding, nodeId, RestoreRole.REHEARSAL);
   }
 
   private RestoreRole selectDefaultRole(RestorePoint point, StoreFixture... runningClusters)

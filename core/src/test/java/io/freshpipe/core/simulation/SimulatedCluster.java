@@ -3,6 +3,7 @@ package io.freshpipe.core.simulation;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.backup.RestoreAttempt;
 import io.freshpipe.core.backup.RestorePoint;
+import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -257,7 +258,7 @@ final class SimulatedCluster implements AutoCloseable {
       SimulatedMachine machine, ClusterMetadata metadata, RestorePoint point) {
     try {
       RestoreAttempt attempt =
-          point == null ? null : RestoreAttempt.selectAttempt(point, metadata, machine.getId());
+          point == null ? null : RestoreAttempt.selectAttempt(point, metadata, machine.getId(), RestoreRole.REPLACEMENT);
       FoundingStorage.formatStorage(
           machine.getId(),
           attempt == null ? metadata : attempt.metadata(),

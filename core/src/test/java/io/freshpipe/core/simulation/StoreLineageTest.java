@@ -17,6 +17,7 @@ import io.freshpipe.core.objects.Envelope;
 import io.freshpipe.core.objects.ErasureOwners;
 import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.RestoreRecord;
+import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
@@ -41,6 +42,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.smile.SmileMapper;
 
@@ -268,6 +271,44 @@ class StoreLineageTest {
     assertThat(selectAttempt(2).metadata()).isEqualTo(second.metadata());
   }
 
+  @ParameterizedTest
+  @CsvSource({"REPLACEMENT, 0, false, 90", "REHEARSAL, 2, false, 90", "REPLACEMENT, 2, true, 35"})
+  void restoreTakesOutdatedChangesOnlyFromAStartedAttempt(
+      RestoreRole role, int elapsedHours, boolean hasStarted, int expectedDays) throws IOException {
+    RestoreAttempt first = selectAttempt(1);
+    first.recordNode(1);
+    if (hasStarted) {
+      RestoreRecord.markStarted(store, first.metadata().history());
+    }
+    extendRetention(original);
+    long endMillis = original.test.timeline.getWallMillis() + Duration.ofHours(elapsedHours).toMillis();
+    UploadHistory.writePositions(store, getHistory(original), List.of(), endMillis);
+
+    assertThat(selectAttempt(2, role).metadata().catalog().findStream(1).retentionMillis())
+        .isEqualTo(Duration.ofDays(expectedDays).toMillis());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Node 3's command equals a late one of the first restore",
+      withExceptions = InvariantViolation.class)
+  void nodesOfASecondRestoreAgreeIfOneThatMissedTheFirstBegins() throws IOException {
+    RestoreAttempt first = selectAttempt(1);
+    first.recordNode(1);
+    first.recordNode(2);
+    RestoreRecord.markStarted(store, first.metadata().history());
+
+    RestoreAttempt early = selectAttempt(3);
+    early.recordNode(3);
+    RestoreAttempt second = selectAttempt(1);
+    second.recordNode(1);
+
+    assertThat(selectAttempt(3).metadata()).as("a repeated command").isEqualTo(second.metadata());
+    if (!early.metadata().equals(second.metadata())) {
+      throw new InvariantViolation("the nodes of one restore agree", "node 3 has the first id");
+    }
+  }
+
   @Test
   void nodesOfOneRestoreAgreeDespiteAnApplyBetweenTheirCommands() throws IOException {
     RestoreAttempt first = selectAttempt(1);
@@ -388,13 +429,17 @@ class StoreLineageTest {
   }
 
   private RestoreAttempt selectAttempt(int nodeId) throws IOException {
+    return selectAttempt(nodeId, RestoreRole.REHEARSAL);
+  }
+
+  private RestoreAttempt selectAttempt(int nodeId, RestoreRole role) throws IOException {
     SimulatedCluster cluster = original.test.cluster;
     ClusterMetadata founding =
         ClusterMetadata.createInitial(
             cluster.getNewestMetadata().clusterId(),
             IntStream.rangeClosed(1, 3).mapToObj(cluster::createNodeInfo).toList(),
             2);
-    return RestoreAttempt.selectAttempt(repository.readRestorePoint(backupId), founding, nodeId);
+    return RestoreAttempt.selectAttempt(repository.readRestorePoint(backupId), founding, nodeId, role);
   }
 
   /** Returns the time of the erasure. */
