@@ -11,5 +11,6 @@
 **Cost.** The store is read once a week, or once in four times `local_history`. Corruption shows only after that read, since a listing cannot reveal it. The tails that only `latest` needs are not read.
 
 **Why a listing cannot show it.** Corruption that keeps the size changes nothing in a listing: a directory has no checksums, and S3 reports those from the upload. So only a read of every byte tells it from an intact backup, and the byte can change just after that read. `backup verify` is that read.
+So no rule shows all corruption at once. Making `backup list` do that read would narrow the gap only by taking as long as a download of every backup, and a restore compares the checksums anyway, so it never serves a corrupt byte.
 
 **Tests.** `StoredDataLimitsTest#backupWithACorruptSegmentIsListedAsDamagedAtOnce` is expected to fail. `BackupRepairTest#leaderFindsACorruptObjectThatNoReplicaReads`, `#corruptMetadataIsUploadedAgain`, `#backupWithoutItsTailPinsIsListedAsDamaged` and `#backupFailsIfItIsDeletedMeanwhile`.

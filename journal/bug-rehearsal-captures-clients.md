@@ -21,8 +21,15 @@ The client's rule was too strict, and [was relaxed](bug-former-nodes-block-clien
 **Cost.** After a restore that changes half of the addresses, a client waits up to 3 s for silent former ones. An empty node whose seeds have
 mostly moved joins 3 s later.
 
-**Limit.** A client or empty node that reaches the copy and no node of the original cannot tell the copy from a restore: it receives the same
-messages in both cases. A producer over HTTP or the Kafka port is such a client at each request, which names no history. The copy cannot refuse it either: while it does not reach the original, its disks,
-configuration and messages equal those of a restore on partly new machines, which must take writes. `ClusterCopyTest.newClientThatReachesOnlyACopyWritesNothing` is expected to fail.
+**No fix covers a producer that reaches only the copy.** A request over HTTP or the Kafka port names no history, and a new client knows none. Let node 1 of the original be stopped, and a node of the copy run at its address. The links between the copy and the other nodes are cut, which the fault model allows. A producer sends to that address.
+
+| execution | the copy is | the write must |
+| --- | --- | --- |
+| 1 | a rehearsal, and the producer is the original's | fail |
+| 2 | a restore on partly new machines | succeed |
+| 3 | a rehearsal on an isolated network with the same addresses, and the producer is its own | succeed |
+
+The copy has the same disks and messages in all three, and the producer the same answers. A cold copy has no role, so 1 equals 2. A declared role excludes 2, but then 1 equals 3. So a rule that stops the write in 1 stops a restore or a rehearsal that the manual allows.
+Only the operator can separate them, with another address, or other tokens for the copy. `ClusterCopyTest.newClientThatReachesOnlyACopyWritesNothing` is expected to fail.
 
 **Tests.** `ClusterCopyTest`, `FirstMetadataRuleTest`, `PeerAdmissionTest`; `scripts/mutate table-of-copy metadata-of-copy`.

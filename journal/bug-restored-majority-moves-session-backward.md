@@ -32,6 +32,17 @@ then adopts its ids. Two take no part, which keeps the evidence through any rest
 **Eviction.** A replica kept its newest 16 ids, so a restored pair that restarted 16 times had evicted the evidence, and the third replica rejoined it.
 A replica now removes ids only at a start to which two other voters have reported, since their ids have then been compared. A pair's list grows by up to 9 bytes a start.
 
+## Two emptied replicas
+
+No rule can resume by itself just when the third log is complete:
+
+1. In run A, replica 3 is cut off at time T, and replicas 1 and 2 stop. A minute later they start with empty disks, and the links return.
+2. Run B is the same, but during that minute 1 and 2 elect a leader and acknowledge an event, while their messages to all other nodes and to the object store are lost.
+3. Every running node and the store have the same state and messages in both runs, also if replica 3 led. A rule that resumes in A therefore resumes in B.
+
+In B, it would give `FRESH` answers without an acknowledged event, and reuse its offset. The disks may only be unmounted, and could then no longer be put back. Refusing each session once does not prevent that, and tells a new session nothing.
+So both runs wait for `recover`. `EmptiedNodeTest#twoEmptiedReplicasResumeFromTheThirdLog` is expected to fail.
+
 ## Copies of running disks
 
 Such a copy has the current id. No system that acknowledges a write on two replicas, and restarts by itself after a power loss, can detect it:
