@@ -12,6 +12,6 @@
 
 **Fix.** `RetentionChange.adoptRetention` takes only the length, the former lengths and a lower bound of the start from the later catalog. It computes the extension like an `apply` to the backup's catalog at the backup's time, so all nodes get one result.
 
-**Cost.** The restored cluster's expired records differ from the source's. If it loses an object that has events from before the source's horizon, it cannot import the source's successor of that object.
+**Cost.** The restored cluster's expired records differ from the source's. If it loses an object that has events from before the source's horizon, it [imports the source's successor](bug-import-refused-after-adopted-retention.md) only if that horizon was the backup's.
 
 **Test.** `RestoredRetentionTest`.

@@ -74,7 +74,8 @@ public final class StorageFormatter {
             RestoreAttempt.selectAttempt(
                 point,
                 createMetadata(config, point.logs().size(), Catalog.EMPTY, _ -> 1),
-                config.getNodeId(), role.role()),
+                config.getNodeId(),
+                role.role()),
             role));
   }
 

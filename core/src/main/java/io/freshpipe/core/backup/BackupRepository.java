@@ -263,7 +263,7 @@ public final class BackupRepository {
 
   /** Finds what {@code id} restores. It changes nothing in the store. */
   public RestorePoint readRestorePoint(String id) throws IOException {
-    RestorePoint point = readStoredPoint(id);
+    RestorePoint point = readStoredPoint(id).withRepairHorizons(runner);
     RoleSelector.requireUnambiguousRoles(point);
     HistoryId sourceId = point.metadata().history().getCurrentId();
     List<Catalog> laterCatalogs = LaterCatalogs.listCatalogs(store, sourceId);

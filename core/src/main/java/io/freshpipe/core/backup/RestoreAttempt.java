@@ -46,7 +46,8 @@ public record RestoreAttempt(RestorePoint point, ClusterMetadata metadata) {
    * attempt, if that has started or is a recent one for a rehearsal.
    */
   public static RestoreAttempt selectAttempt(
-      RestorePoint point, ClusterMetadata founding, int nodeId, RestoreRole role) throws IOException {
+      RestorePoint point, ClusterMetadata founding, int nodeId, RestoreRole role)
+      throws IOException {
     List<ClusterKey> keys = ClusterKey.listKeys(point.store(), ClusterKey.Kind.RESTORES);
     RestoreAttempt current = selectAttemptOfState(point, founding, nodeId, keys);
     if (keys.stream().anyMatch(key -> key.owner().equals(current.getFirstId()))) {

@@ -103,6 +103,42 @@ public record RestorePoint(
   }
 
   /**
+   * Raises the horizons to those of the repairs that the logs need. A replacement may lack earlier
+   * events, so no other segment's may count either, as they would under a longer retention.
+   */
+  RestorePoint withRepairHorizons(RequestRunner runner) throws IOException {
+    Set<Integer> repairedPartitions =
+        ObjectKey.listKeys(store, ObjectKey.Kind.REPAIRS).stream()
+            .map(ObjectKey::partition)
+            .collect(Collectors.toSet());
+    List<Map<Integer, Long>> horizons =
+        runner.runRequests(
+            logs.stream()
+                .map(StoredLog::manifestKey)
+                .filter(key -> repairedPartitions.contains(key.partition()))
+                .toList(),
+            this::readRepairHorizons);
+    List<StreamSchema> streams =
+        metadata.catalog().streams().stream()
+            .map(
+                stream ->
+                    stream.withRetentionHorizon(
+                        horizons.stream()
+                            .mapToLong(byStreamId -> byStreamId.getOrDefault(stream.id(), 0L))
+                            .reduce(stream.retentionHorizon(), Math::max)))
+            .toList();
+    return withChanges(streams, topics);
+  }
+
+  private Map<Integer, Long> readRepairHorizons(ObjectKey manifestKey) throws IOException {
+    StoredSegments segments =
+        new StoredSegments(store, manifestKey.partition(), StoredSegments.Check.SUSPECTS);
+    segments.resolveManifest(
+        ObjectManifest.readObject(store, manifestKey), metadata.withCatalog(storedCatalog));
+    return segments.getRepairHorizonsByStreamId();
+  }
+
+  /**
    * Adopts each retention that {@code later}, a newer catalog of the source, has extended. The
    * former one would expire events before an operator could repeat that {@code apply}.
    */

@@ -10,13 +10,16 @@ import io.freshpipe.core.objects.StoredMetadata;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One listing of a partition's segments. */
 final class StoredSegments {
@@ -26,6 +29,7 @@ final class StoredSegments {
   private final Map<ObjectKey, Long> sizes;
   private final Set<ObjectKey> suspectKeys;
   private final Check check;
+  private final Map<Integer, Long> repairHorizonsByStreamId = new HashMap<>();
 
   /** The segments whose checksums are compared. */
   enum Check {
@@ -59,6 +63,11 @@ final class StoredSegments {
     return new ObjectManifest(objects);
   }
 
+  /** Returns the event times before which the resolved replacements may lack events. */
+  Map<Integer, Long> getRepairHorizonsByStreamId() {
+    return repairHorizonsByStreamId;
+  }
+
   private StoredObject findReplacement(StoredObject object, StoredMetadata metadata)
       throws IOException {
     List<ObjectRepair> repairs = ObjectRepair.readRepairs(store, partition);
@@ -66,8 +75,16 @@ final class StoredSegments {
     while (!damagedObjects.isEmpty()) {
       StoredObject damaged = damagedObjects.remove();
       for (ObjectRepair repair : repairs) {
-        if (repair.damaged().equals(damaged) && retainsEvents(repair, metadata)) {
+        ObjectRepair.Scope scope =
+            repair.damaged().equals(damaged) ? findRetainingScope(repair, metadata) : null;
+        if (scope != null) {
           if (isIntact(repair.replacement())) {
+            if (repair.replacement().checksum() != object.checksum()) {
+              for (StreamSchema stream : metadata.catalog().streams()) {
+                repairHorizonsByStreamId.merge(
+                    stream.id(), repair.computeMaxHorizon(stream, scope), Math::max);
+              }
+            }
             return repair.replacement();
           }
           damagedObjects.add(repair.replacement());
@@ -79,17 +96,22 @@ final class StoredSegments {
   }
 
   /**
-   * A repair of release 0.3.0 has no scope. Its writer's newest metadata has all changes up to the
-   * repair, and so is at least as strict.
+   * Returns the scope of {@code repair}, or null if it lacks events of {@code metadata}. A repair
+   * of release 0.3.0 has none. Its writer's newest metadata has all changes up to the repair, and
+   * so is at least as strict.
    */
-  private boolean retainsEvents(ObjectRepair repair, StoredMetadata metadata) throws IOException {
+  private ObjectRepair.@Nullable Scope findRetainingScope(
+      ObjectRepair repair, StoredMetadata metadata) throws IOException {
     if (repair.scope() != null) {
-      return repair.retainsEventsOf(metadata, repair.scope());
+      return repair.retainsEventsOf(metadata, repair.scope()) ? repair.scope() : null;
     }
     return UploadHistory.listHistories(store).intact().stream()
         .map(history -> MetadataCodec.toStoredMetadata(history.metadata()))
         .filter(writer -> writer.history().isValid(repair.replacement().historyId()))
-        .anyMatch(writer -> repair.retainsEventsOf(metadata, new ObjectRepair.Scope(writer)));
+        .map(ObjectRepair.Scope::new)
+        .filter(scope -> repair.retainsEventsOf(metadata, scope))
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean isIntact(StoredObject object) throws IOException {

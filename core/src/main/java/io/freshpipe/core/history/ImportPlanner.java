@@ -4,7 +4,9 @@ import io.freshpipe.core.objects.ObjectKey;
 import io.freshpipe.core.objects.RelatedManifests;
 import io.freshpipe.core.objects.StoredObject;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ExpiredRecords;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -116,6 +118,22 @@ final class ImportPlanner {
                     range.endTime() > time && !stream.getExpiredRecords().ranges().contains(range));
   }
 
+  /** Returns the event time before which {@code stream} needs no record of {@code object}. */
+  private long computeExpiredEndTime(StreamSchema stream, StoredObject object) {
+    boolean mayNeedExpiredValues =
+        ownRules.getCatalog().views().stream()
+            .flatMap(view -> view.definition().features().stream())
+            .anyMatch(
+                feature ->
+                    feature.streamId() == stream.id()
+                        && feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW);
+    return stream.getExpiredRecords().ranges().stream()
+        .filter(
+            range -> !mayNeedExpiredValues && object.maxLogAppendTime() < range.logAppendEndTime())
+        .mapToLong(ExpiredRecords.Range::endTime)
+        .reduce(Long.MIN_VALUE, Math::max);
+  }
+
   /** Returns a stream of which the source may have removed needed records of {@code object}. */
   private @Nullable String findTruncatedStream(
       Source source, StoredObject object, long timeMillis) {
@@ -132,7 +150,8 @@ final class ImportPlanner {
                 .mapToLong(section -> section == null ? Long.MAX_VALUE : section.minTime())
                 .reduce(coverage.covers(offsets) ? Long.MAX_VALUE : Long.MIN_VALUE, Math::min);
         long expiryTime = Math.max(stream.retentionHorizon(), stream.computeExpiryTime(timeMillis));
-        if (hasLoweredHorizon(source, stream, Math.max(minTime, expiryTime))) {
+        long minNeededTime = Math.max(expiryTime, computeExpiredEndTime(stream, object));
+        if (hasLoweredHorizon(source, stream, Math.max(minTime, minNeededTime))) {
           return stream.name();
         }
         if (minTime < sourceRule.cutoffTime()

@@ -41,6 +41,7 @@ public final class PartitionHistory {
   private final GapFetcher urgentFetcher;
   private final GapFetcher backgroundFetcher;
   private final SegmentMaintenance maintenance;
+  private final LostObjectReplacer lostObjects;
   private final SegmentUploads uploads;
   private final SegmentDownloads downloads;
   private final List<Runnable> actionsAfterLoad = new ArrayList<>();
@@ -99,7 +100,8 @@ public final class PartitionHistory {
         new GapFetcher(
             segments, runtime, tasks, resources.getBackgroundFetchExecutor(), WorkClass.REPAIR);
     maintenance = new SegmentMaintenance(segments, runtime, tasks, resources);
-    uploads = new SegmentUploads(segments, tasks, resources);
+    lostObjects = new LostObjectReplacer(segments, runtime.remoteFiles(), tasks, resources);
+    uploads = new SegmentUploads(segments, tasks, resources, lostObjects);
     downloads =
         new SegmentDownloads(segments, runtime, tasks, resources, urgentFetcher, backgroundFetcher);
     resources.getScrubber().addPartition(segments, tasks);
@@ -177,6 +179,7 @@ public final class PartitionHistory {
       return;
     }
     accountDiskBytes(segments.getDiskBytes());
+    lostObjects.setPeerIds(context.peerIds());
     urgentFetcher.setInheritance(context.inheritance());
     backgroundFetcher.setInheritance(context.inheritance());
     CopySpace space = resources.getCopySpace();

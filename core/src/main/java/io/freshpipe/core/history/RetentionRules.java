@@ -40,7 +40,8 @@ final class RetentionRules {
   private final Map<Long, RetentionRule> rulesBySectionId = new HashMap<>();
 
   /** Determines the records among which a row's newest values are kept. */
-  private record RowSelection(List<String> groupBy, @Nullable TimeZoneRules timeZones, ExpiredRecords expiredRecords) {}
+  private record RowSelection(
+      List<String> groupBy, @Nullable TimeZoneRules timeZones, ExpiredRecords expiredRecords) {}
 
   RetentionRules(Catalog catalog) {
     this.catalog = catalog;
@@ -137,9 +138,7 @@ final class RetentionRules {
     return new RetentionRule(
         stream.retentionHorizon(),
         featuresBySelection.entrySet().stream()
-            .map(
-                features ->
-collectValues(stream, features.getKey(), features.getValue()))
+            .map(features -> collectValues(stream, features.getKey(), features.getValue()))
             .filter(values -> !values.isEmpty())
             .toList(),
         stream.retentionMillis());

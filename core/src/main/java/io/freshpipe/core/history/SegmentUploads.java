@@ -32,12 +32,18 @@ public final class SegmentUploads {
   private final HistoryResources resources;
   private final Set<StoredObject> unequalObjects = new HashSet<>();
   private final Map<StoredObject, Long> erasureIds = new HashMap<>();
+  private final LostObjectReplacer lostObjects;
   private final ExpiredObjectSearch expiredObjects;
   private @Nullable ImportPlanner importPlanner;
   private long searchEndOffset = Long.MAX_VALUE;
   private Coverage searchedCoverage = Coverage.EMPTY;
 
-  SegmentUploads(SegmentSet segments, TaskGroup tasks, HistoryResources resources) {
+  SegmentUploads(
+      SegmentSet segments,
+      TaskGroup tasks,
+      HistoryResources resources,
+      LostObjectReplacer lostObjects) {
+    this.lostObjects = lostObjects;
     this.segments = segments;
     this.tasks = tasks;
     this.resources = resources;
@@ -112,7 +118,8 @@ public final class SegmentUploads {
     if (inputs.isEmpty() && tryStartImport(manifest, catalog, timeMillis, upload, onFailure)) {
       return true;
     }
-    if (inputs.isEmpty() && tryReplaceLostObject(manifest, catalog, upload, onFailure)) {
+    if (inputs.isEmpty()
+        && tryReplaceLostObject(manifest, catalog, onVerified, upload, onFailure)) {
       return true;
     }
     ErasureProgress erasures = catalog.getErasureProgress();
@@ -161,6 +168,7 @@ public final class SegmentUploads {
   private boolean tryReplaceLostObject(
       ObjectManifest manifest,
       Catalog catalog,
+      Consumer<StoredObject> onVerified,
       Consumer<Segment> upload,
       Consumer<Exception> onFailure) {
     SegmentDirectory directory = segments.getDirectory();
@@ -168,21 +176,7 @@ public final class SegmentUploads {
       if (importPlanner != null
           && importPlanner.getLossReasons().containsKey(object)
           && AcceptedLosses.isAccepted(catalog.getErasures(), object, directory.getPartition())) {
-        LOGGER.warn(
-            "Discarding offsets {} to {} of partition {}, since the loss of {} was accepted",
-            object.firstOffset(),
-            object.lastOffset(),
-            directory.getPartition(),
-            object.formatKey(directory.getPartition()));
-        tasks.submitTask(
-            resources.getRewriteExecutor(),
-            WorkClass.MAINTENANCE,
-            new EmptySegmentTask(directory, object, segments.allocateSequence()),
-            empty -> {
-              segments.addSegment(empty);
-              upload.accept(empty);
-            },
-            onFailure);
+        lostObjects.startNextStep(object, () -> onVerified.accept(object), upload, onFailure);
         return true;
       }
     }

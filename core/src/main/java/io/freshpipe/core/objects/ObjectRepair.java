@@ -176,7 +176,7 @@ public record ObjectRepair(
   }
 
   /** Returns the writer's highest horizon since the backup that has {@code stream}. */
-  private long computeMaxHorizon(StreamSchema stream, Scope writer) {
+  public long computeMaxHorizon(StreamSchema stream, Scope writer) {
     return writer.expiredRanges().stream()
         .filter(expired -> expired.streamId() == stream.id())
         .map(StreamRange::range)

@@ -74,7 +74,9 @@ final class PairOverride {
   /** Returns whether this replica is in a pair with a node that it has refused since a restore. */
   boolean hasRevokedPeer() {
     Membership membership = storage.getLog().getMembership();
-    return membership.isPair() && membership.listVotersExcept(host.getNodeId()).stream().anyMatch(host::isRevokedSinceRestore);
+    return membership.isPair()
+        && membership.listVotersExcept(host.getNodeId()).stream()
+            .anyMatch(host::isRevokedSinceRestore);
   }
 
   List<Integer> selectAddedVoters() {

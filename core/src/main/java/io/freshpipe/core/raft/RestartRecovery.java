@@ -26,7 +26,9 @@ final class RestartRecovery {
   // Null once the recovery is complete.
   private @Nullable RestartRule rule;
 
-  /** {@code substituteVoters} returns those that the {@link PairOverride} adds for a revoked one. */
+  /**
+   * {@code substituteVoters} returns those that the {@link PairOverride} adds for a revoked one.
+   */
   RestartRecovery(RaftHost host, GroupStorage storage, Supplier<List<Integer>> substituteVoters) {
     this.substituteVoters = substituteVoters;
     this.host = host;
@@ -43,7 +45,8 @@ final class RestartRecovery {
             host.getNodeId(),
             host.getRandom().nextLong(),
             rollbackCheck,
-            host::isRevokedSinceRestore, substituteVoters);
+            host::isRevokedSinceRestore,
+            substituteVoters);
   }
 
   /**

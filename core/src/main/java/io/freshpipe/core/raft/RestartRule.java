@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * formed a quorum with it, without the other voter's knowledge.
  *
  * <p>A restored replica does not wait for one voter that it has refused ever since the restore,
- * since the two have formed no quorum. In a pair with that voter, it waits for those that the {@link
- * PairOverride} adds instead. See journal/bug-revocation-blocks-restore.md.
+ * since the two have formed no quorum. In a pair with that voter, it waits for those that the
+ * {@link PairOverride} adds instead. See journal/bug-revocation-blocks-restore.md.
  *
  * <p>A node can have two live processes, which must never both have a quorum. So the reports must
  * agree on each voter's incarnation, and a second set is requested once the first is complete. A
@@ -56,7 +56,11 @@ final class RestartRule {
   private boolean isDiskTrusted;
 
   RestartRule(
-      int nodeId, long requestId, RollbackCheck rollbackCheck, IntPredicate isRevokedSinceRestore, Supplier<List<Integer>> substituteVoters) {
+      int nodeId,
+      long requestId,
+      RollbackCheck rollbackCheck,
+      IntPredicate isRevokedSinceRestore,
+      Supplier<List<Integer>> substituteVoters) {
     this.substituteVoters = substituteVoters;
     this.isRevokedSinceRestore = isRevokedSinceRestore;
     this.rollbackCheck = rollbackCheck;
@@ -270,14 +274,15 @@ final class RestartRule {
 
   private Stream<Integer> streamRequiredPeers(Membership membership) {
     return Objects.requireNonNullElseGet(
-            findPeersWithoutRevokedOne(membership), () -> membership.listRestartReporters(nodeId))
+        findPeersWithoutRevokedOne(membership), () -> membership.listRestartReporters(nodeId))
         .stream();
   }
 
   /** Returns the peers that must all report instead of a revoked one, or null if none can. */
   private @Nullable List<Integer> findPeersWithoutRevokedOne(Membership membership) {
     boolean hasRevokedPairVoter =
-        membership.isPair() && membership.listVotersExcept(nodeId).stream().anyMatch(isRevokedSinceRestore::test);
+        membership.isPair()
+            && membership.listVotersExcept(nodeId).stream().anyMatch(isRevokedSinceRestore::test);
     List<Integer> peerIds =
         hasRevokedPairVoter
             ? Stream.concat(membership.getMembers().stream(), substituteVoters.get().stream())

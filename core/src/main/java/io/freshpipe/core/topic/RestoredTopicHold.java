@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restored cluster from reading a topic until the stream has the fields and keys that its
- * source added after the backup, and accepts the records and event times that the source accepted. Each record
- * is read once, so those values or events would be lost. The hold is a {@link TopicState#loss},
- * which makes the views stale, and which an operator can accept.
+ * source added after the backup, and accepts the records and event times that the source accepted.
+ * Each record is read once, so those values or events would be lost. The hold is a {@link
+ * TopicState#loss}, which makes the views stale, and which an operator can accept.
  */
 public final class RestoredTopicHold {
   private static final String SEPARATOR = "; and ";
@@ -138,6 +138,8 @@ public final class RestoredTopicHold {
   }
 
   private static boolean isHold(String loss) {
-    return loss.equals(UNKNOWN_FIELD_HOLD) || FIELDS_PATTERN.matcher(loss).matches() || RETENTION_PATTERN.matcher(loss).matches();
+    return loss.equals(UNKNOWN_FIELD_HOLD)
+        || FIELDS_PATTERN.matcher(loss).matches()
+        || RETENTION_PATTERN.matcher(loss).matches();
   }
 }

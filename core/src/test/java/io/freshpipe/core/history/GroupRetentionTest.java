@@ -4,28 +4,28 @@ import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.expression.TimeZoneDatabase;
-import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
-import io.freshpipe.protocol.catalog.EvaluationRules;
-import io.freshpipe.protocol.catalog.TimeZoneRules;
-import java.time.ZoneOffset;
-import java.time.zone.ZoneRules;
-import java.util.Map;
-import java.util.NoSuchElementException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.freshpipe.core.pipeline.ApplyOptions;
+import io.freshpipe.core.pipeline.EvaluationRulesPlanner;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.EvaluationRules;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.TimeZoneRules;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.io.IOException;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupRetentionTest {
   private static final long DAY_MILLIS = 86_400_000;

@@ -303,6 +303,37 @@ class ObjectStoreTest {
   }
 
   @Test
+  void acceptedLossKeepsTheEventsThatAFollowerStillHas() {
+    startCluster(false);
+    SimulatedProcess follower =
+        fixture.getMachine(fixture.findLeader().getNodeId() % 3 + 1).getProcess();
+    // The follower evicts nothing before the loss, and cannot verify the object afterwards.
+    follower.setWorkersStalled(WorkClass.STORE_TRANSFER, true);
+    fixture.writeEvents(200);
+    fixture.runSeconds(400);
+    List<String> keys =
+        fixture.store.listSegmentKeys().stream()
+            .filter(key -> key.startsWith("segments/0/"))
+            .toList();
+    keys.forEach(fixture.store.objects::deleteObject);
+    follower.setWorkersStalled(WorkClass.STORE_TRANSFER, false);
+    fixture.runSeconds(60);
+
+    for (String key : keys) {
+      fixture.test.runCommand(1, new AdminCommand.Erase(AcceptedLosses.ENTITY, key, true, 1, 3));
+    }
+    fixture.runSeconds(300);
+
+    Erasures erasures = fixture.test.cluster.getNewestMetadata().catalog().getErasures();
+    assertThat(erasures.progress().purgedId()).isEqualTo(erasures.lastId());
+    assertThat(fixture.test.cluster.getMachines())
+        .flatMap(machine -> machine.getProcess().getNode().collectMetrics().partitions())
+        .allSatisfy(partition -> assertThat(partition.historyRecordCount()).isEqualTo(200));
+    fixture.assertTotals(1, 200);
+    fixture.assertReplayedTotals(2, 200);
+  }
+
+  @Test
   void leaderWithoutTheStoreReportsThatAndCompletesNoErasure() {
     fixture =
         new StoreFixture(1, 3, new ObjectStorage(new MemoryObjectStore(), 900_000, true), null);

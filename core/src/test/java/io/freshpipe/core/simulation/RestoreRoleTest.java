@@ -164,7 +164,8 @@ class RestoreRoleTest {
     eraseFirstCard(restoreCluster(backupId));
 
     if (readFirstTotal(restoreCluster(backupId)) == 0) {
-      throw new InvariantViolation("a rehearsal changes no data of the original", "the key is erased");
+      throw new InvariantViolation(
+          "a rehearsal changes no data of the original", "the key is erased");
     }
   }
 

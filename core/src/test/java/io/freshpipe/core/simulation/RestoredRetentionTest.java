@@ -15,6 +15,7 @@ import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -173,6 +174,72 @@ class RestoredRetentionTest {
     }
   }
 
+  @Test
+  void restoreExpiresInAllPartitionsTheEventsThatARepairLacks() throws IOException {
+    original.writeEvents(60);
+    original.runSeconds(35);
+    String id = createBackup();
+    StoredObject damaged = original.test.cluster.getObserver().getManifest(0).objects().getFirst();
+    original.runSeconds(300);
+    StoredObject purged = original.test.cluster.getObserver().getManifest(0).objects().getFirst();
+    assertThat(purged.lastOffset()).isEqualTo(damaged.lastOffset());
+    assertThat(purged.sizeBytes()).isLessThan(damaged.sizeBytes());
+    store.deleteObject(damaged.formatKey(0));
+    new ObjectRepair(
+            damaged,
+            purged,
+            original.test.timeline.getWallMillis(),
+            MetadataCodec.toStoredMetadata(original.test.cluster.getNewestMetadata()))
+        .writeObject(store, 0);
+    applyRetention("35d", "");
+
+    try (StoreFixture copy = restoreCluster(id)) {
+      copy.assertReplayedTotals(2, 0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, READY", "20, FAILED"})
+  void lostObjectIsImportedUnlessItsSourceExpiredMoreBeforeTheExtension(
+      int delaySeconds, ViewState expectedState) throws IOException {
+    applyRetention("1h", "");
+    List<Map<String, Object>> expired =
+        StoreFixture.CARDS.stream()
+            .map(card -> createEvent(card, Duration.ofSeconds(3599)))
+            .toList();
+    assertThat(original.test.writeEvents(original.client, "payments", expired))
+        .allMatch(WriteResult::isAcknowledged);
+    original.writeEvents(60);
+    original.runSeconds(150);
+    // The horizon then stays for 15 s.
+    long horizon = getHorizon();
+    original.test.waitUntil(() -> getHorizon() > horizon);
+    String id = createBackup();
+    StoredObject lost = original.test.cluster.getObserver().getManifest(0).objects().getFirst();
+    original.runSeconds(delaySeconds);
+    applyRetention("35d", "");
+    // The batch replaces every object.
+    runCommand(new AdminCommand.Erase("card", "unknown", true, 1, 2));
+    original.runSeconds(60);
+    assertThat(original.test.cluster.getObserver().getManifest(0).objects()).doesNotContain(lost);
+
+    try (StoreFixture copy = restoreCluster(id)) {
+      store.deleteObject(lost.formatKey(0));
+      copy.applyVersion(2);
+      copy.runSeconds(60);
+
+      assertThat(copy.test.cluster.getNewestMetadata().catalog().findView("totals", 2).state())
+          .isEqualTo(expectedState);
+      if (expectedState == ViewState.READY) {
+        copy.assertTotals(2, 60);
+      }
+    }
+  }
+
+  private long getHorizon() {
+    return original.test.cluster.getNewestMetadata().catalog().findStream(1).retentionHorizon();
+  }
+
   private void applyRetention(String retention, String views) {
     String pipeline =
         "streams: {payments: {retention: %s, fields: {card: string}, keys: {card: card}}}\n%s"
@@ -224,8 +291,12 @@ class RestoredRetentionTest {
   }
 
   private Map<String, Object> createEvent(Duration age) {
+    return createEvent("c", age);
+  }
+
+  private Map<String, Object> createEvent(String card, Duration age) {
     long eventTime = original.test.timeline.getWallMillis() - age.toMillis();
-    return Map.of("event_id", "e" + eventTime, "event_time", eventTime, "card", "c");
+    return Map.of("event_id", "e" + eventTime, "event_time", eventTime, "card", card);
   }
 
   private static WriteStatus writeEvent(StoreFixture cluster, Map<String, Object> event) {

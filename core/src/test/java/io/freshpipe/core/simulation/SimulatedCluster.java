@@ -3,7 +3,6 @@ package io.freshpipe.core.simulation;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.backup.RestoreAttempt;
 import io.freshpipe.core.backup.RestorePoint;
-import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -13,6 +12,7 @@ import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.FoundingStorage;
 import io.freshpipe.core.node.NodeSettings;
+import io.freshpipe.core.objects.RestoreRole;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.MemoryObjectStore;
 import io.freshpipe.core.runtime.ObjectStorage;
@@ -258,7 +258,10 @@ final class SimulatedCluster implements AutoCloseable {
       SimulatedMachine machine, ClusterMetadata metadata, RestorePoint point) {
     try {
       RestoreAttempt attempt =
-          point == null ? null : RestoreAttempt.selectAttempt(point, metadata, machine.getId(), RestoreRole.REPLACEMENT);
+          point == null
+              ? null
+              : RestoreAttempt.selectAttempt(
+                  point, metadata, machine.getId(), RestoreRole.REPLACEMENT);
       FoundingStorage.formatStorage(
           machine.getId(),
           attempt == null ? metadata : attempt.metadata(),

@@ -41,8 +41,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.smile.SmileMapper;
@@ -281,7 +281,8 @@ class StoreLineageTest {
       RestoreRecord.markStarted(store, first.metadata().history());
     }
     extendRetention(original);
-    long endMillis = original.test.timeline.getWallMillis() + Duration.ofHours(elapsedHours).toMillis();
+    long endMillis =
+        original.test.timeline.getWallMillis() + Duration.ofHours(elapsedHours).toMillis();
     UploadHistory.writePositions(store, getHistory(original), List.of(), endMillis);
 
     assertThat(selectAttempt(2, role).metadata().catalog().findStream(1).retentionMillis())
@@ -439,7 +440,8 @@ class StoreLineageTest {
             cluster.getNewestMetadata().clusterId(),
             IntStream.rangeClosed(1, 3).mapToObj(cluster::createNodeInfo).toList(),
             2);
-    return RestoreAttempt.selectAttempt(repository.readRestorePoint(backupId), founding, nodeId, role);
+    return RestoreAttempt.selectAttempt(
+        repository.readRestorePoint(backupId), founding, nodeId, role);
   }
 
   /** Returns the time of the erasure. */
