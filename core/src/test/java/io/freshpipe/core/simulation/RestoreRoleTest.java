@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -143,9 +144,9 @@ class RestoreRoleTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void newestDeclaredRoleOutlastsALaterDefault(RestoreRole role) throws IOException {
-    RestoreRole otherRole = RestoreRole.values()[1 - role.ordinal()];
+  @CsvSource({"REHEARSAL, REPLACEMENT", "REPLACEMENT, REHEARSAL"})
+  void newestDeclaredRoleOutlastsALaterDefault(RestoreRole role, RestoreRole otherRole)
+      throws IOException {
     RestoreAttempt attempt = selectAttempt(repository.readRestorePoint(backupId), 1);
 
     attempt.recordRole(1, new RoleRecord(otherRole, true));
