@@ -33,6 +33,15 @@ public record TopicState(
   private static final String UNKNOWN_START_LOSS =
       "the restored backup lacks the offsets at which 'start: latest' began, so the records from before the restore were skipped";
 
+  static final String OTHER_LOSSES_SUFFIX = ", among other losses";
+
+  /** Returns {@code loss}, with a note if it replaces another. Repeating the call changes nothing. */
+  public static String mergeLosses(@Nullable String earlierLoss, String loss) {
+    return earlierLoss == null || earlierLoss.equals(loss) || loss.endsWith(OTHER_LOSSES_SUFFIX)
+        ? loss
+        : loss + OTHER_LOSSES_SUFFIX;
+  }
+
   /** The offsets from {@code start} to before {@code end}. */
   public record LoadRange(long start, long end) {
     public long countOffsetsBelow(long offset) {
@@ -71,7 +80,7 @@ public record TopicState(
     }
     return topicId.isEmpty()
         ? null
-        : "the topic with id " + topicId + " was deleted, perhaps with unread records";
+        : mergeLosses(loss, "the topic with id " + topicId + " was deleted, perhaps with unread records");
   }
 
   /** A partition that was added later has an empty range at offset 0. */

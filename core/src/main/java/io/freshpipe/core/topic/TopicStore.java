@@ -58,15 +58,20 @@ public final class TopicStore {
           state
               .mergePositions(advance.positions())
               .raiseLoadEndTime(advance.loadEndTime())
-              .withLoss(advance.loss() == null ? state.loss() : advance.loss());
+              .withLoss(advance.loss() == null ? state.loss() : TopicState.mergeLosses(state.loss(), advance.loss()));
       case TopicCommand.Reset reset when state.topicId().equals(reset.topicId()) ->
           resetPositions(state, reset);
       case TopicCommand.AcceptLoss accept ->
           state
-              .withLoss(accept.loss().equals(state.loss()) ? null : state.loss())
+              .withLoss(isAccepted(state.loss(), accept.loss()) ? null : state.loss())
               .acceptSchemaIds(accept.schemaIds());
       default -> state;
     };
+  }
+
+  /** An acceptance from release 0.3.0 lacks the suffix of a loss that an {@code Advance} replaced. */
+  private static boolean isAccepted(@Nullable String loss, String acceptedLoss) {
+    return acceptedLoss.equals(loss) || (acceptedLoss + TopicState.OTHER_LOSSES_SUFFIX).equals(loss);
   }
 
   private static TopicState resetPositions(TopicState state, TopicCommand.Reset reset) {
@@ -101,6 +106,6 @@ public final class TopicStore {
                 .formatted(partition, newOffset);
     return state
         .mergePositions(moved)
-        .withLoss(moved.size() > 1 || state.loss() != null ? loss + ", among other losses" : loss);
+        .withLoss(moved.size() > 1 || state.loss() != null ? loss + TopicState.OTHER_LOSSES_SUFFIX : loss);
   }
 }

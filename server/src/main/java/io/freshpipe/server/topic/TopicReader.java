@@ -171,11 +171,15 @@ final class TopicReader {
     barriers.clearTargets();
     // The cursor reports a truncation below its position.
     if (Objects.requireNonNull(positions.get(partition)).offset() <= endOffset) {
-      unstoredLoss =
+      recordLoss(
           "records from offset %d of Kafka partition %d were truncated unread"
-              .formatted(endOffset, partition);
-      loss = unstoredLoss;
+              .formatted(endOffset, partition));
     }
+  }
+
+  private void recordLoss(String description) {
+    unstoredLoss = TopicState.mergeLosses(unstoredLoss, description);
+    loss = unstoredLoss;
   }
 
   /** Returns whether any record has arrived. */
@@ -242,10 +246,9 @@ final class TopicReader {
       for (TopicCursor.Entry entry : entries) {
         TopicPosition position = Objects.requireNonNull(cursorPositions.get(entry.partition()));
         if (entry.followsCompactedRecord()) {
-          unstoredLoss =
+          recordLoss(
               "records from offset %d of Kafka partition %d were compacted unread"
-                  .formatted(position.offset(), entry.partition());
-          loss = unstoredLoss;
+                  .formatted(position.offset(), entry.partition()));
           gapEndOffsets.merge(entry.partition(), entry.nextOffset(), Math::max);
         }
         long expiredCount = position.expiredCount();
@@ -284,14 +287,29 @@ final class TopicReader {
           .flatMap(entry -> Stream.ofNullable(entry.value()))
           .forEach(host::prefetchSchema);
     } catch (TopicCursor.MissingPositionException e) {
-      Map<Integer, TopicPosition> failedPositions = new HashMap<>(cursorPositions);
-      failedPositions.keySet().retainAll(e.newOffsets.keySet());
-      termination =
-          context.submitCommand(
-              new TopicCommand.Reset(
-                  context.key(), startState.topicId(), failedPositions, e.newOffsets));
+      termination = context.submitCommand(createReset(cursorPositions, e.newOffsets));
     }
     return false;
+  }
+
+  /**
+   * After a truncation, reading continues no later than at the stored position, since the records
+   * from there on may be intact and unacknowledged.
+   */
+  private TopicCommand createReset(
+      Map<Integer, TopicPosition> cursorPositions, Map<Integer, Long> availableOffsets) {
+    Map<Integer, TopicPosition> failedPositions = new HashMap<>(cursorPositions);
+    failedPositions.keySet().retainAll(availableOffsets.keySet());
+    Map<Integer, Long> newOffsets = new HashMap<>(availableOffsets);
+    failedPositions.forEach(
+        (partition, failed) -> {
+          long storedOffset =
+              storedPositions.getOrDefault(partition, startState.getPosition(partition)).offset();
+          newOffsets.computeIfPresent(
+              partition,
+              (_, offset) -> offset > failed.offset() ? offset : Math.min(offset, storedOffset));
+        });
+    return new TopicCommand.Reset(context.key(), startState.topicId(), failedPositions, newOffsets);
   }
 
   private EncodedEvent decodeValue(TopicCursor.Entry entry, byte[] value) {

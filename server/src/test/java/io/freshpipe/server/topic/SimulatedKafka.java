@@ -128,6 +128,11 @@ final class SimulatedKafka implements Brokers {
     moveLeaderships();
   }
 
+  /** Cuts the readers off from the first partition's leader, which its producers still reach. */
+  void silenceLeader() {
+    silentId = partitions.getFirst().leader.brokerId();
+  }
+
   /** Stops a healthy broker cleanly, which all but the faulty one learn. */
   void stopBroker() {
     stoppedId = selectHealthyBroker();
@@ -260,6 +265,9 @@ final class SimulatedKafka implements Brokers {
           int start = (int) positions.get(index).offset();
           if (start < partition.startOffset) {
             throw new MissingPositionException(Map.of(index, (long) partition.startOffset));
+          }
+          if (start > partition.log.size()) {
+            throw new MissingPositionException(Map.of(index, (long) partition.log.size()));
           }
           Leader leader = newestView.leaders().get(index);
           if (followsDeposedLeader

@@ -1,5 +1,8 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.core.topic.TopicStore;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.routing.ReceivedBarrier;
@@ -228,6 +231,80 @@ class TopicSimulationTest {
     assertThat(host.store.listStates().getFirst().loss()).contains("truncated unread");
     host.acceptLoss();
     assertRecovery();
+  }
+
+  @Test
+  void truncationSkipsNoIntactRecordOfAStalledPartition() {
+    startSimulation(1, true);
+    time.runFor(1000);
+    host.stallEndMillis[0] = time.getMillis() + 6000;
+    time.runFor(4000);
+    isProducing = false;
+    time.runFor(500);
+
+    kafka.truncatePartition(0, 3);
+    time.runFor(5000);
+
+    assertThat(host.listUnstoredIds()).allMatch(id -> kafka.records.get(id).isDeleted);
+    assertThat(host.store.listStates().getFirst().loss()).contains("was truncated");
+    host.acceptLoss();
+    assertRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void lossNamesThatThereAreOthers(int otherPartition) {
+    startSimulation(1, true);
+    kafka.addPartition();
+    time.runFor(1000);
+    host.lacksSchema = _ -> true;
+    time.runFor(2000);
+
+    // Partitions 0 and 2 have one reader.
+    kafka.truncatePartition(0, 10);
+    kafka.truncatePartition(otherPartition, 10);
+    host.lacksSchema = _ -> false;
+    time.runFor(6000);
+
+    assertThat(host.store.listStates().getFirst().loss()).endsWith("unread, among other losses");
+    host.acceptLoss();
+    assertRecovery();
+  }
+
+  @Test
+  void acceptanceInALogOfTheThirdFeatureLevelEndsTheLastOfSeveralLosses() {
+    TopicKey key = SimulatedHost.KEY;
+    TopicStore store = new TopicStore(List.of(new TopicState(key, "t", Map.of(), Map.of(), "a")));
+    store.applyCommand(new TopicCommand.Advance(key, "t", Map.of(), "b"));
+
+    assertThat(store.applyCommand(new TopicCommand.AcceptLoss(key, "a")).loss()).isNotNull();
+    assertThat(store.applyCommand(new TopicCommand.AcceptLoss(key, "b")).loss()).isNull();
+  }
+
+  @Test
+  void reportsNoBarrierPastTheRecordsOfASilentBroker() {
+    startSimulation(1, true);
+    time.runFor(1000);
+
+    kafka.silenceLeader();
+    time.runFor(5000);
+
+    assertThat(computeAgeMillis(0)).isGreaterThanOrEqualTo(5000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The readers get the same answers if the silent broker is acknowledging records",
+      withExceptions = AssertionError.class)
+  void staysFreshWhileASilentBrokerGetsNoRecords() {
+    isProducing = false;
+    startSimulation(1, true);
+    time.runFor(1000);
+
+    kafka.silenceLeader();
+    time.runFor(5000);
+
+    assertThat(computeAgeMillis(0)).isLessThan(2000);
   }
 
   @Test
