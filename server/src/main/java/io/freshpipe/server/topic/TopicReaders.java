@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class TopicReaders {
   private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** A reader outlasts its assignment by this long, so that its successor starts without a gap. */
-  private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private static final long LOAD_END_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long POSITIONS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -63,7 +60,11 @@ public final class TopicReaders {
 
   private record ReaderId(TopicKey key, SourcePart part) {}
 
-  private record RunningReader(ReaderThread thread, StandbyChain standbys, long assignedNanos) {}
+  private record RunningReader(ReaderThread thread, StandbyChain standbys, long assignedNanos, HandoverRule handover) {
+    RunningReader(ReaderThread thread, StandbyChain standbys, long assignedNanos) {
+      this(thread, standbys, assignedNanos, new HandoverRule(assignedNanos));
+    }
+  }
 
   private static final class StoredPositions {
     long requestNanos = System.nanoTime();
@@ -106,7 +107,7 @@ public final class TopicReaders {
           if (stream == null
               || !stream.getTopic().hasReader()
               || !TopicKey.of(stream).equals(id.key())
-              || updateNanos - reader.assignedNanos() > HANDOVER_NANOS) {
+              || advanceHandover(stream, id.part(), reader)) {
             reader.thread().stopReading();
             readers.remove(id);
             positionsByTopic.remove(id.key());
@@ -118,10 +119,33 @@ public final class TopicReaders {
             readers.values().stream().map(reader -> reader.thread().getStatus()).toList());
   }
 
+  /** Returns whether {@code reader} must stop. */
+  private boolean advanceHandover(StreamSchema stream, SourcePart part, RunningReader reader) {
+    if (reader.assignedNanos() == updateNanos) {
+      return false;
+    }
+    // After a change of the part count, the part has no successor.
+    long claimedMillis =
+        assignments.stream().anyMatch(assignment -> assignment.part().equals(part))
+            ? services.node().getSourceWatermarks().getClaimedMillis(getSourceId(stream), part)
+            : 0;
+    HandoverRule.Action action =
+        reader
+            .handover()
+            .selectAction(claimedMillis, services.node().getTrustedTimeMillis(), updateNanos);
+    if (action != HandoverRule.Action.CONTINUE) {
+      reader.thread().setReporting(action != HandoverRule.Action.SUSPEND_CLAIMS);
+    }
+    return action == HandoverRule.Action.STOP;
+  }
+
+  private static SourceWatermarks.SourceId getSourceId(StreamSchema stream) {
+    return new SourceWatermarks.SourceId(stream.id(), stream.getTopic().getSourceName());
+  }
+
   private void runAssignment(StreamSchema stream, SourcePart part) {
     SourceWatermarks claims = services.node().getSourceWatermarks();
-    SourceWatermarks.SourceId id =
-        new SourceWatermarks.SourceId(stream.id(), stream.getTopic().getSourceName());
+    SourceWatermarks.SourceId id = getSourceId(stream);
     StandbyChain standbys = renewReader(stream, part).standbys();
     standbys
         .selectParts(
