@@ -46,7 +46,7 @@ public final class SourceWatermarks {
    * A declared source's watermark and its age, in the partition where it is furthest behind.
    *
    * @param eventTime null if the source has reported none
-   * @param ageMillis null until the source has echoed a barrier
+   * @param ageMillis null until the source has echoed a barrier for every partition
    * @param isLagging whether the source takes the bound of any partition over the budget
    * @param laggingPartitions those partitions, unless all of them are
    */
@@ -124,7 +124,7 @@ public final class SourceWatermarks {
                 stream.name(),
                 source,
                 eventTimes.equals(SourceProgress.NO_EVENT_TIMES) ? null : eventTimes.getMinimum(),
-                Collections.max(instants).equals(SourceInstant.NONE)
+                Collections.min(instants).equals(SourceInstant.NONE)
                     ? null
                     : TimeUnit.NANOSECONDS.toMillis(Collections.min(instants).computeAgeNanos(now)),
                 !laggingPartitions.isEmpty(),

@@ -256,7 +256,12 @@ final class StatusProblems {
     String subject = "Source " + source.stream() + "/" + source.source();
     Long ageMillis = source.ageMillis();
     if (ageMillis == null) {
-      addProblem(Severity.CRITICAL, subject + " has not reported, so its stream's views are stale");
+      addProblem(
+          Severity.CRITICAL,
+          subject
+              + (source.laggingPartitions().isEmpty()
+                  ? " has not reported, so its stream's views are stale"
+                  : " has not reported in time for " + formatIds("partition", source.laggingPartitions())));
     } else if (source.isLagging()) {
       addProblem(
           Severity.CRITICAL,
