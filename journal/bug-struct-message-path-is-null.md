@@ -8,6 +8,8 @@ Release 0.3.0 read a Protobuf `Struct` as `attrs.fields.channel.string_value`. A
 
 **Fix.** It also looks up each field of the stream that ends in a field of `Value`. A stream can use both forms.
 
-**Cost.** One pattern match for each field and record, if the schema imports `struct.proto`. With `on_unknown_field: reject`, the JSON form's names must be fields too.
+**Cost.** One pattern match for each field and record, if the schema imports `struct.proto`.
 
-**Test.** `ProtobufParserTest.fillsFieldsThatNameTheMessagesOfAStruct`.
+The JSON form of such a value then counted as an unknown field, and rejected its record under `on_unknown_field: reject`. The parser now omits it unless the stream names it.
+
+**Tests.** `ProtobufParserTest.fillsFieldsThatNameTheMessagesOfAStruct` and `memberOfAStructThatFillsAFieldIsNotUnknown`.

@@ -61,6 +61,17 @@ final class ProtobufParser implements PayloadParser {
   private final ExtensionRegistry extensions = ExtensionRegistry.newInstance();
   private final Map<Descriptor, List<FieldDescriptor>> extensionsByType = new HashMap<>();
 
+  /** A field of a {@code Value} message, and the path of that message in the JSON form. */
+  private record ValueField(List<String> jsonPath, @Nullable Object value) {
+    ValueField prependName(String name) {
+      return new ValueField(Stream.concat(Stream.of(name), jsonPath.stream()).toList(), value);
+    }
+
+    ValueField prependField(FieldDescriptor field) {
+      return field.getFile().getName().equals(STRUCT_FILE) ? this : prependName(field.getName());
+    }
+  }
+
   ProtobufParser(FileDescriptor file) {
     this.file = file;
     Set<FileDescriptor> files = new HashSet<>();
@@ -86,17 +97,23 @@ final class ProtobufParser implements PayloadParser {
       Map<String, @Nullable Object> members = convertMessage(message, heapCounter);
       for (InputProperty input : inputs) {
         if (VALUE_PATH.matcher(input.name()).matches()) {
-          Object value = findValueField(message, input.name(), name -> name, heapCounter);
-          if (value == null) {
-            value =
+          ValueField found = findValueField(message, input.name(), name -> name, heapCounter);
+          if (found == null) {
+            found =
                 findValueField(
                     message,
                     InputRules.normalizeName(input.name()),
                     InputRules::normalizeName,
                     heapCounter);
           }
-          if (value != null) {
-            members.put(input.name(), value);
+          if (found != null) {
+            String jsonName = InputRules.normalizeName(String.join(".", found.jsonPath()));
+            if (inputs.stream()
+                .noneMatch(other -> InputRules.normalizeName(other.name()).equals(jsonName))) {
+              // Otherwise the JSON form of the same value would be an unknown field.
+              removeMember(members, found.jsonPath());
+            }
+            members.put(input.name(), found.value());
           }
         }
       }
@@ -104,13 +121,28 @@ final class ProtobufParser implements PayloadParser {
     };
   }
 
-  /** Returns the field of a {@code Value} at {@code path} below {@code message}, or null. */
-  private @Nullable Object findValueField(
+  /** Removes the member at {@code path}, and the maps that this empties. */
+  private static void removeMember(Map<?, ?> members, List<String> path) {
+    if (path.size() > 1 && members.get(path.getFirst()) instanceof Map<?, ?> nested) {
+      removeMember(nested, path.subList(1, path.size()));
+      if (nested.isEmpty()) {
+        members.remove(path.getFirst());
+      }
+    } else if (path.size() == 1) {
+      members.remove(path.getFirst());
+    }
+  }
+
+  /** Returns null unless {@code path} names a field of a {@code Value} that has it, or is null. */
+  private @Nullable ValueField findValueField(
       Message message, String path, UnaryOperator<String> normalizer, LongConsumer heapCounter) {
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
       String name = normalizer.apply(field.getName());
       if (path.equals(name) && field.getFile().getName().equals(STRUCT_FILE)) {
-        return convertField(message, field, heapCounter);
+        Object value = convertField(message, field, heapCounter);
+        return value == null && convertNestedMessage(message, heapCounter) != null
+            ? null
+            : new ValueField(List.of(), value);
       } else if (!path.startsWith(name + ".")) {
         continue;
       }
@@ -119,21 +151,22 @@ final class ProtobufParser implements PayloadParser {
         // The last entry of a key wins.
         for (Object element : ((List<?>) message.getField(field)).reversed()) {
           Message entry = (Message) element;
-          String prefix =
-              normalizer.apply(entry.getField(field.getMessageType().findFieldByNumber(1)) + ".");
+          String key = String.valueOf(entry.getField(field.getMessageType().findFieldByNumber(1)));
+          String prefix = normalizer.apply(key + ".");
           if (remainingPath.startsWith(prefix)
               && entry.getField(field.getMessageType().findFieldByNumber(2))
                   instanceof Message nested) {
-            Object value =
+            ValueField found =
                 findValueField(
                     nested, remainingPath.substring(prefix.length()), normalizer, heapCounter);
-            if (value != null) {
-              return value;
+            if (found != null) {
+              return found.prependName(key).prependField(field);
             }
           }
         }
       } else if (message.getField(field) instanceof Message nested && message.hasField(field)) {
-        return findValueField(nested, remainingPath, normalizer, heapCounter);
+        ValueField found = findValueField(nested, remainingPath, normalizer, heapCounter);
+        return found == null ? null : found.prependField(field);
       }
     }
     return null;

@@ -1,5 +1,7 @@
 package io.freshpipe.server.format;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -256,6 +258,48 @@ class ProtobufParserTest {
             .parsePayload(ByteBuffer.wrap(payload.toByteArray()), _ -> {});
 
     assertThat(mapping.matchNames(properties).values()).startsWith("Bern", "Bern", null, 7.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "shop.city: string,"})
+  void memberOfAStructThatFillsAFieldIsNotUnknown(String jsonField) throws IOException {
+    Struct address =
+        Struct.newBuilder().putFields("zip", Value.newBuilder().setNumberValue(7).build()).build();
+    Struct struct =
+        Struct.newBuilder()
+            .putFields("address", Value.newBuilder().setStructValue(address).build())
+            .putFields("City", Value.newBuilder().setStringValue("Bern").build())
+            .putFields("note", Value.newBuilder().setNullValueValue(0).build())
+            .putFields("open", Value.newBuilder().setBoolValue(true).build())
+            .putFields("other", Value.newBuilder().setBoolValue(true).build())
+            .build();
+    ByteArrayOutputStream payload = new ByteArrayOutputStream();
+    payload.writeBytes(new byte[] {0, 0x0a});
+    struct.writeDelimitedTo(payload);
+    String pipeline =
+        """
+        streams:
+          s:
+            retention: 1d
+            keys: {city: shop.fields.city.string_value}
+            fields: {%s shop.fields.city.string_value: string, shop.fields.note.string_value: string,
+              shop.fields.open.string_value: string,
+              shop.fields.address.struct_value.fields.zip.number_value: double}
+        """
+            .formatted(jsonField);
+    InputMapping mapping =
+        new InputMapping(
+            PipelineCompiler.apply(Catalog.EMPTY, pipeline, 0).catalog().findStream("s"));
+
+    InputMapping.Match match =
+        mapping.matchNames(
+            createParser(
+                    "import \"google/protobuf/struct.proto\"; message M { optional google.protobuf.Struct shop = 1; }")
+                .withValuePaths(mapping.getProperties())
+                .parsePayload(ByteBuffer.wrap(payload.toByteArray()), _ -> {}));
+
+    assertThat(match.unknownNames()).containsExactlyInAnyOrder("shop.open", "shop.other");
+    assertThat(match.values()).startsWith("Bern").contains(7.0);
   }
 
   @Test
