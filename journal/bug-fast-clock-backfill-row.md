@@ -23,12 +23,10 @@ Checked by a review (a model): the proof holds for the documented event order. L
 
 ## A row that is dated after its import
 
-The proof does not cover such a row. A live event with a time after the import is certainly newer, yet `last` has the row until the row's time, for up to an hour. **This is open**, and
-`rowDatedAfterItsImportHidesNoLaterLiveEvent` is expected to fail. None of these was built:
+The proof does not cover such a row. A live event with a time after the import is certainly newer, yet `last` had the row until the row's time. **This is fixed.**
 
-| design | why not |
-| --- | --- |
-| Cap the row like a live event. | It would replace a newer live value from the same fast producer, which is [an earlier bug](bug-fast-clock-misorders-events.md). |
-| Order the row at its import. | Such rows would follow their order in the file, and no longer their times. |
-| Refuse the row, or hold it until its time. | The first loses its counts. The second gives execution 1 above. |
-| Keep the row's import time, and compare live events with that. | It is right, but needs a third section for each ordered feature, another kind of retained record, and a replay of every such group. |
+**Cause.** `backfill` and `Backfill.encode` reject a row that is dated after the import began. But `Backfill.write` also took events that the client had encoded as live ones, which may be 5 minutes ahead.
+
+**Fix.** `Backfill.write` applies the same rule, so no interface imports such a row. It can be imported once its time has passed, which is execution 1 above. A client of 0.3.0 lacks the check.
+
+**Test.** `FreshpipeClientTest.backfillRejectsALiveEncodingThatIsDatedAfterTheImportBegan`. It replaces an expected failure that called the client's internal `RoutingCore`, and required the row to be accepted, against the manual.

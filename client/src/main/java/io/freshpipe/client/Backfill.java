@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -47,6 +48,16 @@ public final class Backfill {
    * passed with no node accepting or throttling backfill.
    */
   public CompletableFuture<List<WriteResult>> write(List<EncodedEvent> events) {
-    return client.writeBackfill(events);
+    return client.writeBackfill(events.stream().map(this::checkEventTime).toList());
+  }
+
+  /** A live encoding may be dated ahead, and as a row it would hide later live events. */
+  private EncodedEvent checkEventTime(EncodedEvent event) {
+    return event.getEventTime() <= startTimeMillis
+        ? event
+        : EncodedEvent.createInvalid(
+            "the event time %s is after the import began at %s"
+                .formatted(
+                    Instant.ofEpochMilli(event.getEventTime()), Instant.ofEpochMilli(startTimeMillis)));
   }
 }

@@ -82,6 +82,27 @@ class FreshpipeClientTest {
   }
 
   @Test
+  void backfillRejectsALiveEncodingThatIsDatedAfterTheImportBegan() {
+    try (FreshpipeClient client = createBuilder().connect()) {
+      Backfill backfill = client.beginBackfill();
+      long startTime = backfill.getStartTimeMillis();
+
+      List<WriteResult> results =
+          backfill
+              .write(
+                  List.of(
+                      client.encode("payments", createEvent("old", "event_time", startTime)),
+                      client.encode("payments", createEvent("new", "event_time", startTime + 1))))
+              .join();
+
+      assertThat(results)
+          .extracting(WriteResult::status)
+          .containsExactly(WriteStatus.ACCEPTED, WriteStatus.REJECTED);
+      assertThat(results.get(1).error()).contains("after the import began");
+    }
+  }
+
+  @Test
   void writeBeforeTheFirstRoutingTableWaitsForIt() {
     try (FreshpipeClient client = createBuilder().build()) {
       assertThat(client.writeBlocking("payments", createEvent("a")).status())

@@ -178,22 +178,6 @@ class EventOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A backfill row has no order cap",
-      withExceptions = InconsistentOrderError.class)
-  void rowDatedAfterItsImportHidesNoLaterLiveEvent() {
-    startCluster();
-    importRow("older", nodes.timeline.getWallMillis() + 60_000);
-    nodes.timeline.runFor(SECOND);
-
-    writeEvent("newer", nodes.timeline.getWallMillis());
-
-    if (!readStatus().equals("newer")) {
-      throw new InconsistentOrderError();
-    }
-  }
-
-  @Test
   void futureDatedEventKeepsItsOffsetOrderBetweenEqualTimes() {
     startCluster(
         PIPELINE.replace(
