@@ -22,6 +22,9 @@ does not fit, so its shard allocates 2 more bytes for each slot. The log grows b
 **Dissolved batches.** A review suspected the opposite error, and a test confirmed it. If an unanswered attempt had committed and the next leader refused the batch as overloaded,
 its records went into a new batch with a new id, and counted as already present. Such records now keep the first id and its time, and a batch has records of one such id at most.
 
-**Limits.** The age still decides at feature level 1, and for a copy that only history has, or whose id was loaded from it after a restart. That is open: segments would need each record's batch id.
+**Limits.** The age still decides at feature level 1, and for a copy that only history has, or whose id was loaded from it after a restart. A loaded id had an age in whole seconds, so a copy from up to 1 s before the write counted as its own. It now has the milliseconds that a history lookup has.
 
-**Tests.** `ResentBackfillTest`, whose `sealedCopyFromTheSameSecondIsAlreadyPresentAfterARestart` is expected to fail; `DuplicateResultTest`; `scripts/mutate resends`.
+**Open.** Another writer's copy still counts as added if it is no older than the write, give or take the error between two leaders' clocks, and has lost its batch id. The write's own copy would have the same bytes in history, so no rule on them is right.
+Only a batch id for each record in segments would tell them apart, and that is not built.
+
+**Tests.** `ResentBackfillTest`, whose `sealedCopyOfAConcurrentWriteIsAlreadyPresentAfterARestart` is expected to fail; `DuplicateResultTest`; `scripts/mutate resends`.

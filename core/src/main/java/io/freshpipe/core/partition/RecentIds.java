@@ -395,17 +395,20 @@ final class RecentIds {
         boolean isConflict = ((detail ^ fieldsHash) & FIELDS_HASH_MASK) != 0;
         boolean isEvent = (detail & ALIAS_FLAG) == 0;
         int batchId = getBatchIdOrTag(shardIndex, slot);
+        StoredEvent event = isEvent ? decodeEvent(detail, slots[slot + 1]) : StoredEvent.UNKNOWN;
+        // A copy that was loaded from history has no batch id, so it gets a history lookup's age.
+        boolean needsExactAge = batchId == RecordBatch.NO_BATCH_ID && event.logAppendTime() != 0;
         copy =
             StoredCopy.selectClosest(
                 copy,
                 new StoredCopy(
                     isConflict,
-                    getTimeMillis(slots[slot + 1]),
+                    needsExactAge ? event.logAppendTime() : getTimeMillis(slots[slot + 1]),
                     isLive(slots[slot + 1]) && hasEventTime(slots[slot + 1], eventTime),
                     batchId,
                     isEvent,
                     /* isInResendWindow= */ false,
-                    isEvent ? decodeEvent(detail, slots[slot + 1]) : StoredEvent.UNKNOWN));
+                    event));
       }
     }
     return copy;

@@ -79,10 +79,19 @@ class ResentBackfillTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "History has no batch ids, and a loaded id's age is in whole seconds",
-      withExceptions = CountedAsAddedException.class)
   void sealedCopyFromTheSameSecondIsAlreadyPresentAfterARestart() throws CountedAsAddedException {
+    checkSealedCopy(/* isConcurrent= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "History has no batch ids, and the copy is no older than the write",
+      withExceptions = CountedAsAddedException.class)
+  void sealedCopyOfAConcurrentWriteIsAlreadyPresentAfterARestart() throws CountedAsAddedException {
+    checkSealedCopy(/* isConcurrent= */ true);
+  }
+
+  private static void checkSealedCopy(boolean isConcurrent) throws CountedAsAddedException {
     SimulatedCluster.Shape shape =
         new SimulatedCluster.Shape(
             3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 3_600_000, new LogTuning(1, MILLISECOND, 5));
@@ -90,18 +99,37 @@ class ResentBackfillTest {
       test.applyPipeline(
           1, "streams: {accounts: {retention: 1d, fields: {card: string}, keys: {card: card}}}");
       SimulatedClient client = test.connectClient();
+      test.writeEvents(
+          client,
+          "accounts",
+          List.of(Map.of("event_id", "b", "event_time", test.timeline.getWallMillis(), "card", "c")));
       test.timeline.runFor((1010 - test.timeline.getWallMillis() % 1000) * MILLISECOND);
       List<Map<String, ?>> events =
           List.of(
               Map.of("event_id", "a", "event_time", test.timeline.getWallMillis(), "card", "c"));
-      assertThat(test.writeEvents(client, "accounts", events).getFirst().addedKeyCount()).isOne();
-      test.timeline.runFor(800 * MILLISECOND);
+      Runnable writeFirstCopy =
+          () -> {
+            assertThat(
+                    test.writeEvents(test.connectClient(), "accounts", events)
+                        .getFirst()
+                        .addedKeyCount())
+                .isOne();
+            test.timeline.runFor(800 * MILLISECOND);
+          };
+      if (!isConcurrent) {
+        writeFirstCopy.run();
+      }
 
+      test.cutLinks(List.of(client.getId()), test.listNodesExcept(List.of()));
       List<WriteResult> results =
           test.startWrite(
               client, "accounts", events, WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(20)));
-      test.timeline.runFor(MILLISECOND / 2);
+      test.timeline.runFor(isConcurrent ? 100 * MILLISECOND : MILLISECOND / 2);
+      if (isConcurrent) {
+        writeFirstCopy.run();
+      }
       test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+      test.restoreLinks();
       test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
       test.waitUntil(() -> !results.isEmpty());
 
