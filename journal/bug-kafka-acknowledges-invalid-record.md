@@ -24,6 +24,6 @@ An application would take events that count for rejected ones, and one that stop
 | variant | result |
 | --- | --- |
 | Fail only a batch that has no valid event. | Built. No valid record failed, but all 20 invalid ones were still acknowledged in each run. At 100 records a second, 1 of 5 was reported to the idempotent Java producer, and none to KafkaJS. A producer that stops at an error would stop by chance. |
-| `reject_batch` as the default | It stores none of a failed batch's valid events. |
+| `reject_batch` as the default | It stores none of a failed batch's valid events. Of 1,980, the idempotent Java producer delivered 368, librdkafka 1,417 and KafkaJS 1,800. |
 
 **Tests.** `KafkaProducerTest.reportsAnInvalidRecordByDefault` is an expected failure. The attempt passes it, and fails `acknowledgesAValidRecordBesideAnInvalidOne`.

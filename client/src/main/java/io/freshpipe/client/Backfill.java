@@ -58,6 +58,7 @@ public final class Backfill {
         : EncodedEvent.createInvalid(
             "the event time %s is after the import began at %s"
                 .formatted(
-                    Instant.ofEpochMilli(event.getEventTime()), Instant.ofEpochMilli(startTimeMillis)));
+                    Instant.ofEpochMilli(event.getEventTime()),
+                    Instant.ofEpochMilli(startTimeMillis)));
   }
 }

@@ -35,7 +35,9 @@ public record TopicState(
 
   static final String OTHER_LOSSES_SUFFIX = ", among other losses";
 
-  /** Returns {@code loss}, with a note if it replaces another. Repeating the call changes nothing. */
+  /**
+   * Returns {@code loss}, with a note if it replaces another. Repeating the call changes nothing.
+   */
   public static String mergeLosses(@Nullable String earlierLoss, String loss) {
     return earlierLoss == null || earlierLoss.equals(loss) || loss.endsWith(OTHER_LOSSES_SUFFIX)
         ? loss
@@ -80,7 +82,8 @@ public record TopicState(
     }
     return topicId.isEmpty()
         ? null
-        : mergeLosses(loss, "the topic with id " + topicId + " was deleted, perhaps with unread records");
+        : mergeLosses(
+            loss, "the topic with id " + topicId + " was deleted, perhaps with unread records");
   }
 
   /** A partition that was added later has an empty range at offset 0. */

@@ -58,7 +58,10 @@ public final class TopicStore {
           state
               .mergePositions(advance.positions())
               .raiseLoadEndTime(advance.loadEndTime())
-              .withLoss(advance.loss() == null ? state.loss() : TopicState.mergeLosses(state.loss(), advance.loss()));
+              .withLoss(
+                  advance.loss() == null
+                      ? state.loss()
+                      : TopicState.mergeLosses(state.loss(), advance.loss()));
       case TopicCommand.Reset reset when state.topicId().equals(reset.topicId()) ->
           resetPositions(state, reset);
       case TopicCommand.AcceptLoss accept ->
@@ -69,9 +72,12 @@ public final class TopicStore {
     };
   }
 
-  /** An acceptance from release 0.3.0 lacks the suffix of a loss that an {@code Advance} replaced. */
+  /**
+   * An acceptance from release 0.3.0 lacks the suffix of a loss that an {@code Advance} replaced.
+   */
   private static boolean isAccepted(@Nullable String loss, String acceptedLoss) {
-    return acceptedLoss.equals(loss) || (acceptedLoss + TopicState.OTHER_LOSSES_SUFFIX).equals(loss);
+    return acceptedLoss.equals(loss)
+        || (acceptedLoss + TopicState.OTHER_LOSSES_SUFFIX).equals(loss);
   }
 
   private static TopicState resetPositions(TopicState state, TopicCommand.Reset reset) {
@@ -106,6 +112,9 @@ public final class TopicStore {
                 .formatted(partition, newOffset);
     return state
         .mergePositions(moved)
-        .withLoss(moved.size() > 1 || state.loss() != null ? loss + TopicState.OTHER_LOSSES_SUFFIX : loss);
+        .withLoss(
+            moved.size() > 1 || state.loss() != null
+                ? loss + TopicState.OTHER_LOSSES_SUFFIX
+                : loss);
   }
 }

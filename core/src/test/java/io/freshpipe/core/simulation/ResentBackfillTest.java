@@ -102,7 +102,8 @@ class ResentBackfillTest {
       test.writeEvents(
           client,
           "accounts",
-          List.of(Map.of("event_id", "b", "event_time", test.timeline.getWallMillis(), "card", "c")));
+          List.of(
+              Map.of("event_id", "b", "event_time", test.timeline.getWallMillis(), "card", "c")));
       test.timeline.runFor((1010 - test.timeline.getWallMillis() % 1000) * MILLISECOND);
       List<Map<String, ?>> events =
           List.of(

@@ -261,7 +261,8 @@ final class StatusProblems {
           subject
               + (source.laggingPartitions().isEmpty()
                   ? " has not reported, so its stream's views are stale"
-                  : " has not reported in time for " + formatIds("partition", source.laggingPartitions())));
+                  : " has not reported in time for "
+                      + formatIds("partition", source.laggingPartitions())));
     } else if (source.isLagging()) {
       addProblem(
           Severity.CRITICAL,

@@ -60,7 +60,8 @@ public final class TopicReaders {
 
   private record ReaderId(TopicKey key, SourcePart part) {}
 
-  private record RunningReader(ReaderThread thread, StandbyChain standbys, long assignedNanos, HandoverRule handover) {
+  private record RunningReader(
+      ReaderThread thread, StandbyChain standbys, long assignedNanos, HandoverRule handover) {
     RunningReader(ReaderThread thread, StandbyChain standbys, long assignedNanos) {
       this(thread, standbys, assignedNanos, new HandoverRule(assignedNanos));
     }

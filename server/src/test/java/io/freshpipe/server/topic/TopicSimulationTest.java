@@ -1,8 +1,5 @@
 package io.freshpipe.server.topic;
 
-import io.freshpipe.core.topic.TopicStore;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.routing.ReceivedBarrier;
@@ -12,6 +9,7 @@ import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
+import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamTopic;
 import io.freshpipe.protocol.message.SourcePart;
@@ -26,6 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the production readers in virtual time. {@code -Dtopic.seeds=N} runs more seeds. */
 class TopicSimulationTest {
