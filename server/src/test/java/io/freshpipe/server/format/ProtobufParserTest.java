@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.NullValue;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Timestamp;
@@ -269,7 +270,7 @@ class ProtobufParserTest {
         Struct.newBuilder()
             .putFields("address", Value.newBuilder().setStructValue(address).build())
             .putFields("City", Value.newBuilder().setStringValue("Bern").build())
-            .putFields("note", Value.newBuilder().setNullValueValue(0).build())
+            .putFields("note", Value.newBuilder().setNullValue(NullValue.NULL_VALUE).build())
             .putFields("open", Value.newBuilder().setBoolValue(true).build())
             .putFields("other", Value.newBuilder().setBoolValue(true).build())
             .build();
