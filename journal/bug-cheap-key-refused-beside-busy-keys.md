@@ -6,6 +6,8 @@
 
 **Fix.** Only rows of at least half the stored size of the smallest such row count as costly. A smaller row that proves costly lowers that size.
 
+That alone did not pass the tester's script. With cold CPU caches, the empty row itself sometimes took over 250 µs, and then counted as costly for a minute. So rows under 512 bytes wait only once they have used up the budget by themselves. Exempting them altogether failed `LargeAnswerTest`.
+
 **Cost.** Beside costly rows, a read looks its row up once more.
 
 **Test.** `LargeAnswerBudgetTest#manyDifferentCostlyRowsDeferNoCheapRowOfTheirView`.

@@ -23,6 +23,12 @@ public final class PermitBucket {
     balance -= units;
   }
 
+  /** Charges the balance as of {@code nowNanos}, for a holder that seldom reads it. */
+  public void chargeAt(double units, long nowNanos) {
+    refill(nowNanos);
+    charge(units);
+  }
+
   /** Charges for work that has just ended, and cancels the debt beyond {@code maxDebt} units. */
   void chargeCapped(double units, double maxDebt, long nowNanos) {
     // What accrued during the work pays for it, even beyond the burst.

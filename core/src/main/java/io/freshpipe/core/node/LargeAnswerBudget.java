@@ -23,6 +23,9 @@ final class LargeAnswerBudget {
   /** An answer up to this size never waits for the budget. */
   static final int SMALL_ANSWER_BYTES = 64 << 10;
 
+  /** A smaller row costs about as much as an empty one, and cold CPU caches can make that slow. */
+  private static final int SMALL_ROW_BYTES = 512;
+
   private static final double LOOP_SHARE = 0.25;
 
   /** The cost of framing, encrypting and sending, which happen after the measurement. */
@@ -53,6 +56,9 @@ final class LargeAnswerBudget {
 
   private final PermitBucket bucket = new PermitBucket(TimeUnit.MILLISECONDS.toNanos(250));
 
+  // Small rows are charged here too, and wait only once they have used up the share by themselves.
+  private final PermitBucket smallRowBucket = new PermitBucket(TimeUnit.MILLISECONDS.toNanos(250));
+
   private record RowId(int viewId, ByteBuffer rowKey) {}
 
   /**
@@ -80,10 +86,14 @@ final class LargeAnswerBudget {
 
     boolean isRowCostly(long nowNanos) {
       CostlyRows costlyRows = costlyRowsByViewId.get(row.viewId());
-      return isKnownCostly(nowNanos)
-          || (costlyRows != null
-              && nowNanos < costlyRows.endNanos()
-              && rowSize.getAsLong() >= costlyRows.minRowBytes());
+      boolean isViewCostly = costlyRows != null && nowNanos < costlyRows.endNanos();
+      if (!isKnownCostly(nowNanos) && !isViewCostly) {
+        return false;
+      }
+      long byteCount = rowSize.getAsLong();
+      long minBytes = costlyRows == null || isKnownCostly(nowNanos) ? 0 : costlyRows.minRowBytes();
+      return byteCount >= minBytes
+          && (byteCount >= SMALL_ROW_BYTES || smallRowBucket.computeWaitNanos(nowNanos) > 0);
     }
 
     private boolean isKnownCostly(long nowNanos) {
@@ -110,6 +120,9 @@ final class LargeAnswerBudget {
           remainingIdleNanos -= Math.max(cpuNanos, nowNanos - startNanos);
         } else {
           bucket.charge((double) cpuNanos);
+          if (rowBytes < SMALL_ROW_BYTES) {
+ smallRowBucket.chargeAt((double) cpuNanos, nowNanos);
+}
         }
         if (!isKnownCostly(nowNanos) && !hasPermit(nowNanos)) {
           costlyRowsByViewId.values().removeIf(rows -> rows.endNanos() <= nowNanos);
@@ -146,6 +159,7 @@ final class LargeAnswerBudget {
     this.clock = clock;
     long nowNanos = clock.getMonotonicNanos();
     bucket.setRate(LOOP_SHARE * TimeUnit.SECONDS.toNanos(1), nowNanos);
+    smallRowBucket.setRate(LOOP_SHARE * TimeUnit.SECONDS.toNanos(1), nowNanos);
   }
 
   boolean hasPermit(long nowNanos) {

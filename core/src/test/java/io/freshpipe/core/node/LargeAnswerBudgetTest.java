@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.NodeClock;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class LargeAnswerBudgetTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long CHEAP_NANOS = 1000;
+  private static final Map<String, Long> ROW_SIZES = Map.of("busy", 10_000L, "small", 1000L, "cheap", 1000L, "empty", 0L);
 
   private long nowNanos = 1000 * MILLISECOND;
   private long cpuNanos;
@@ -65,6 +67,15 @@ class LargeAnswerBudgetTest {
   }
 
   @Test
+  void slowEmptyRowDoesNotWaitForLargeRows() {
+    for (int index = 0; index < 1000; index++) {
+      nowNanos += 5 * MILLISECOND;
+      tryEvaluateRow(1, "busy-" + index, 5 * MILLISECOND, 0);
+      assertThat(tryEvaluateRow(1, "empty", MILLISECOND / 2, 0)).isTrue();
+    }
+  }
+
+  @Test
   void descheduledThreadDefersNoRow() {
     for (int index = 0; index < 1000; index++) {
       assertThat(tryEvaluateRow(1, "cheap-" + index, CHEAP_NANOS, 5 * MILLISECOND)).isTrue();
@@ -90,7 +101,7 @@ class LargeAnswerBudgetTest {
         budget.createEvaluation(
             viewId,
             key.getBytes(StandardCharsets.UTF_8),
-            () -> key.length() + (key.startsWith("busy") ? 10_000L : 0));
+            () -> ROW_SIZES.get(key.replaceAll("-.*", "")));
     if (!budget.hasPermit(nowNanos) && evaluation.isRowCostly(nowNanos)) {
       return false;
     }
