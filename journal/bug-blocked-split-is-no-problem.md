@@ -8,8 +8,17 @@
 
 **Fix.** The status has a warning while a replica of a new partition is blocked and knows no leader.
 
-**Open.** The split still waits for that link, or for a node that fails as the copy starts. A new partition cannot be told from one whose disks are old, as for
-[a founding node](bug-start-beside-unresponsive-voter.md). That proof does not carry over: the metadata has a leader, and could select a new partition's first voters. That was not built.
-Reads and writes go on meanwhile, and `--cancel` ends the split.
+**Fix, for a failed node.** From feature level 4, if one host is `DOWN` and one of its new partitions has no leader, the metadata leader discards the attempt.
+The next one records that host as omitted, and its partitions are founded with the other two voters. That is the state that a removal leaves, so the host returns as any removed voter does.
+The founding voters stay a function of one committed attempt, and every restart rule applies unchanged.
 
-**Tests.** `SplitBesideFaultTest`, `StatusProblemsTest`.
+**Cost.** The copy starts again. The metadata has one more optional component.
+
+**Open: a cut link.** The split still waits for a link between two running replicas that is cut as the copy starts. Reads and writes go on, and `--cancel` ends it. No proof excludes a fix. These two were rejected, unbuilt:
+
+| design | why not |
+| --- | --- |
+| Omit one end of the link. | Its replicas cannot join until it reaches both voters. After the switch that node would be unready, and half of the keys would stop at the next crash, where the waiting split survives it. |
+| Skip the restart rule for a replica whose process passed it for the parent before the attempt. | Peers adopt a process for each shard, and a child's shard differs from its parent's. Two live processes of one node could each form a quorum. |
+
+**Tests.** `SplitBesideFaultTest`, whose `splitEndsBesideALinkThatIsCutAsItStarts` is expected to fail; `StatusProblemsTest`; the scenario `FAILURE_AT_SPLIT_START`.

@@ -71,10 +71,15 @@ final class SplitPlanner {
     PartitionSplit next =
         switch (split.phase()) {
           case IDLE -> null;
-          case PENDING ->
-              findStartObstacle() == null
-                  ? split.startCopying(metadata.version() + 1, metadata.history().getCurrentId())
-                  : null;
+          case PENDING -> {
+            Integer omittedId = split.omittedNodeId();
+            if (omittedId != null && !listDownHostIds().contains(omittedId)) {
+              yield split.restartWithout(null);
+            }
+            yield findStartObstacle() == null
+                ? split.startCopying(metadata.version() + 1, metadata.history().getCurrentId())
+                : null;
+          }
           case COPYING -> {
             // After a loss of entries, a child may have records that its parent has replaced.
             if (findPrecedingWork() != null
@@ -82,6 +87,10 @@ final class SplitPlanner {
                 || metadata.partitions().stream()
                     .anyMatch(placement -> placement.epoch() > split.id())) {
               yield split.withPhase(Phase.PENDING);
+            }
+            Integer failedId = findNodeThatBlocksChildren();
+            if (failedId != null) {
+              yield split.restartWithout(failedId);
             }
             yield streamChildObstacles().findAny().isEmpty()
                 ? split.withPhase(Phase.SWITCHING)
@@ -131,6 +140,39 @@ final class SplitPlanner {
     return null;
   }
 
+  /**
+   * Returns the only host that is down, if one of its children has no leader. That child's first
+   * election may need the host's report, so it could not remove the host.
+   */
+  private @Nullable Integer findNodeThatBlocksChildren() {
+    List<Integer> downIds = listDownHostIds();
+    if (metadata.featureLevel() < FeatureLevels.FOURTH
+        || downIds.size() != 1
+        || split.omitsNode(downIds.getFirst())) {
+      return null;
+    }
+    int downId = downIds.getFirst();
+    return IntStream.range(split.parentCount(), split.getTargetCount())
+            .anyMatch(child -> isLeaderlessWithout(child, downId))
+        ? downId
+        : null;
+  }
+
+  /** A missing report shows nothing, since a new metadata leader has none at first. */
+  private boolean isLeaderlessWithout(int child, int downId) {
+    List<Integer> hostIds = metadata.getPlacement(child).hosts();
+    return hostIds.contains(downId)
+        && hostIds.stream()
+            .filter(nodeId -> nodeId != downId)
+            .map(reports::get)
+            .map(report -> report == null ? null : report.findReplica(child))
+            .allMatch(replica -> replica != null && !replica.isLeader());
+  }
+
+  private List<Integer> listDownHostIds() {
+    return metadata.findHostIds().stream().filter(nodeId -> !isUp(nodeId)).toList();
+  }
+
   private static CommandEffect changeSplit(String message, PartitionSplit split) {
     return new CommandEffect(AdminResult.of(Status.OK, message), null, List.of(), 0, split);
   }
@@ -155,6 +197,9 @@ final class SplitPlanner {
 
   private @Nullable String findStartObstacle() {
     for (int nodeId : new TreeSet<>(metadata.findHostIds())) {
+      if (split.omitsNode(nodeId)) {
+        continue;
+      }
       IndexedReport indexed = reports.get(nodeId);
       if (indexed == null || !isUp(nodeId)) {
         return "node " + nodeId + " is not UP";

@@ -121,8 +121,8 @@ final class LargeAnswerBudget {
         } else {
           bucket.charge((double) cpuNanos);
           if (rowBytes < SMALL_ROW_BYTES) {
- smallRowBucket.chargeAt((double) cpuNanos, nowNanos);
-}
+            smallRowBucket.chargeAt((double) cpuNanos, nowNanos);
+          }
         }
         if (!isKnownCostly(nowNanos) && !hasPermit(nowNanos)) {
           costlyRowsByViewId.values().removeIf(rows -> rows.endNanos() <= nowNanos);

@@ -21,8 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class ProducerMonitor {
   private static final int MAX_PRODUCER_COUNT = 32;
 
+  private static final int NO_PARTITION = -1;
+  private static final ProducerKey JAVA_PRODUCERS =
+      new ProducerKey(BlockedProducer.Protocol.JAVA, "", "");
+
   private final NodeClock clock;
   private final LinkedHashMap<ProducerKey, Period> periods = new LinkedHashMap<>();
+
+  // The partition of the last refused write, until a write of it has another result.
+  private int refusingPartition = NO_PARTITION;
 
   private record ProducerKey(BlockedProducer.Protocol protocol, String name, String stream) {}
 
@@ -93,16 +100,29 @@ final class ProducerMonitor {
           if (response instanceof Response.Failure failure
               && (failure.code() == ErrorCode.OVERLOADED
                   || failure.code() == ErrorCode.UNAVAILABLE)) {
-            recordBlockedProducer(
-                new BlockedProducer(
-                    BlockedProducer.Protocol.JAVA,
-                    "",
-                    "",
-                    0,
-                    "partition " + write.partition() + ": " + failure.message()));
+            recordRefusal(write.partition(), failure.message());
+          } else if (write.partition() == refusingPartition) {
+            refusingPartition = NO_PARTITION;
           }
           reply.accept(response);
         };
+  }
+
+  /**
+   * A refusal continues a period if the last one was under 1 s ago, or was its partition's last
+   * result.
+   */
+  private void recordRefusal(int partition, String message) {
+    Period period = periods.get(JAVA_PRODUCERS);
+    if (period != null
+        && partition != refusingPartition
+        && clock.getMonotonicNanos() - period.endNanos() >= BlockedProducer.MIN_BLOCKED_NANOS) {
+      periods.remove(JAVA_PRODUCERS);
+    }
+    refusingPartition = partition;
+    recordBlockedProducer(
+        new BlockedProducer(
+            BlockedProducer.Protocol.JAVA, "", "", 0, "partition " + partition + ": " + message));
   }
 
   List<BlockedProducer> listBlockedProducers() {

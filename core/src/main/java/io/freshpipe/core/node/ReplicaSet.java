@@ -16,6 +16,7 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.SplitPoint;
 import io.freshpipe.core.view.ViewManager;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -253,11 +254,18 @@ final class ReplicaSet {
    * An unlisted child has nothing but copies, so an empty disk may found it with its first voters.
    */
   private static LogSnapshot createChildSnapshot(Placement placement, PartitionSplit split) {
-    return placement.epoch() < split.id()
-        ? LogSnapshot.createFounding(
-                placement.target(), placement.epoch(), SnapshotStateCodec.encodeChildState(split))
-            .withTerm(split.getFirstTerm())
-        : LogSnapshot.EMPTY;
+    if (placement.epoch() >= split.id()) {
+      return LogSnapshot.EMPTY;
+    }
+    List<Integer> voters = placement.target().stream().filter(id -> !split.omitsNode(id)).toList();
+    return LogSnapshot.createFounding(
+            voters, placement.epoch(), SnapshotStateCodec.encodeChildState(split))
+        .withTerm(split.getFirstTerm())
+        .withRemovedVoter(
+            placement.target().stream()
+                .filter(split::omitsNode)
+                .findFirst()
+                .orElse(NodeAddress.NO_NODE));
   }
 
   /** Never deletes a child that has switched, since it may have the only copy of a write. */

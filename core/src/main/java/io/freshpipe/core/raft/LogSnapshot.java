@@ -31,7 +31,7 @@ public record LogSnapshot(
     return new LogSnapshot(index, newTerm, membership, state, removedVoterId);
   }
 
-  LogSnapshot withRemovedVoter(int nodeId) {
+  public LogSnapshot withRemovedVoter(int nodeId) {
     return new LogSnapshot(index, term, membership, state, nodeId);
   }
 

@@ -5,6 +5,7 @@ import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata's state of {@code split-partitions}. Each partition {@code p} below {@code
@@ -17,6 +18,8 @@ import java.util.stream.Stream;
  * @param historyId that version's history id
  * @param copiedCount that version's {@code parentCount}
  * @param switchedIds the ids of the completed splits
+ * @param omittedNodeId a node that is no founding voter of the children, or null. It never changes
+ *     while they exist. From feature level 4
  */
 public record PartitionSplit(
     Phase phase,
@@ -25,7 +28,8 @@ public record PartitionSplit(
     long id,
     HistoryId historyId,
     int copiedCount,
-    List<Long> switchedIds) {
+    List<Long> switchedIds,
+    @Nullable Integer omittedNodeId) {
   private static final long TERMS_PER_ATTEMPT = 1 << 20;
 
   /** The steps of a split, in order. It ends in {@code IDLE}. */
@@ -42,12 +46,29 @@ public record PartitionSplit(
   /** Returns the state of a cluster that has never been split. */
   public static PartitionSplit createInitial(int partitionCount) {
     return new PartitionSplit(
-        Phase.IDLE, partitionCount, partitionCount, 0, HistoryId.INITIAL, 0, List.of());
+        Phase.IDLE, partitionCount, partitionCount, 0, HistoryId.INITIAL, 0, List.of(), null);
   }
 
   public PartitionSplit withPhase(Phase newPhase) {
     return new PartitionSplit(
-        newPhase, initialCount, parentCount, id, historyId, copiedCount, switchedIds);
+        newPhase,
+        initialCount,
+        parentCount,
+        id,
+        historyId,
+        copiedCount,
+        switchedIds,
+        omittedNodeId);
+  }
+
+  /** Discards the children, and sets the node that the next ones omit. */
+  public PartitionSplit restartWithout(@Nullable Integer nodeId) {
+    return new PartitionSplit(
+        Phase.PENDING, initialCount, parentCount, id, historyId, copiedCount, switchedIds, nodeId);
+  }
+
+  public boolean omitsNode(int nodeId) {
+    return omittedNodeId != null && omittedNodeId == nodeId;
   }
 
   public PartitionSplit startCopying(long metadataVersion, HistoryId currentHistoryId) {
@@ -58,7 +79,8 @@ public record PartitionSplit(
         metadataVersion,
         currentHistoryId,
         parentCount,
-        switchedIds);
+        switchedIds,
+        omittedNodeId);
   }
 
   /** Completes a split that is switching, and abandons any other. */
@@ -72,7 +94,8 @@ public record PartitionSplit(
         copiedCount,
         phase == Phase.SWITCHING
             ? Stream.concat(switchedIds.stream(), Stream.of(id)).toList()
-            : switchedIds);
+            : switchedIds,
+        null);
   }
 
   /** Returns whether a later attempt has replaced the children of {@code splitId}. */

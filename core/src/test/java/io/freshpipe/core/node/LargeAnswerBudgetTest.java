@@ -1,16 +1,17 @@
 package io.freshpipe.core.node;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.NodeClock;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LargeAnswerBudgetTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long CHEAP_NANOS = 1000;
-  private static final Map<String, Long> ROW_SIZES = Map.of("busy", 10_000L, "small", 1000L, "cheap", 1000L, "empty", 0L);
+  private static final Map<String, Long> ROW_SIZES =
+      Map.of("busy", 10_000L, "small", 1000L, "cheap", 1000L, "empty", 0L);
 
   private long nowNanos = 1000 * MILLISECOND;
   private long cpuNanos;

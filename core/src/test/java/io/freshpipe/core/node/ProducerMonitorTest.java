@@ -28,6 +28,15 @@ class ProducerMonitorTest {
   }
 
   @Test
+  void ignoresIsolatedRefusals() {
+    refuseWrite(false, ErrorCode.OVERLOADED);
+    refuseWrite(false, ErrorCode.NOT_LEADER);
+    refuseWrite(false, ErrorCode.OVERLOADED);
+
+    assertThat(monitor.listBlockedProducers()).isEmpty();
+  }
+
+  @Test
   void ignoresBackfillAndRedirects() {
     for (int round = 0; round < 2; round++) {
       refuseWrite(true, ErrorCode.UNAVAILABLE);

@@ -57,6 +57,7 @@ enum Scenario {
   SPLIT(0, 0, SplitScenarios::splitUnderFaults),
   SPLIT_WITH_OBJECT_STORE(0, 0, SplitScenarios::splitWithObjectStore),
   INTERRUPTED_SWITCH(0, 0, SplitScenarios::interruptSwitch),
+  FAILURE_AT_SPLIT_START(0, 0, SplitScenarios::failAtSplitStart),
   RECOVERY_DURING_SPLIT(3, 0, SplitScenarios::recoverDuringSplit),
   // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
@@ -119,6 +120,7 @@ enum Scenario {
           OUTDATED_CATALOG,
           SPLIT,
           SPLIT_WITH_OBJECT_STORE,
+          FAILURE_AT_SPLIT_START,
           INTERRUPTED_SWITCH,
           RECOVERY_DURING_SPLIT ->
           seed % 7 == 1;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.Session;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.core.split.PartitionSplit.Phase;
 import java.util.List;
@@ -64,13 +66,29 @@ class SplitBesideFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new partition cannot be told from a restored one, so its start needs all reports",
-      withExceptions = TimeoutException.class)
   void splitEndsWithoutANodeThatFailsAsItStarts() throws TimeoutException {
     startCopying();
 
     fixture.stopNodes(List.of(3));
+
+    waitForSplitEnd();
+
+    test.cluster.getMachines().getLast().startProcess();
+    test.waitUntil(() -> test.cluster.findProcess(3).getNode().findUnreadyReason() == null);
+    for (int child = PARENT_COUNT; child < 2 * PARENT_COUNT; child++) {
+      RaftGroup group = NodeInspector.findGroup(test.cluster.findProcess(1).getNode(), child);
+      test.waitUntil(() -> group.getReportedMembership().isVoter(3));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replica joins a new partition only once it has reached all of its voters",
+      withExceptions = TimeoutException.class)
+  void splitEndsBesideALinkThatIsCutAsItStarts() throws TimeoutException {
+    test.cutLinks(List.of(2), List.of(3));
+    test.timeline.runFor(5 * SECOND);
+    startCopying();
 
     waitForSplitEnd();
   }

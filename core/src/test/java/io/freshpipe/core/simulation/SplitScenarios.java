@@ -93,6 +93,35 @@ final class SplitScenarios {
     context.requireProgress("the split ends", () -> scenario.getSplit().phase() == Phase.IDLE);
   }
 
+  /** A node fails before the children's first election, and returns in any later phase. */
+  static void failAtSplitStart(ScenarioContext context) {
+    SplitScenarios scenario = new SplitScenarios(context);
+    context.runBetween(500, 2000);
+    int targetCount = scenario.getSplit().getTargetCount();
+    scenario.requestSplit();
+    context.runUntil(30_000, () -> scenario.getSplit().phase() == Phase.COPYING);
+    if (context.random.nextBoolean()) {
+      context.runBetween(0, 60);
+    }
+    SimulatedMachine machine = context.cluster.pickMachine();
+    if (context.random.nextBoolean()) {
+      machine.killProcess();
+    } else {
+      context
+          .cluster
+          .getMachines()
+          .forEach(peer -> context.cutLinks(peer.getId(), machine.getId()));
+    }
+    context.runUntil(20_000, () -> scenario.getSplit().omittedNodeId() != null);
+    context.runBetween(0, context.random.nextBoolean() ? 1000 : 15_000);
+    context.endAllFaults();
+    context.runRandomFaults();
+    context.endAllFaults();
+    context.requireProgress(
+        "the split ends", () -> scenario.getSplit().parentCount() == targetCount);
+    rebuildRows(context);
+  }
+
   /** Makes every answer depend on the history that the children have taken. */
   private static void rebuildRows(ScenarioContext context) {
     RetentionScenarios.requireQuiescence(context);

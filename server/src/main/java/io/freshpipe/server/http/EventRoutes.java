@@ -116,13 +116,19 @@ final class EventRoutes {
         .findFirst()
         .ifPresentOrElse(
             result -> recordBlockedProducer(request, startNanos, String.valueOf(result.error())),
-            () -> failures.recordSuccess(stream, Objects.requireNonNullElse(source, "")));
+            () ->
+                failures.recordSuccess(
+                    stream,
+                    Objects.requireNonNullElse(source, ""),
+                    request.body(),
+                    System.nanoTime()));
   }
 
   private void recordBlockedProducer(ApiRequest request, long startNanos, String reason) {
     failures.recordFailure(
         request.getString("stream"),
         Objects.requireNonNullElse(request.findString("source"), ""),
+        request.body(),
         startNanos,
         System.nanoTime(),
         reason);

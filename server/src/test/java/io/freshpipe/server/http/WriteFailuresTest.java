@@ -7,6 +7,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class WriteFailuresTest {
+  private static final byte[] BODY = {1};
+
   private final FakeGateway node = new FakeGateway();
   private final WriteFailures failures = new WriteFailures(node);
 
@@ -14,7 +16,7 @@ class WriteFailuresTest {
   void shortTimeoutsBetweenAcknowledgedWritesAreNotReported() {
     for (int second = 0; second < 5; second++) {
       recordTimeout(1000L * second);
-      failures.recordSuccess("payments", "");
+      failures.recordSuccess("payments", "", BODY, 0);
     }
 
     assertThat(node.blockedProducers).isEmpty();
@@ -23,9 +25,18 @@ class WriteFailuresTest {
   @Test
   void consecutiveShortTimeoutsAreReportedAfterASecond() {
     recordTimeout(0);
-    failures.recordSuccess("logins", "");
+    failures.recordSuccess("logins", "", BODY, 0);
     recordTimeout(1000);
     recordTimeout(20_000);
+
+    assertThat(node.blockedProducers).map(BlockedProducer::blockedMillis).containsExactly(1020L);
+  }
+
+  @Test
+  void successOfAnotherUnnamedProducerHidesNoBlockedOne() {
+    recordTimeout(0);
+    failures.recordSuccess("payments", "", new byte[] {2}, 0);
+    recordTimeout(1000);
 
     assertThat(node.blockedProducers).map(BlockedProducer::blockedMillis).containsExactly(1020L);
   }
@@ -34,6 +45,7 @@ class WriteFailuresTest {
     failures.recordFailure(
         "payments",
         "",
+        BODY,
         TimeUnit.MILLISECONDS.toNanos(startMillis),
         TimeUnit.MILLISECONDS.toNanos(startMillis + 20),
         "no acknowledgment within 20 ms");
