@@ -77,6 +77,16 @@ class LateTopicResendTest {
   }
 
   @Test
+  void idWhoseEventTimeIsTheSendTimeOfAnEarlierEventCountsAgain() {
+    long firstSendTime = startTime - HOUR_MILLIS;
+    assertThat(writeRecord(firstSendTime - HOUR_MILLIS, firstSendTime))
+        .isEqualTo(WriteStatus.ACCEPTED);
+    evictIds();
+
+    assertThat(writeRecord(firstSendTime / 1000 * 1000, 0)).isEqualTo(WriteStatus.ACCEPTED);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "History has no send times, so the first copy looks like that of a load",
       withExceptions = CountedTwiceError.class)
