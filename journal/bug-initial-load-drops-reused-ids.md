@@ -28,4 +28,10 @@ of the resend's event time or timestamp.
 
 **Open.** A first copy whose event time is far from both of the resend's times is missed. Only a send time in the log and in segments would tell it from a reused id.
 
+**Failed attempt.** The leader stored the send time as the event time of an alias, for each event that was over 5 s from it. That needs no new format, and counted the resend once.
+But an alias is also a copy by its time. An hourly event that reuses its id, and is sent an hour late, was then a `DUPLICATE` of the previous one's alias: `idWhoseEventTimeIsTheSendTimeOfAnEarlierEventCountsAgain` failed.
+It also stores each late event twice, and keeps its fields past its retention.
+
+**Not built.** A send time column needs a segment version, and an index of segments by that time. A record kind for "sent at its log append time" is smaller, but needs that index too, and misses a first copy that was itself read late.
+
 **Tests.** `LateTopicResendTest`, whose `resendOfAnEventWithAnOldTimeCountsOnce` is expected to fail; `RecentIdsTest`; and `TopicIntegrationTest.countsAndEvaluatesALoadedRecordAsIfItHadBeenReadLive`.
