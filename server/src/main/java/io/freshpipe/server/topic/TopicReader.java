@@ -245,6 +245,10 @@ final class TopicReader {
       }
       for (TopicCursor.Entry entry : entries) {
         TopicPosition position = Objects.requireNonNull(cursorPositions.get(entry.partition()));
+        if (entry.nextOffset() == position.offset()) {
+          // An empty fetch has no leader epoch, without which no reader would notice a truncation.
+          continue;
+        }
         if (entry.followsCompactedRecord()) {
           recordLoss(
               "records from offset %d of Kafka partition %d were compacted unread"

@@ -277,6 +277,10 @@ final class SimulatedKafka implements Brokers {
           }
           int end = Math.min(partition.getStableOffset(), start + random.nextInt(20));
           end = followsDeposedLeader ? Math.min(end, deposedEnds.getOrDefault(index, end)) : end;
+          if (end <= start) {
+            // A response without a fetch session lists the partitions that have no records too.
+            entries.add(new Entry(index, start, TopicPosition.NO_EPOCH, -1, null, false, false));
+          }
           for (int offset = start; offset < end; offset++) {
             LoggedRecord record = partition.log.get(offset);
             byte[] value =

@@ -318,6 +318,19 @@ class TopicSimulationTest {
   }
 
   @Test
+  void emptyFetchKeepsTheLeaderEpochOfAPosition() {
+    startSimulation(1, true);
+    time.runFor(1500);
+
+    isProducing = false;
+    time.runFor(3000);
+
+    assertThat(host.store.listStates().getFirst().positions().values())
+        .extracting(TopicPosition::leaderEpoch)
+        .containsExactly(0, 0);
+  }
+
+  @Test
   void storesWhenTheInitialLoadEnded() {
     startSimulation(1, false);
     time.runFor(2000);
