@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Erases one key. */
 @Command(
@@ -45,9 +46,13 @@ public final class EraseCommand implements Callable<Integer> {
               JsonMapper.shared()
                   .writeValueAsBytes(Map.of("entity", entity, "key", key, "urgent", waits)));
       long id = erasure.path("erasure_id").asLong();
-      erasure = waits ? waitUntilComplete(api, erasure) : erasure;
+      if (waits) {
+        ((ObjectNode) erasure).set("state", waitUntilComplete(api, erasure).path("state"));
+      }
+      String scope = erasure.has("entities") ? " under " + erasure.path("entities") : "";
       String state = erasure.path("state").asString();
-      options.printResult(erasure, () -> "the key is erased; erasure " + id + " is " + state);
+      options.printResult(
+          erasure, () -> "the key is erased%s; erasure %d is %s".formatted(scope, id, state));
       return 0;
     }
   }

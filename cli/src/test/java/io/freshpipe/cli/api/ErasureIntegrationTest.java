@@ -97,6 +97,37 @@ class ErasureIntegrationTest {
   }
 
   @Test
+  void keyLeavesEveryEntityThatSharesItsField() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.startNodes();
+      String pipeline =
+          """
+          streams:
+            payments: {retention: 2d, fields: {id: string, shop: string}, keys: {card: id, payer: id, shop: shop}}
+            logins: {retention: 2d, fields: {id: string}, keys: {user: id, payer: id}}
+            points: {retention: 2d, fields: {id: long}, keys: {card: id, member: id}}
+          """;
+      cluster.runSuccessfully("apply", cluster.writeFile("pipeline.yaml", pipeline), "--wait");
+      String event =
+          "{\"event_id\": \"e\", \"event_time\": %d, \"id\": \"%s\", \"shop\": \"s\"}"
+              .formatted(System.currentTimeMillis(), CARD);
+      for (String stream : List.of("payments", "logins")) {
+        assertThat(cluster.callRoute(1, "POST", "/v1/streams/" + stream + "/events", event).json())
+            .asString()
+            .contains("ACCEPTED");
+      }
+
+      String report = cluster.runSuccessfully("erase", "card", CARD, "--wait").output();
+
+      assertThat(findFilesWithKey()).isEmpty();
+      assertThat(report).contains("under [\"card\",\"payer\",\"user\"]", "COMPLETE");
+      Path output = directory.resolve("export.jsonl");
+      cluster.runSuccessfully("export", "payments", "--output", output.toString());
+      assertThat(output).content().containsOnlyOnce("erased-");
+    }
+  }
+
+  @Test
   void restoreBeforeTheBatchSuppressesTheResendOfALostEvent() throws Exception {
     String nodeConfig = "object_store: {url: 'file://" + directory.resolve("store") + "'}\n";
     Path restoredDirectory = directory.resolve("restored");

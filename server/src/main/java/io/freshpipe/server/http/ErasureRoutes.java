@@ -4,6 +4,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.control.ErasureRepeater;
+import io.freshpipe.core.erasure.SharedKeyFields;
 import io.freshpipe.core.objects.AcceptedLosses;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -52,17 +54,48 @@ final class ErasureRoutes {
     }
     JsonObjectReader body =
         JsonObjectReader.parseBody(request.body(), List.of("entity", "key", "urgent"));
-    AdminCommand.Erase command =
-        new AdminCommand.Erase(
-            body.getString("entity"),
-            body.getString("key"),
-            body.hasProperty("urgent") && body.getBoolean("urgent"),
-            random.nextLong(),
-            random.nextLong());
-    if (command.entity().equals(AcceptedLosses.ENTITY)) {
+    String entity = body.getString("entity");
+    String key = body.getString("key");
+    boolean isUrgent = body.hasProperty("urgent") && body.getBoolean("urgent");
+    if (entity.equals(AcceptedLosses.ENTITY)) {
       throw new ApiException(HttpResponseStatus.BAD_REQUEST, "unknown entity");
     }
-    return submitErasure(command, () -> confirmErasure(command));
+    return eraseUnderEntities(List.of(entity), key, isUrgent);
+  }
+
+  /**
+   * Erases {@code key} under the last of {@code entities}, and then under each other entity that
+   * shares a key field. The answer has the last erasure, which is complete no earlier than the
+   * others.
+   */
+  private CompletableFuture<ApiResponse> eraseUnderEntities(
+      List<String> entities, String key, boolean isUrgent) {
+    // The batch that the last erasure starts takes the others too.
+    boolean startsBatch = isUrgent && findNextEntity(entities, key).isEmpty();
+    AdminCommand.Erase command =
+        new AdminCommand.Erase(
+            entities.getLast(), key, startsBatch, random.nextLong(), random.nextLong());
+    return submitErasure(
+        command,
+        () ->
+            confirmErasure(command)
+                .thenCompose(
+                    erasureId ->
+                        // Only now is the catalog known to have every key that preceded the
+                        // request.
+                        findNextEntity(entities, key)
+                            .map(entity -> Stream.concat(entities.stream(), Stream.of(entity)))
+                            .map(next -> eraseUnderEntities(next.toList(), key, isUrgent))
+                            .orElseGet(
+                                () ->
+                                    CompletableFuture.completedFuture(
+                                        describeErasure(erasureId, entities)))));
+  }
+
+  private Optional<String> findNextEntity(List<String> entities, String key) {
+    return SharedKeyFields.listEntities(node.getCatalog(), entities.getFirst(), key).stream()
+        .filter(entity -> !entities.contains(entity))
+        .findFirst();
   }
 
   private CompletableFuture<ApiResponse> acceptObjectLoss(ApiRequest request) {
@@ -121,7 +154,8 @@ final class ErasureRoutes {
                     "the erasure is committed, but this node has not received it; erase the key again"));
   }
 
-  private CompletableFuture<ApiResponse> confirmErasure(AdminCommand.Erase command) {
+  /** Returns the erasure's id. */
+  private CompletableFuture<Long> confirmErasure(AdminCommand.Erase command) {
     Erasure erasure = findErasure(command);
     CompletableFuture<Void> stored =
         backups == null
@@ -134,13 +168,17 @@ final class ErasureRoutes {
                 "the key is erased, but a restore could undo that; erase it again once the object store and the key's partition answer: "
                     + failure.getMessage());
           }
-          return describeErasure(erasure.id());
+          return erasure.id();
         },
         CompletableFuture.delayedExecutor(
             2 * ErasureCommand.TIME_MARGIN_MILLIS, TimeUnit.MILLISECONDS));
   }
 
   private ApiResponse describeErasure(long id) {
+    return describeErasure(id, List.of());
+  }
+
+  private ApiResponse describeErasure(long id, List<String> entities) {
     Catalog catalog = node.getCatalog();
     Erasures erasures = catalog.getErasures();
     Optional<Erasure> erasure =
@@ -150,9 +188,15 @@ final class ErasureRoutes {
     }
     long batchId = erasure.map(each -> ErasureRepeater.computeMinBatchId(catalog, each)).orElse(id);
     return ApiResponse.createJson(
-        json ->
-            json.writeNumberProperty("erasure_id", id)
-                .writeStringProperty("state", getState(erasures.progress(), batchId)));
+        json -> {
+          json.writeNumberProperty("erasure_id", id)
+              .writeStringProperty("state", getState(erasures.progress(), batchId));
+          if (entities.size() > 1) {
+            json.writeArrayPropertyStart("entities");
+            entities.forEach(json::writeString);
+            json.writeEndArray();
+          }
+        });
   }
 
   /** Writes the number of erasures in each state before {@code COMPLETE}. */

@@ -752,6 +752,10 @@ components:
       properties:
         erasure_id: {type: integer, format: int64}
         state: {type: string, enum: [PENDING, REWRITING, REBUILDING, PURGING, COMPLETE]}
+        entities:
+          description: The entities under which the request erased the key, if they share a key field.
+          type: array
+          items: {type: string}
     Backup:
       type: object
       required: [backup_id, state, time]
