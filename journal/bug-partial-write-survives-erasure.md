@@ -4,14 +4,26 @@
 
 **Cause.** A batch collected event ids only from the erased key's own records.
 
-**Fix.** `ErasedIdSelector` also reads the key fields of other entities' records. Until the batch, the event still counts for the key (`ErasureLimitsTest`, an expected failure).
+**Fix.** `ErasedIdSelector` also reads the key fields of other entities' records.
 
-An independent tester (a model) saw the other direction: only the card had the event, so its retry stored the erased card under the device, and an export had it. The batch removes that too (before it, an expected failure in `ErasedResendTest`).
-Until then, the device's partition cannot tell the retry from a later event. The command would have to collect the ids of the last 2 minutes from every partition and commit them before its reply, and rows would need event ids to mask them. That was not built.
+An independent tester (a model) saw the other direction: only the card had the event, so its retry stored the erased card under the device, and an export had it. The batch removes that too.
 
-**Cost.** The collection reads and hashes those fields, for the records since the batch's first erasure.
+**Before the batch**, the partition without the earlier copy cannot tell the retry from a later event. But the retry also reaches the partition that has the copy, as a duplicate.
+That leader now reports the id (`ErasedRetries`), and the metadata leader adds it to the resend filter. Exports and the folds of an erased key's rows apply that filter.
+Other entities' rows have no ids, so `first`, `last` and `last_n` replace the key up to the retry's event time, and are named as incomplete.
 
-**Test.** `ErasedResendTest.partialWriteBeforeTheErasureIsErasedUnderAllEntities` and `retryOfAPartialWriteAfterTheBatchStoresNoKey`.
+| alternative | verdict |
+| --- | --- |
+| Collect the ids of every erasure before its reply | Each erasure would scan the last 130 s of every partition, and fail while any partition is stalled, or during a split or a rekey. |
+| Ask the event's other partitions before the append | It is exact. It needs a request between leaders on the write path, and a hash of every key of every record for minutes after each erasure. Not built. |
+| Delay the duplicate's acknowledgment until the filter has the id | Acknowledgments are in order, so the partition's other writes would wait for the metadata. |
+
+**What remains.** The retry counts as a later event until the leader's next report has reached the catalog, which takes under 1 s in the simulator (`ErasureLimitsTest#retryOfAPartialWriteDoesNotCountForAnInstant`, an expected failure).
+It counts until the batch if that leader fails first, or never gets the retry. The same holds if only another entity had the copy, and that copy itself arrived after the erasure.
+
+**Cost.** The collection reads and hashes those fields, for the records since the batch's first erasure. While an erasure is pending, a duplicate of an earlier event costs one hash for each key, and a retry of an erased one a metadata write. The report needs feature level 4, and adds `maxRetryTimeMillis` to the metadata.
+
+**Test.** `ErasedResendTest.partialWriteBeforeTheErasureIsErasedUnderAllEntities`, `retryOfAPartialWriteIsErasedBeforeTheBatch`, `retryOfALaterEventIsNotErased` and `retryOfAPartialWriteAfterTheBatchStoresNoKey`.
 
 ## Other limits from that review
 

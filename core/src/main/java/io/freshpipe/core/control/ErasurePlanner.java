@@ -36,6 +36,16 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
     if (timeMillis == 0 || catalog.getErasures().entries().isEmpty()) {
       return null;
     }
+    Erasures erasures = catalog.getErasures();
+    ResendFilter filter = erasures.getResendFilter();
+    List<ErasedEvents> retries =
+        tracker.getReports().values().stream()
+            .flatMap(report -> report.getErasedEvents().stream())
+            .filter(filter::lacksRetry)
+            .toList();
+    if (!retries.isEmpty()) {
+      return catalog.withErasures(erasures.withResendFilter(filter.addEvents(retries)));
+    }
     if (progress.rewrittenId() < progress.batchId()) {
       return haveAllReported(
               placement -> placement.hosts().stream().filter(nodeId -> !isDown(nodeId)),
@@ -58,8 +68,6 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
           ? catalog.withErasureProgress(progress.finishPurge())
           : null;
     }
-    Erasures erasures = catalog.getErasures();
-    ResendFilter filter = erasures.getResendFilter();
     if (filter.isCollecting()) {
       return advanceCollection(catalog, filter);
     }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ final class IndexedReport {
   private final Map<Integer, NodeReport.View> views = new HashMap<>();
   private final Set<Long> servedViewPartitions = new HashSet<>();
   private final List<NodeReport.Replica> replicasWithFailedEvents;
+  private final List<ErasedEvents> erasedEvents;
 
   IndexedReport(NodeReport report) {
     this.report = report;
@@ -23,6 +25,8 @@ final class IndexedReport {
         report.replicas().stream()
             .filter(replica -> !replica.failedEventCounts().isEmpty())
             .toList();
+    erasedEvents =
+        report.replicas().stream().flatMap(replica -> replica.erasedEvents().stream()).toList();
     report.replicas().forEach(replica -> replicas.put(replica.partition(), replica));
     for (NodeReport.View view : report.views()) {
       views.put(view.viewId(), view);
@@ -59,6 +63,10 @@ final class IndexedReport {
 
   List<NodeReport.Replica> getReplicasWithFailedEvents() {
     return replicasWithFailedEvents;
+  }
+
+  List<ErasedEvents> getErasedEvents() {
+    return erasedEvents;
   }
 
   /** Returns whether no file of the node has a key of the erasures through {@code erasureId}. */

@@ -178,7 +178,8 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
     return earliest;
   }
 
-  private boolean isErasedResend(
+  /** {@code time} is the lower of the record's event time and log append time. */
+  public boolean isErasedResend(
       Erasure erasure, StreamSchema stream, ByteBuffer eventId, long time) {
     ErasedEvents events = catalog.getErasures().getResendFilter().findEvents(erasure.id());
     return events != null

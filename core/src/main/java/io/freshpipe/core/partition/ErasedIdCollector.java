@@ -2,7 +2,9 @@ package io.freshpipe.core.partition;
 
 import static io.freshpipe.core.control.ErasureCommand.TIME_MARGIN_MILLIS;
 
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.erasure.ErasedIdSelector;
+import io.freshpipe.core.erasure.ErasedRetries;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.SegmentRange;
@@ -14,9 +16,11 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.ResendFilter;
+import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +32,7 @@ public final class ErasedIdCollector {
 
   private final PartitionLog log;
   private final PartitionHost host;
+  private final ErasedRetries retries = new ErasedRetries();
   private long requestedId;
   // The scan needs a proof after startNanos, and then has all records up to startTimeMillis.
   private long startNanos;
@@ -49,7 +54,32 @@ public final class ErasedIdCollector {
   }
 
   public List<ErasedEvents> getEvents() {
-    return page.events();
+    ResendFilter filter = host.getCatalog().getErasures().getResendFilter();
+    List<ErasedEvents> missing = retries.pollMissingEvents(filter);
+    return missing.isEmpty()
+            || ErasedIdPages.countIds(filter.entries()) >= ErasedIdPages.MAX_FILTER_ID_COUNT
+        ? page.events()
+        : Stream.concat(page.events().stream(), missing.stream()).toList();
+  }
+
+  /** See {@link ErasedRetries#addDuplicate}. */
+  void addDuplicate(RecordCursor record, long logAppendTime, long copyTime) {
+    if (reportsRetries()) {
+      retries.addDuplicate(host.getCatalog(), record, logAppendTime, copyTime);
+    }
+  }
+
+  /** See {@link ErasedRetries#addMaskedDuplicate}. */
+  void addMaskedDuplicate(RecordCursor record) {
+    if (reportsRetries()) {
+      retries.addMaskedDuplicate(host.getCatalog(), record);
+    }
+  }
+
+  private boolean reportsRetries() {
+    Erasures erasures = host.getCatalog().getErasures();
+    return erasures.getResendFilter().collectedId() < erasures.lastId()
+        && host.getFeatureLevel() >= FeatureLevels.FOURTH;
   }
 
   void runHousekeeping(long nowNanos) {

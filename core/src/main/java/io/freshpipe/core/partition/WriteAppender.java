@@ -130,6 +130,10 @@ final class WriteAppender {
         recentIds.selectIdentity(record);
       }
       if (copy != null) {
+        long copyTime = copy.event().logAppendTime();
+        log.getErasedIds()
+            .addDuplicate(
+                cursor, logAppendTime, copyTime == 0 ? copy.maxLogAppendTime() : copyTime);
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
         }
@@ -204,6 +208,9 @@ final class WriteAppender {
             recentIds.findCopy(eventTime, isLive, entry.logAppendTime));
     if (copy == null && !isErased) {
       return false;
+    }
+    if (!isErased) {
+      log.getErasedIds().addMaskedDuplicate(cursor);
     }
     copy = StoredCopy.selectClosest(copy, unmaskedCopy);
     boolean isStored = copy != null && copy.hasExactLiveCopy();

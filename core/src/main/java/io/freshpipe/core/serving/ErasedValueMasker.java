@@ -9,6 +9,7 @@ import io.freshpipe.core.serving.EmbeddedKeySearch.EmbeddedKey;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ErasedEvents;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.FeatureFunction;
@@ -220,8 +221,11 @@ public final class ErasedValueMasker {
       if (minRecordTimes == null) {
         minRecordTimes = row.listMinRecordTimes(featureIndex);
       }
+      // Rows have no event ids, so a retry is known only by its time.
+      ErasedEvents events = erasures.getResendFilter().findEvents(erasure.id());
       return elementIndex >= minRecordTimes.length
-          || minRecordTimes[elementIndex] <= erasure.timeMillis();
+          || minRecordTimes[elementIndex]
+              <= Math.max(erasure.timeMillis(), events == null ? 0 : events.maxRetryTimeMillis());
     }
 
     private boolean tryCorrectCount(int tag) {

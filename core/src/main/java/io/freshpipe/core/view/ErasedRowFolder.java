@@ -8,6 +8,7 @@ import io.freshpipe.core.migration.BaseMigrationTask;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.ErasedRowSource;
+import io.freshpipe.protocol.catalog.Catalog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +43,12 @@ public final class ErasedRowFolder {
   record Row(long offset, byte[] state) {}
 
   private record RowId(
-      int groupId, ByteBuffer rowKey, long erasureTime, int partition, long term) {}
+      int groupId,
+      ByteBuffer rowKey,
+      long erasureTime,
+      long resendVersion,
+      int partition,
+      long term) {}
 
   ErasedRowFolder(ViewHost host, ViewPrograms programs) {
     this.host = host;
@@ -59,11 +65,13 @@ public final class ErasedRowFolder {
         || log.getMark().getOffset() < query.offset()) {
       return;
     }
+    Catalog catalog = host.getCatalog();
     RowId id =
         new RowId(
             query.groupId(),
             ByteBuffer.wrap(query.rowKey()),
             query.erasureTime(),
+            computeResendVersion(catalog),
             log.getGroup().getGroupId(),
             log.getGroup().getTerm());
     List<Runnable> waiting = waitingRequests.get(id);
@@ -94,6 +102,7 @@ public final class ErasedRowFolder {
             query.groupId(),
             new ErasedRowTask(
                 program,
+                catalog,
                 query,
                 start,
                 new BaseMigrationTask.Records(
@@ -114,6 +123,14 @@ public final class ErasedRowFolder {
                   id.partition(),
                   cause.toString());
             });
+  }
+
+  /** Returns a number that changes when the resend filter may cover more stored records. */
+  private static long computeResendVersion(Catalog catalog) {
+    return catalog.getErasures().getResendFilter().entries().reversed().stream()
+        .takeWhile(events -> events.erasureId() > catalog.getErasureProgress().rebuiltId())
+        .mapToLong(events -> events.idHashes().size() + events.maxTimeMillis())
+        .sum();
   }
 
   private void cacheRow(RowId id, Row row) {

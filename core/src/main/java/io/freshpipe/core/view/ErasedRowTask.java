@@ -1,5 +1,6 @@
 package io.freshpipe.core.view;
 
+import io.freshpipe.core.erasure.RecordEraser;
 import io.freshpipe.core.feature.Projector;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
@@ -11,17 +12,26 @@ import io.freshpipe.core.migration.BaseMigrationTask;
 import io.freshpipe.core.migration.RecordScan;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.serving.ErasedRowSource;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.Erasures;
+import io.freshpipe.protocol.catalog.ResendFilter;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordCursor;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Adds one key's records after an erasure to an encoded row. */
+/** Adds one key's records after an erasure to an encoded row, except the erased resends. */
 final class ErasedRowTask implements SlicedTask<byte[]> {
   private final ViewProgram program;
+  private final Catalog catalog;
   private final ErasedRowSource.Query query;
   private final ErasedRowFolder.Row start;
   private final BaseMigrationTask.Records records;
@@ -29,14 +39,19 @@ final class ErasedRowTask implements SlicedTask<byte[]> {
   private final RecordScan scan;
   private final UpdateBatch updates = new UpdateBatch();
   private byte[] state;
+  // The erasures at the query's time that have event ids. A slice finds them, since that visits
+  // all.
+  private @Nullable List<Erasure> resentErasures;
 
   ErasedRowTask(
       ViewProgram program,
+      Catalog catalog,
       ErasedRowSource.Query query,
       ErasedRowFolder.Row start,
       BaseMigrationTask.Records records,
       long maxRowBytes) {
     this.program = program;
+    this.catalog = catalog;
     this.query = query;
     this.start = start;
     this.records = records;
@@ -70,6 +85,9 @@ final class ErasedRowTask implements SlicedTask<byte[]> {
             program.getFieldIndexes(
                 streamId, range.getMaxEventTime(streamId, entityId), query.evictionTime()),
             query.erasureTime());
+    if (!getResentErasures().isEmpty()) {
+      scanner.readEventIds();
+    }
     NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
     keys.add(query.key());
     scanner.setBlockFilter(block -> block.containsAnyKey(keys));
@@ -86,13 +104,49 @@ final class ErasedRowTask implements SlicedTask<byte[]> {
       boolean isBackfill) {
     if (offset > start.offset()
         && isEqual(query.key(), keyArray, keyStart, keyLength)
-        && Math.min(record.getTimeMillis(), record.getLogAppendTimeMillis())
-            > query.erasureTime()) {
+        && Math.min(record.getTimeMillis(), record.getLogAppendTimeMillis()) > query.erasureTime()
+        && !isErasedResend(streamId, record)) {
       Projector projector = program.getThreadProjector();
       projector.setEvictionTime(query.evictionTime());
       projector.projectEvent(
           streamId, keyArray, keyStart, keyLength, record, offset, isBackfill, updates);
     }
+  }
+
+  private List<Erasure> getResentErasures() {
+    if (resentErasures == null) {
+      Erasures erasures = catalog.getErasures();
+      ResendFilter filter = erasures.getResendFilter();
+      resentErasures =
+          filter.maxTimeMillis() <= query.erasureTime()
+              ? List.of()
+              : erasures.entries().stream()
+                  .filter(erasure -> erasure.timeMillis() == query.erasureTime())
+                  .filter(erasure -> filter.findEvents(erasure.id()) != null)
+                  .toList();
+    }
+    return resentErasures;
+  }
+
+  private boolean isErasedResend(int streamId, FieldValues record) {
+    StreamSchema stream = getResentErasures().isEmpty() ? null : catalog.findStream(streamId);
+    if (stream == null) {
+      return false;
+    }
+    ByteBuffer eventId =
+        switch (record) {
+          case SegmentScanner scanner ->
+              ByteBuffer.wrap(
+                  scanner.getEventIdArray(), scanner.getEventIdStart(), scanner.getEventIdLength());
+          case RecordCursor cursor ->
+              ByteBuffer.wrap(
+                  cursor.getArray(), cursor.getEventIdStart(), cursor.getEventIdLength());
+          default -> throw new IllegalArgumentException(record.getClass() + " has no event id");
+        };
+    long time = Math.min(record.getTimeMillis(), record.getLogAppendTimeMillis());
+    RecordEraser eraser = RecordEraser.forAllErasures(catalog);
+    return getResentErasures().stream()
+        .anyMatch(erasure -> eraser.isErasedResend(erasure, stream, eventId, time));
   }
 
   private void foldUpdates() {

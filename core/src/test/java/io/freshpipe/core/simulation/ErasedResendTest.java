@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
@@ -19,11 +20,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resend of an erased event stays erased, even if its event time is after the erasure. */
 class ErasedResendTest {
   private static final long CLOCK_LEAD_MILLIS = 240_000;
+
+  private static final String PAIRS_VIEW =
+      """
+      views:
+        pairs: {version: 1, entity: merchant, group_by: [card], features: {total: {stream: payments, function: sum, value: amount, window: 1d}}}
+      """;
 
   private final ObjectStorage storage = StoreFixture.createStorage(false);
 
@@ -194,21 +200,91 @@ class ErasedResendTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only the batch compares the partitions of an event's keys",
-      withExceptions = InvariantViolation.class)
-  void retryOfAPartialWriteShowsNoKeyUnderAnotherEntityBeforeTheBatch() {
-    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+  @ParameterizedTest
+  @CsvSource({"card, 0, 0", "card, 60000, 2", "merchant, 0, 2", "merchant, 60000, 0"})
+  void retryOfAPartialWriteIsErasedBeforeTheBatch(
+      String firstEntity, long leadMillis, int indexNodeCount) throws IOException {
+    try (ErasureFixture cluster = new ErasureFixture(0, indexNodeCount, storage, null)) {
+      cluster.test.applyPipeline(1, PAIRS_VIEW);
+      cluster.test.waitUntilReady("pairs", 1);
       cluster.postponeBatches();
-      writeUnderEntity(cluster, createEvent(cluster, "partial", 0), "card");
+      Map<String, Object> event = createEvent(cluster, "partial", leadMillis);
+      writeUnderEntity(cluster, event, firstEntity);
       cluster.eraseKey("card", CARD, false);
       cluster.runSeconds(2);
-      writeEvent(cluster, createEvent(cluster, "partial", 0));
-      if (CARD.equals(cluster.readFeature("merchants", "7", "last_card"))) {
-        throw new InvariantViolation("erasure", "last_card has the erased key");
-      }
+      writeEvent(cluster, leadMillis == 0 ? createEvent(cluster, "partial", 0) : event);
+      // This read fills the cache of folded rows.
+      cluster.readFeature("cards", CARD, "total");
+      cluster.runSeconds(1);
+
+      assertRetryIsErased(cluster, 0);
+      cluster.runSeconds(61);
+      restartNodes(cluster);
+      assertRetryIsErased(cluster, 0);
+      writeEvent(cluster, createEvent(cluster, "later", 0));
+      assertRetryIsErased(cluster, 1);
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+      assertRetryIsErased(cluster, 1);
     }
+  }
+
+  @Test
+  void retryOfAPartialWriteThatArrivedLateIsErasedBeforeTheBatch() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      Map<String, Object> lateEvent = createEvent(cluster, "partial", 0);
+      cluster.eraseKey("card", CARD, false);
+      writeUnderEntity(cluster, lateEvent, "card");
+      writeEvent(cluster, createEvent(cluster, "partial", 0));
+      cluster.runSeconds(1);
+
+      assertThat(cluster.readFeature("merchants", "7", "last_card"))
+          .asString()
+          .startsWith("erased-");
+    }
+  }
+
+  @Test
+  void retryOfALaterEventIsNotErased() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      cluster.eraseKey("card", CARD, false);
+      writeUnderEntity(cluster, createEvent(cluster, "later", 0), "merchant");
+      cluster.eraseKey("card", "unknown", false);
+      writeEvent(cluster, createEvent(cluster, "later", 0));
+      cluster.runSeconds(2);
+
+      assertThat(cluster.getErasures().getResendFilter().entries()).isEmpty();
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
+      assertThat(cluster.readFeature("merchants", "7", "last_card")).isEqualTo(CARD);
+    }
+  }
+
+  @Test
+  void retryOfAnErasedEventStaysForAKeyThatWasErasedBeforeIt() {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      cluster.eraseKey("merchant", "7", false);
+      Map<String, Object> lateEvent = createEvent(cluster, "late", 0);
+      cluster.eraseKey("card", CARD, false);
+      writeUnderEntity(cluster, lateEvent, "card");
+      writeEvent(cluster, createEvent(cluster, "late", 0));
+      cluster.runSeconds(2);
+
+      assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(10L);
+    }
+  }
+
+  private static void assertRetryIsErased(ErasureFixture cluster, int laterCount) {
+    assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L * laterCount);
+    assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(10L + 10L * laterCount);
+    assertThat(cluster.readFeature("merchants", "7", "last_card"))
+        .asString()
+        .startsWith(laterCount == 0 ? "erased-" : CARD);
+    KeyRead pair = new KeyRead("pairs", 1, "7").withGroup(CARD);
+    assertThat(cluster.test.readKey(cluster.client, pair).features().getValue("total"))
+        .isEqualTo(10L * laterCount);
   }
 
   @Test

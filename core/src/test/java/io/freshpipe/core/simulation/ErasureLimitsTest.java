@@ -54,9 +54,9 @@ class ErasureLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "Only the batch compares the partitions of an event's keys",
+      value = "The card's partition learns of the earlier copy only through the metadata",
       withExceptions = LimitError.class)
-  void retryOfAPartialWriteDoesNotCountBeforeTheBatch() {
+  void retryOfAPartialWriteDoesNotCountForAnInstant() {
     cluster.postponeBatches();
     RoutingCore core = cluster.client.getCore();
     List<EncodedEvent> part =

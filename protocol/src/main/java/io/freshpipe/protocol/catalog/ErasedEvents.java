@@ -10,8 +10,15 @@ import java.util.stream.Stream;
  *
  * @param maxTimeMillis a record with a later event time and log append time is no such resend
  * @param idHashes of {@link Erasure#hashEventId}, in ascending order
+ * @param maxRetryTimeMillis the last event time of a retry that a partition may have stored as a
+ *     later event, or 0 if no leader has reported one
  */
-public record ErasedEvents(long erasureId, long maxTimeMillis, List<Long> idHashes) {
+public record ErasedEvents(
+    long erasureId, long maxTimeMillis, List<Long> idHashes, long maxRetryTimeMillis) {
+  public ErasedEvents(long erasureId, long maxTimeMillis, List<Long> idHashes) {
+    this(erasureId, maxTimeMillis, idHashes, 0);
+  }
+
   public boolean containsId(long idHash) {
     return Collections.binarySearch(idHashes, idHash) >= 0;
   }
@@ -38,6 +45,7 @@ public record ErasedEvents(long erasureId, long maxTimeMillis, List<Long> idHash
         Math.max(maxTimeMillis, other.maxTimeMillis),
         Stream.concat(idHashes.stream(), selectMissingIds(other.idHashes).stream())
             .sorted()
-            .toList());
+            .toList(),
+        Math.max(maxRetryTimeMillis, other.maxRetryTimeMillis));
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The event ids that replace duplicate detection for erased records. Leaders collect them before a
- * batch deletes the records.
+ * batch deletes the records, and report a retry as soon as they see it.
  *
  * @param requestedId the last erasure of the next batch, or else of the last one
  * @param collectedId {@code entries} is complete for the erasures through this one
@@ -63,6 +63,20 @@ public record ResendFilter(
         && (known == null || !known.containsId(events.idHashes().get(0)));
   }
 
+  /**
+   * Returns whether {@code events} is a reported retry that is still to be added. After an
+   * erasure's collection its ids are final, since replicas would otherwise rewrite differently.
+   */
+  public boolean lacksRetry(ErasedEvents events) {
+    if (events.maxRetryTimeMillis() == 0 || events.erasureId() <= collectedId) {
+      return false;
+    }
+    ErasedEvents known = findEvents(events.erasureId());
+    return known == null
+        || lacksFirstId(events)
+        || events.maxRetryTimeMillis() > known.maxRetryTimeMillis();
+  }
+
   /** Returns what {@code events} would add to this filter. */
   public List<ErasedEvents> selectMissingEvents(List<ErasedEvents> events) {
     List<ErasedEvents> missing = new ArrayList<>();
@@ -72,8 +86,15 @@ public record ResendFilter(
         missing.add(erased);
       } else if (!known.equals(erased)) {
         List<Long> idHashes = known.selectMissingIds(erased.idHashes());
-        if (!idHashes.isEmpty() || erased.maxTimeMillis() > known.maxTimeMillis()) {
-          missing.add(new ErasedEvents(erased.erasureId(), erased.maxTimeMillis(), idHashes));
+        if (!idHashes.isEmpty()
+            || erased.maxTimeMillis() > known.maxTimeMillis()
+            || erased.maxRetryTimeMillis() > known.maxRetryTimeMillis()) {
+          missing.add(
+              new ErasedEvents(
+                  erased.erasureId(),
+                  erased.maxTimeMillis(),
+                  idHashes,
+                  erased.maxRetryTimeMillis()));
         }
       }
     }
