@@ -1,20 +1,39 @@
 # An added key differs from one that the stream always had
 
-**Found by** a review, and reproduced in the simulator. **Partly fixed.**
+**Found by** a review, an independent tester (a model) and a differential test. **Partly fixed.** A rekey sees only what the earlier keys stored, and copies each first key apart.
 
-A rekey sees only what the earlier keys stored, and copies each first key apart.
+## Fixed
 
-| events from before the rekey's end | state |
+| events from before the rekey's end | effect under the added key |
 | --- | --- |
-| A live resend has another value for the new key, and its event is a backfill row or has its time in another precision. | Fixed. The first key has an alias. `RekeyConflicts` looks up its event, and copies the alias as an event if their values differ. |
-| Such a resend has its live event's exact time, or is a backfill row. | No rekey can fix it, since no key has stored the resend. An alias for every conflict would record the live ones, but each repetition would lengthen one probe sequence of `RecentIds`. |
-| Such a resend has a new time. | Fixed if the two times are within 2 minutes. `RekeyConflicts` scans the key over that range, and copies the first resend with each new value as an event. A wider search would read the key's whole history, also while writes are held. |
-| A retry has a new time and another first key. | Open. Both count. Only the new key's leader sees both, and in either order, so a search by id there could keep the retry instead of the event. It needs the merge of the next row. |
-| Two first keys have events with equal order times. | Open. Ties follow offsets, so the copies of all partitions would have to be merged by log append time. |
-| An erasure has removed the event under all earlier keys. | No rekey can fix it, since the batch deletes the event. |
+| A live resend has another value for the key, and a new time or a backfill row as its event. | It did not count for that value. |
+| Such a resend follows a backfill row's live copy, and the rekey starts over 2 minutes later. | The same: the search got no alias whose window had ended. |
+| A backfill row's live copy arrives in the window of an event with its id and another value. | It started no window, so its retry counted twice. |
+| An id is reused after its first key's window, but within that of a retry that changed the value. | Both counted. |
+| A backfill row, a live event with its id and another time, and then the row's live copy. | The event was **lost**: `RekeyResends` took the row's copy for the event's resend. |
 
-**Cost.** Up to two more scans for each page that has the alias of a conflict.
+The first key's verdict is not the added key's, since each value has its own resend window. `RekeyConflicts` had a special case for each known difference.
+It now reads all records of an id that has an alias, and repeats duplicate detection for each value. It searches 4 minutes of event time in both directions; a wider search would read a key's whole history, also while writes are held.
+`RekeyResends` ignores an alias that repeats another record of the first key.
 
-**Tests.** `RekeyLimitsTest.aliasWithAnotherValueCountsForThatValue`, `retryWithANewTimeAndAnotherValueCountsOnceForThatValue`, and three expected failures beside them.
+**Cost.** One more scan for each page that may have an id with an alias. A partition's new leader scans the aliases that it lacks, also after the history is copied.
 
-Checked by a review (a model): both "no rekey can fix it" hold for what is stored today. Storing every conflicting resend would fix the first for later writes, so it is open; only the erased event is unavoidable.
+**Tests.** `RekeyResendsTest` compares 300 random histories with a stream that always had the key. `RekeyLimitsTest` has the first four rows.
+
+## The needed fact was never stored
+
+- **A resend that changed the value, and has the exact time of a live copy or is a backfill row.** The first key's leader answers `DUPLICATE` and appends nothing. The logs are equal with and without the resend, and the right answers differ.
+  Storing an alias of every conflict would help only later resends, and each repetition would lengthen one probe sequence of `RecentIds`.
+- **Equal order times under two first keys.** Ties follow the order in which the added key's partition would have accepted the events, and two partitions' logs share only log append times.
+  Those have milliseconds, and leaders' clocks differ by more than a write takes. So both orders of two sequential writes can leave the same logs.
+  For writes that are further apart the order is stored, but using it needs one merge of all partitions' copies, instead of independent ranges.
+- **An erasure has removed the event under all earlier keys.** The batch deletes it.
+
+## Open
+
+A retry with a new time and another first key counts twice. Only the added key's leader sees both attempts, and in either order.
+
+**Attempt.** That leader applied the resend window to copies. The two attempts then counted once if the rekey began at once, but as the retry's values if its key was scanned first. 200 s later both still counted.
+An old copy's log append time is rounded up to the end of the last window, so the leader cannot tell an old retry from a reused id. A fix needs exact times in copies, a history lookup by id alone for each of them, and the merge above.
+
+`RekeyLimitsTest` has expected failures for this, the changed value and the ties.

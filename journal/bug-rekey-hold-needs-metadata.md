@@ -1,6 +1,6 @@
-# A rekey's hold lasts while the metadata has no quorum
+# A rekey holds writes, without limit while the metadata has no quorum
 
-**Found by** an independent tester (a model). **Open:** this hold has no safe end without the metadata, and a rekey without a hold was not attempted.
+**Found by** an independent tester (a model). **Open:** this hold has no safe end without the metadata. With a quorum, it lasts up to 4 s, which fails a write with a shorter timeout.
 
 Two metadata voters were paused during a hold. The stream's writes stayed `UNKNOWN`, also in a partition that had its quorum.
 
@@ -28,6 +28,12 @@ That needs a new kind of record, a second append of each, and duplicate detectio
 A second design lets a leader end its hold after a timeout, and keeps the key's views unready until every leader has confirmed that it accepted no write without the key. If one did, the rekey
 starts again. That needs a way to discard all of the key's records, since they may be out of order, and entity ids are shared between streams. It was not attempted either.
 
-**Test.** `RekeyLimitsTest.holdEndsWithoutAMetadataQuorum` is an expected failure.
+**Attempt.** Leaders accepted writes without the key in every phase, as they would after a local timeout. Both expected failures then passed, but acknowledged events were missing under the key:
+6 of the 9 tests of `RandomRekeyTest` and two of `RekeyTest` failed.
+
+A shorter limit is no fix either. Between a leader's last write without the key and its first with it, the last copies of all other partitions must be stored, and their delay has no bound.
+Ending the hold earlier only means that a slow cluster never ends its rekey.
+
+**Tests.** `RekeyLimitsTest.holdEndsWithoutAMetadataQuorum` and `writeWithAShortTimeoutSucceedsDuringTheLastCopies` are expected failures.
 
 Checked by a review (a model): the argument holds for this protocol, after a leader's last report. It does not show that the outage is unavoidable, since staging or a veto would remove or shorten it.

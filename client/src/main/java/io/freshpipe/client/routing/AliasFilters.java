@@ -4,7 +4,6 @@ import io.freshpipe.protocol.record.RecordCursor;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Which event ids may have an alias, so that a rekey scans each partition's aliases only once. */
 final class AliasFilters {
@@ -19,6 +18,9 @@ final class AliasFilters {
 
     private final BitSet bits = new BitSet();
 
+    /** The filter has the aliases through this offset, or none if it is negative. */
+    long maxOffset = -1;
+
     void addEventId(RecordCursor record) {
       bits.set(computeIndex(record));
     }
@@ -32,16 +34,12 @@ final class AliasFilters {
     }
   }
 
-  @Nullable Filter findFilter(Id id) {
-    return filters.get(id);
-  }
-
   /** Also removes the filters of the stream's earlier rekeys. */
-  void putFilter(Id id, Filter filter) {
+  Filter getFilter(Id id) {
     filters
         .keySet()
         .removeIf(
             other -> other.streamId() == id.streamId() && other.startVersion() < id.startVersion());
-    filters.put(id, filter);
+    return filters.computeIfAbsent(id, unused -> new Filter());
   }
 }

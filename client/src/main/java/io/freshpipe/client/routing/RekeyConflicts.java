@@ -5,6 +5,7 @@ import static io.freshpipe.protocol.record.RecordTimes.RESEND_WINDOW_MILLIS;
 import io.freshpipe.client.routing.RekeyCopy.Event;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ScalarValues;
@@ -12,161 +13,155 @@ import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.RekeyRange;
 import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
-import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the resends that have another value for the added key than their event. The first key has
- * only an alias of such a resend, but it is the first event with its id under that value.
+ * Repeats duplicate detection for the records of one first key and id, with each value of the added
+ * key apart. A resend that changed that value is an alias under its first key, but it is the first
+ * event with its id under the value, and starts a resend window there.
  */
 record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
-  private record Identity(String key, String eventId, long secondStartTime) {
-    Identity(RecordCursor record) {
-      this(
-          record.decodeKey(),
-          record.decodeEventId(),
-          RecordTimes.computeMinCopyTime(record.getTimeMillis()));
-    }
+  /** A record depends on the start of its window, which depends on the start of another. */
+  private static final long SEARCH_RADIUS_MILLIS = 2 * RESEND_WINDOW_MILLIS;
 
-    static Identity ignoreTime(RecordCursor record) {
-      return new Identity(record.decodeKey(), record.decodeEventId(), 0);
+  private record Identity(String key, String eventId) {
+    Identity(RecordCursor record) {
+      this(record.decodeKey(), record.decodeEventId());
     }
   }
 
-  /** Passes the offsets of those {@code events} to {@code callback}. Their keys have one entity. */
-  void findChangedValues(List<Event> events, Consumer<Set<Long>> callback) {
-    List<Event> aliases =
-        events.stream().filter(event -> event.origin().kind().isConflict()).toList();
-    if (aliases.isEmpty()) {
-      callback.accept(Set.of());
-      return;
+  /** A record under the first key. {@code value} is that of the added key's field. */
+  private record Attempt(long offset, long eventTime, RecordOrigin origin, @Nullable Object value) {
+    boolean hasValueOf(Attempt other) {
+      return Objects.equals(value, other.value);
     }
-    Map<Identity, List<Event>> aliasesByIdentity =
-        aliases.stream().collect(Collectors.groupingBy(alias -> new Identity(alias.openSource())));
-    Set<Long> changedOffsets = new HashSet<>();
-    Set<Long> unchangedOffsets = new HashSet<>();
-    copy.scanRecords(
-        range.partition(),
-        createQuery(aliases.get(0).openSource().getEntityId(), aliasesByIdentity.keySet()),
-        stored -> {
-          for (Event alias : aliasesByIdentity.getOrDefault(new Identity(stored), List.of())) {
-            RecordCursor resend = alias.openSource();
-            if (RecordTimes.areCopyTimes(stored.getTimeMillis(), resend.getTimeMillis())) {
-              (Objects.equals(readValue(stored), readValue(resend))
-                      ? unchangedOffsets
-                      : changedOffsets)
-                  .add(alias.row().offset());
-            }
-          }
-        },
-        () -> {
-          List<Event> retries =
-              aliases.stream()
-                  .filter(
-                      alias ->
-                          alias.origin().kind().matchesOnlyItsTime()
-                              && !changedOffsets.contains(alias.row().offset())
-                              && !unchangedOffsets.contains(alias.row().offset()))
-                  .toList();
-          compareRetries(
-              retries,
-              changedOffsets,
-              unchangedOffsets,
-              () -> {
-                changedOffsets.removeAll(unchangedOffsets);
-                callback.accept(changedOffsets);
-              });
-        });
+
+    boolean hasTimeOf(Attempt other) {
+      return RecordTimes.areCopyTimes(eventTime, other.eventTime);
+    }
+
+    boolean isInWindowOf(Attempt start) {
+      // A leader rounds the start of a window up to a second.
+      long roundingMillis = origin.kind().isAlias() ? 1000 : 0;
+      return !start.origin.isBackfill()
+          && origin.logAppendTime() - start.origin.logAppendTime()
+              <= RESEND_WINDOW_MILLIS + roundingMillis;
+    }
   }
 
   /**
-   * Compares resends that have a new time with the records of their id in their resend window. It
-   * finds those whose event times are within a window too.
+   * Passes the kinds that {@code events} have under the added key to {@code callback}, by offset.
+   * It may omit an unchanged kind. The keys of {@code events} have one entity.
    */
-  private void compareRetries(
-      List<Event> retries, Set<Long> changedOffsets, Set<Long> unchangedOffsets, Runnable onEnd) {
-    if (retries.isEmpty()) {
-      onEnd.run();
+  void findKinds(List<Event> events, Consumer<Map<Long, RecordKind>> callback) {
+    if (events.isEmpty()) {
+      callback.accept(Map.of());
       return;
     }
-    Map<Identity, List<Event>> retriesById =
-        retries.stream()
-            .collect(Collectors.groupingBy(retry -> Identity.ignoreTime(retry.openSource())));
-    LongSummaryStatistics times =
-        retries.stream().mapToLong(retry -> retry.openSource().getTimeMillis()).summaryStatistics();
+    Map<Identity, List<Attempt>> attemptsByIdentity = new HashMap<>();
+    events.forEach(
+        event -> attemptsByIdentity.put(new Identity(event.openSource()), new ArrayList<>()));
     copy.scanRows(
         range.partition(),
-        new ScanQuery(
-            ScanQuery.Kind.REKEYED_EVENTS,
-            retries.get(0).openSource().getEntityId(),
-            List.of(),
-            new EventSelection(
-                range.streamId(),
-                times.getMin() - RESEND_WINDOW_MILLIS,
-                times.getMax() + RESEND_WINDOW_MILLIS),
-            retriesById.keySet().stream()
-                .map(Identity::key)
-                .distinct()
-                .map(ScanQuery.Key::new)
-                .toList(),
-            0,
-            range.maxOffset(),
-            0),
+        createQuery(events),
         (rows, next) -> {
           for (ScanRow row : rows) {
-            RecordCursor stored = RecordCursor.openRecord(row.record());
-            RecordOrigin origin = RecordOrigin.readFrom(RekeyCopy.openSuffix(row));
-            for (Event retry : retriesById.getOrDefault(Identity.ignoreTime(stored), List.of())) {
-              // A leader rounds the start of a window up to a second.
-              if (row.offset() >= retry.row().offset()
-                  || origin.isBackfill()
-                  || retry.origin().logAppendTime() - origin.logAppendTime()
-                      > RESEND_WINDOW_MILLIS + 1000) {
-                continue;
-              }
-              if (Objects.equals(readValue(stored), readValue(retry.openSource()))) {
-                unchangedOffsets.add(retry.row().offset());
-              } else if (!origin.kind().matchesOnlyItsTime()) {
-                // The live copy of a backfill row is an alias, and starts a window too.
-                changedOffsets.add(retry.row().offset());
-              }
+            RecordCursor record = RecordCursor.openRecord(row.record());
+            List<Attempt> attempts = attemptsByIdentity.get(new Identity(record));
+            if (attempts != null) {
+              RecordOrigin origin = RecordOrigin.readFrom(RekeyCopy.openSuffix(row));
+              attempts.add(
+                  new Attempt(row.offset(), record.getTimeMillis(), origin, readValue(record)));
             }
           }
           next.run();
         },
-        onEnd);
+        () -> {
+          Map<Long, RecordKind> kinds = new HashMap<>();
+          attemptsByIdentity.values().forEach(attempts -> addKinds(attempts, kinds));
+          callback.accept(kinds);
+        });
   }
 
-  private ScanQuery createQuery(int entityId, Set<Identity> identities) {
+  private static void addKinds(List<Attempt> attempts, Map<Long, RecordKind> kinds) {
+    attempts.sort(Comparator.comparingLong(Attempt::offset));
+    Map<@Nullable Object, Attempt> windowStartsByValue = new HashMap<>();
+    for (int index = 0; index < attempts.size(); index++) {
+      Attempt attempt = attempts.get(index);
+      RecordKind kind = attempt.origin().kind();
+      Attempt start = windowStartsByValue.get(attempt.value());
+      if (attempt.origin().isBackfill()) {
+        continue;
+      }
+      if (start != null && attempt.isInWindowOf(start)) {
+        // The first key has applied every window but those that start with one of its retries.
+        if (start.origin().kind().matchesOnlyItsTime() && kinds.containsKey(start.offset())) {
+          if (!kind.matchesOnlyItsTime()) {
+            kinds.put(attempt.offset(), RecordKind.CONFLICT_ALIAS);
+          }
+          continue;
+        }
+        if (kind.isAlias()) {
+          continue;
+        }
+      }
+      windowStartsByValue.put(attempt.value(), attempt);
+      RecordKind firstKind = selectFirstKind(attempt, attempts.subList(0, index));
+      if (firstKind != kind) {
+        kinds.put(attempt.offset(), firstKind);
+      }
+    }
+  }
+
+  /**
+   * Returns the kind of a record that is in no resend window of its value. An alias keeps its kind
+   * unless {@code earlier} has the record that made it one, which may have expired.
+   */
+  private static RecordKind selectFirstKind(Attempt attempt, List<Attempt> earlier) {
+    RecordKind kind = attempt.origin().kind();
+    boolean hasWindowStart =
+        kind.matchesOnlyItsTime()
+            && earlier.stream()
+                .filter(each -> !each.origin().kind().matchesOnlyItsTime())
+                // The verdict must not depend on the other events of the page.
+                .filter(
+                    each -> Math.abs(each.eventTime() - attempt.eventTime()) < SEARCH_RADIUS_MILLIS)
+                .anyMatch(attempt::isInWindowOf);
+    if (earlier.stream().anyMatch(each -> attempt.hasTimeOf(each) && attempt.hasValueOf(each))) {
+      return hasWindowStart ? RecordKind.selectAliasKind(kind.isConflict(), false) : kind;
+    }
+    return kind.isConflict() && (hasWindowStart || earlier.stream().anyMatch(attempt::hasTimeOf))
+        ? RecordKind.EVENT
+        : kind;
+  }
+
+  private ScanQuery createQuery(List<Event> events) {
     LongSummaryStatistics times =
-        identities.stream().mapToLong(Identity::secondStartTime).summaryStatistics();
-    long[] hashes =
-        identities.stream()
-            .mapToLong(
-                identity ->
-                    EventSelection.hashEvent(
-                        identity.eventId().getBytes(StandardCharsets.UTF_8),
-                        identity.secondStartTime()))
-            .sorted()
-            .toArray();
+        events.stream().mapToLong(event -> event.openSource().getTimeMillis()).summaryStatistics();
     return new ScanQuery(
-        ScanQuery.Kind.EVENTS,
-        entityId,
+        ScanQuery.Kind.REKEYED_EVENTS,
+        events.get(0).openSource().getEntityId(),
         List.of(),
         new EventSelection(
-                range.streamId(),
-                times.getMin(),
-                RecordTimes.computeMaxCopyTime(times.getMax()) + 1)
-            .withEventHashes(hashes),
-        identities.stream().map(Identity::key).distinct().map(ScanQuery.Key::new).toList());
+            range.streamId(),
+            times.getMin() - SEARCH_RADIUS_MILLIS,
+            times.getMax() + SEARCH_RADIUS_MILLIS),
+        events.stream()
+            .map(event -> event.openSource().decodeKey())
+            .distinct()
+            .map(ScanQuery.Key::new)
+            .toList(),
+        0,
+        range.maxOffset(),
+        0);
   }
 
   private @Nullable Object readValue(RecordCursor record) {

@@ -73,25 +73,22 @@ final class RekeyCopy {
       return;
     }
     int entityId = sourceKeys.next().entityId();
-    if (!range.isHistory()) {
+    aliasFilter =
+        core.getAliasFilters()
+            .getFilter(
+                new AliasFilters.Id(
+                    range.streamId(), range.startVersion(), entityId, range.partition()));
+    if (aliasFilter.maxOffset >= range.minOffset() - 1) {
       scanEvents(entityId);
       return;
     }
-    AliasFilters.Id id =
-        new AliasFilters.Id(range.streamId(), range.startVersion(), entityId, range.partition());
-    AliasFilters.Filter cached = core.getAliasFilters().findFilter(id);
-    if (cached != null) {
-      aliasFilter = cached;
-      scanEvents(entityId);
-      return;
-    }
-    aliasFilter = new AliasFilters.Filter();
     scanRecords(
         range.partition(),
-        createQuery(ScanQuery.Kind.ALIASES, entityId, 0, ScanQuery.LATEST_OFFSET),
+        createQuery(
+            ScanQuery.Kind.ALIASES, entityId, aliasFilter.maxOffset + 1, ScanQuery.LATEST_OFFSET),
         aliasFilter::addEventId,
         () -> {
-          core.getAliasFilters().putFilter(id, aliasFilter);
+          aliasFilter.maxOffset = Math.max(aliasFilter.maxOffset, range.maxOffset());
           scanEvents(entityId);
         });
   }
@@ -101,7 +98,10 @@ final class RekeyCopy {
         range.partition(),
         createQuery(ScanQuery.Kind.REKEYED_EVENTS, entityId, range.minOffset(), range.maxOffset()),
         this::copyRows,
-        this::scanNextKey);
+        () -> {
+          aliasFilter.maxOffset = Math.max(aliasFilter.maxOffset, range.maxOffset());
+          scanNextKey();
+        });
   }
 
   private ScanQuery createQuery(ScanQuery.Kind kind, int entityId, long minOffset, long maxOffset) {
@@ -176,14 +176,19 @@ final class RekeyCopy {
     return copy == null ? null : new Event(row, origin, copy);
   }
 
-  private EncodedEvent createAlias(Event event) {
+  /** Returns the live record of {@code kind}, or {@code event} itself if that is null. */
+  private Event convertEvent(Event event, @Nullable RecordKind kind) {
+    if (kind == null) {
+      return event;
+    }
     RecordOrigin origin =
         new RecordOrigin(
-            RecordKind.RETRY_ALIAS,
+            kind,
             false,
             event.origin().logAppendTime(),
-            RecordTimes.NO_ORDER_CAP);
-    return Objects.requireNonNull(encoder.apply(event.openSource(), origin));
+            kind.isAlias() ? RecordTimes.NO_ORDER_CAP : event.origin().orderCap());
+    return new Event(
+        event.row(), origin, Objects.requireNonNull(encoder.apply(event.openSource(), origin)));
   }
 
   /** A write's callback runs inside the writers, and also when the client closes. */
@@ -217,26 +222,21 @@ final class RekeyCopy {
             .map(this::createEvent)
             .filter(Objects::nonNull)
             .toList();
-    conflicts.findChangedValues(
-        events,
-        changedOffsets ->
+    events.stream()
+        .filter(event -> event.origin().kind().isAlias())
+        .forEach(alias -> aliasFilter.addEventId(alias.openSource()));
+    conflicts.findKinds(
+        events.stream().filter(this::mayChangeKind).toList(),
+        kinds ->
             copyEvents(
                 events.stream()
-                    .map(
-                        event ->
-                            changedOffsets.contains(event.row().offset())
-                                ? convertToEvent(event)
-                                : event)
+                    .map(event -> convertEvent(event, kinds.get(event.row().offset())))
                     .toList(),
                 onCopied));
   }
 
-  private Event convertToEvent(Event alias) {
-    RecordOrigin origin =
-        new RecordOrigin(
-            RecordKind.EVENT, false, alias.origin().logAppendTime(), alias.origin().orderCap());
-    return new Event(
-        alias.row(), origin, Objects.requireNonNull(encoder.apply(alias.openSource(), origin)));
+  private boolean mayChangeKind(Event event) {
+    return !event.origin().isBackfill() && aliasFilter.mayContainEventId(event.openSource());
   }
 
   private void copyEvents(List<Event> events, Runnable onCopied) {
@@ -259,7 +259,7 @@ final class RekeyCopy {
                     .map(
                         event ->
                             resentOffsets.contains(event.row().offset())
-                                ? createAlias(event)
+                                ? convertEvent(event, RecordKind.RETRY_ALIAS).copy()
                                 : event.copy())
                     .toList(),
                 onCopied));

@@ -3,9 +3,12 @@ package io.freshpipe.client.routing;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.routing.RekeyCopy.Event;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordOrigin;
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.RekeyRange;
 import io.freshpipe.protocol.scan.ScanQuery;
+import io.freshpipe.protocol.scan.ScanRow;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashMap;
@@ -98,27 +101,63 @@ final class RekeyResends {
   private void searchForResend(Event event, Set<Long> times, Runnable onSearched) {
     EncodedEvent.KeyRecord target = event.copy().getRecords().get(0);
     Identity identity = new Identity(RecordCursor.openRecord(target.bytes()));
+    Set<Long> storedTimes = new HashSet<>();
+    copy.scanRecords(
+        target.partition(),
+        createQuery(ScanQuery.Kind.EVENTS, range.entityId(), identity, times),
+        stored -> {
+          if (times.contains(stored.getTimeMillis()) && identity.equals(new Identity(stored))) {
+            storedTimes.add(stored.getTimeMillis());
+          }
+        },
+        () -> excludeOtherEvents(event, storedTimes, onSearched));
+  }
+
+  /** An alias can repeat another event with the id, whose copy is no resend of {@code event}. */
+  private void excludeOtherEvents(Event event, Set<Long> storedTimes, Runnable onSearched) {
+    if (storedTimes.isEmpty()) {
+      onSearched.run();
+      return;
+    }
+    RecordCursor source = event.openSource();
+    Identity identity = new Identity(source);
+    copy.scanRows(
+        range.partition(),
+        createQuery(ScanQuery.Kind.REKEYED_EVENTS, source.getEntityId(), identity, storedTimes),
+        (rows, next) -> {
+          for (ScanRow row : rows) {
+            RecordCursor other = RecordCursor.openRecord(row.record());
+            boolean isAlias = RecordOrigin.readFrom(RekeyCopy.openSuffix(row)).kind().isAlias();
+            if (identity.equals(new Identity(other))
+                && (!isAlias || row.offset() <= event.row().offset())) {
+              storedTimes.removeIf(time -> RecordTimes.areCopyTimes(time, other.getTimeMillis()));
+            }
+          }
+          next.run();
+        },
+        () -> {
+          if (!storedTimes.isEmpty()) {
+            resentOffsets.add(event.row().offset());
+          }
+          onSearched.run();
+        });
+  }
+
+  /** Selects the records of {@code identity} in the seconds of {@code times}. */
+  private ScanQuery createQuery(
+      ScanQuery.Kind kind, int entityId, Identity identity, Set<Long> times) {
     byte[] eventId = identity.eventId().getBytes(StandardCharsets.UTF_8);
     EventSelection selection =
-        new EventSelection(range.streamId(), Collections.min(times), Collections.max(times) + 1)
+        new EventSelection(
+                range.streamId(),
+                RecordTimes.computeMinCopyTime(Collections.min(times)),
+                RecordTimes.computeMaxCopyTime(Collections.max(times)) + 1)
             .withEventHashes(
                 times.stream()
                     .mapToLong(time -> EventSelection.hashEvent(eventId, time))
                     .sorted()
                     .toArray());
-    copy.scanRecords(
-        target.partition(),
-        new ScanQuery(
-            ScanQuery.Kind.EVENTS,
-            range.entityId(),
-            List.of(),
-            selection,
-            List.of(new ScanQuery.Key(identity.key()))),
-        stored -> {
-          if (times.contains(stored.getTimeMillis()) && identity.equals(new Identity(stored))) {
-            resentOffsets.add(event.row().offset());
-          }
-        },
-        onSearched);
+    return new ScanQuery(
+        kind, entityId, List.of(), selection, List.of(new ScanQuery.Key(identity.key())));
   }
 }

@@ -268,7 +268,8 @@ final class ChunkReader implements Closeable {
   private static boolean hasSelectedKind(ScanPass pass, StreamSchema stream, FieldValues record) {
     return switch (pass.getQuery().kind()) {
       case ALIASES -> isCopiedAlias(stream, record);
-      case REKEYED_EVENTS -> isEvent(stream, record) || isCopiedAlias(stream, record);
+      case REKEYED_EVENTS ->
+          pass.selectsAllRecords() || isEvent(stream, record) || isCopiedAlias(stream, record);
       default -> isEvent(stream, record);
     };
   }

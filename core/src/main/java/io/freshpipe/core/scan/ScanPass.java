@@ -174,7 +174,13 @@ final class ScanPass {
     }
     return (query.kind() != ScanQuery.Kind.FIRST_KEY_EVENTS
             && query.kind() != ScanQuery.Kind.REKEYED_EVENTS)
+        || selectsAllRecords()
         || isFirstStoredKey(input.schema(), record);
+  }
+
+  /** Returns whether a rekey searches some keys for the records that its aliases repeat. */
+  boolean selectsAllRecords() {
+    return query.kind() == ScanQuery.Kind.REKEYED_EVENTS && !query.keys().isEmpty();
   }
 
   /** Returns the entities by which {@code stream} is being rekeyed, and that have a surrogate. */

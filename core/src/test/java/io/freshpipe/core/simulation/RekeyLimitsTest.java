@@ -5,6 +5,7 @@ import static io.freshpipe.core.simulation.RekeyFixture.STREAM;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
@@ -14,6 +15,7 @@ import io.freshpipe.core.node.Fault;
 import io.freshpipe.protocol.catalog.RekeyProgress.Phase;
 import io.freshpipe.protocol.message.Stage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,16 +64,8 @@ class RekeyLimitsTest {
     stoppedIds.forEach(id -> test.cluster.getMachines().get(id - 1).killProcess());
     test.timeline.runFor(15 * SECOND);
 
-    String card = DirectedCluster.findKey(partition, nodeCount);
-    List<WriteResult> results =
-        test.startWrite(
-            client,
-            STREAM,
-            List.of(Map.of("event_id", "e", "event_time", startTime, "card", card)),
-            WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(10)));
-    test.waitUntil(() -> !results.isEmpty());
-
-    WriteResult result = results.getFirst();
+    WriteResult result =
+        writeWithTimeout(DirectedCluster.findKey(partition, nodeCount), Duration.ofSeconds(10));
     if (!result.isAcknowledged()) {
       assertThat(result.error()).contains("rekey");
       throw new TimeoutException(result.error());
@@ -141,6 +135,44 @@ class RekeyLimitsTest {
         .isEqualTo(List.of(1L));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void retryWithAnotherValueCountsAfterABackfillRowAndItsLiveCopy(int delaySeconds) {
+    startCluster(3, 1);
+    writeRow(1, Map.of("card", "c", "ip", "other"));
+    writeEvent(1, Map.of("card", "c", "ip", "other"));
+    writeEvent(1, Map.of("card", "c", "event_time", startTime + 3000));
+    test.timeline.runFor(delaySeconds * SECOND);
+
+    assertThat(addKeyAndReadAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void liveCopyOfABackfillRowStartsTheResendWindowOfItsValue(int copyAmount) {
+    startCluster(3, 1);
+    writeRow(1, Map.of("card", "c"));
+    writeEvent(1, Map.of("card", "c", "ip", "other", "event_time", startTime + 2000));
+    writeEvent(1, Map.of("card", "c", "amount", copyAmount));
+    addKeyAndReadAmounts();
+
+    writeEvent(1, Map.of("card", "c", "event_time", startTime + 4000));
+
+    assertThat(readAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  void reusedIdInTheResendWindowOfAChangedRetryDoesNotCount() {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("card", "c", "ip", "other"));
+    test.timeline.runFor(100 * SECOND);
+    writeEvent(1, Map.of("card", "c", "event_time", startTime + 100_000));
+    test.timeline.runFor(40 * SECOND);
+    writeEvent(1, Map.of("card", "c", "event_time", startTime + 140_000, "amount", 2));
+
+    assertThat(addKeyAndReadAmounts()).isEqualTo(List.of(1L));
+  }
+
   @Test
   @ExpectedToFail(
       value = "No key has stored the resend",
@@ -151,6 +183,24 @@ class RekeyLimitsTest {
     writeEvent(1, Map.of("card", "c"));
 
     assertThat(addKeyAndReadAmounts()).isEqualTo(List.of(1L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Leaders hold the stream's writes while the last copies run",
+      withExceptions = TimeoutException.class)
+  void writeWithAShortTimeoutSucceedsDuringTheLastCopies() throws TimeoutException {
+    startCluster(3, 1);
+    fixture.areLastCopiesStalled = true;
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
+
+    for (int count = 0; count < 1000; count++) {
+      WriteResult result = writeWithTimeout("c" + count, Duration.ofMillis(500));
+      if (!result.isAcknowledged()) {
+        assertThat(fixture.isInPhase(Phase.FINISHING)).isTrue();
+        throw new TimeoutException(result.error());
+      }
+    }
   }
 
   @Test
@@ -204,6 +254,17 @@ class RekeyLimitsTest {
     assertThat(test.readStatus(1).erasureWaitReason()).contains("rebuilding view ips", "no slack");
   }
 
+  private WriteResult writeWithTimeout(String card, Duration timeout) {
+    List<WriteResult> results =
+        test.startWrite(
+            client,
+            STREAM,
+            List.of(Map.of("event_id", "e", "event_time", startTime, "card", card)),
+            WriteOptions.DEFAULT.withTimeout(timeout));
+    test.waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+
   private void startCluster(int nodeCount, int partitionCount) {
     test = new DirectedCluster(nodeCount, partitionCount);
     fixture = new RekeyFixture(test, 10);
@@ -212,6 +273,20 @@ class RekeyLimitsTest {
   }
 
   private void writeEvent(int amount, Map<String, ?> properties) {
+    assertThat(test.writeEvents(client, STREAM, List.of(createEvent(amount, properties))))
+        .allMatch(WriteResult::isAcknowledged);
+  }
+
+  private void writeRow(int amount, Map<String, ?> properties) {
+    List<EncodedEvent> rows = List.of(client.encodePayment(createEvent(amount, properties)));
+    List<WriteResult> results = new ArrayList<>();
+    client.runOnLoop(
+        () -> client.getCore().writeBackfill(rows, WriteOptions.DEFAULT, results::addAll));
+    test.waitUntil(() -> !results.isEmpty());
+    assertThat(results).allMatch(WriteResult::isAcknowledged);
+  }
+
+  private Map<String, ?> createEvent(int amount, Map<String, ?> properties) {
     Map<String, Object> event =
         new HashMap<>(
             Map.of(
@@ -224,13 +299,16 @@ class RekeyLimitsTest {
                 "ip",
                 "ip-1"));
     event.putAll(properties);
-    assertThat(test.writeEvents(client, STREAM, List.of(event)))
-        .allMatch(WriteResult::isAcknowledged);
+    return event;
   }
 
   private Object addKeyAndReadAmounts() {
     test.applyPipeline(1, NEW_KEY);
     test.waitUntilReady("ips", 1);
+    return readAmounts();
+  }
+
+  private Object readAmounts() {
     return test.readKey(client, new KeyRead("ips", "ip-1")).features().getValue("amounts");
   }
 }
