@@ -15,6 +15,7 @@ import io.freshpipe.core.control.AdminResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +28,7 @@ class CorrectedClocksTest {
       "streams: {accounts: {retention: 1h, fields: {status: string, card: string}, keys: {card: card}}}";
 
   @AutoClose
-  private final DirectedCluster nodes =
+  private DirectedCluster nodes =
       new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
 
   @Test
@@ -52,8 +53,15 @@ class CorrectedClocksTest {
     assertThat(readKey().status()).isEqualTo(ReadStatus.FRESH);
   }
 
-  @Test
-  void promotionThatLosesValuesIsRefused() {
+  @ParameterizedTest
+  @CsvSource({"3", "4"})
+  void promotionThatLosesValuesIsRefused(int featureLevel) {
+    // Only a stream from feature level 4 records that its horizon was lowered.
+    nodes.close();
+    nodes =
+        new DirectedCluster(
+            SimulatedCluster.createAtFeatureLevel(
+                new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel));
     runWithFastClocks(() -> nodes.applyPipeline(1, STREAM));
     nodes.timeline.runFor(5 * SECOND);
     applyView(1, "status");
