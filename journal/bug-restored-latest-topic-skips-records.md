@@ -6,10 +6,10 @@
 
 **Cause.** Only the topics in the restored catalog got an unknown start. A later one had no state, so it started at the topic's new end.
 
-**Fix.** `restore` also marks the topics that only the source's newest stored catalog has, under the key that a repeated `apply` gives them. Their readers report a loss, unless they now start at `earliest`.
+**Fix.** `restore` stores a marker for each stream that a later catalog gives such a topic. The stream's next topic takes that loss, unless it starts at `earliest`.
 
-**Limit.** New streams must be applied again in their original order, since a state names a stream by its id.
+The first fix stored the marker under the source's stream id. Another tester showed that a file which lists new streams in another order gives them other ids, and so no loss. `LaterTopics` now derives the key from the name.
 
-**Cost.** `TopicStore` can hold a second state for a stream, which 0.3.0 ignores.
+**Cost.** A new topic's start takes one more command. If the operator never repeats that topic, the stream's next one with `start: latest` reports the loss.
 
-**Tests.** `OnlineBackupTest#restoreRecordsALossForATopicThatWasAddedAfterTheBackup` and `#restoreRecordsALossForATopicThatReplacedAnotherAfterTheBackup`.
+**Tests.** `OnlineBackupTest#restoreRecordsALossForATopicThatWasAddedAfterTheBackup`, `#restoreRecordsALossForATopicThatReplacedAnotherAfterTheBackup` and `#restoreRecordsTheLossOfANewStreamByItsName`; `ReaderStartupTest`.

@@ -19,6 +19,7 @@ import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.restore.LogStart;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStore;
+import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicState;
@@ -31,8 +32,6 @@ import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,8 +59,6 @@ public record RestorePoint(
     @Nullable ClusterKey invalidRecordsKey,
     Catalog storedCatalog) {
   private static final long SEGMENT_INPUT_BYTES = 8 << 20;
-  private static final Comparator<StreamSchema> TOPIC_ORDER =
-      Comparator.comparingInt(stream -> stream.getTopic().generation());
 
   public RestorePoint(
       ObjectStore store,
@@ -181,57 +178,62 @@ public record RestorePoint(
             stream, later, metadata.catalog(), completeTime, metadata.featureLevel());
   }
 
-  /**
-   * Marks the topics that have changed after the backup, in one of {@code laterCatalogs}. A
-   * repeated {@code apply} of {@code start: latest} would silently start at the topic's new end.
-   */
+  /** Marks the topics whose streams have changed after the backup, in {@code laterCatalogs}. */
   RestorePoint withTopicChangesOf(List<Catalog> laterCatalogs) {
-    Catalog catalog = metadata.catalog();
-    Map<Integer, List<StreamSchema>> laterStreamsById =
+    Map<String, List<StreamSchema>> laterStreamsByName =
         laterCatalogs.stream()
-            .flatMap(later -> selectOwnStreams(later).streams().stream())
-            .collect(Collectors.groupingBy(StreamSchema::id, TreeMap::new, Collectors.toList()));
-    List<TopicState> newTopics = new ArrayList<>();
-    topics.forEach(state -> newTopics.add(holdTopic(state, laterStreamsById)));
-    for (StreamSchema stream : catalog.streams()) {
-      TopicKey key = TopicKey.of(stream);
-      if (stream.getTopic().hasReader()
-          && topics.stream().noneMatch(state -> state.key().equals(key))) {
-        TopicState unread = TopicState.createUnread(key, stream.getTopic().start());
-        TopicState held = holdTopic(unread, laterStreamsById);
-        if (!held.equals(unread)) {
-          newTopics.removeIf(state -> state.key().streamId() == stream.id());
-          newTopics.add(held);
-        }
-      }
-    }
-    for (List<StreamSchema> laterStreams : laterStreamsById.values()) {
-      StreamSchema laterStream = Collections.max(laterStreams, TOPIC_ORDER);
-      StreamSchema stream = catalog.findStream(laterStream.id());
-      StreamTopic topic = stream == null ? StreamTopic.NONE : stream.getTopic();
-      if (laterStream.getTopic().generation() > topic.generation()
-          && laterStream.getTopic().hasReader()
-          && laterStream.getTopic().start() == StreamTopic.Start.LATEST) {
-        newTopics.addFirst(
-            TopicState.createUnknownStart(new TopicKey(laterStream.id(), topic.generation() + 1)));
-      }
-    }
+            .flatMap(later -> later.streams().stream())
+            .filter(later -> !hasEarlierTopic(later))
+            .collect(Collectors.groupingBy(StreamSchema::name, TreeMap::new, Collectors.toList()));
+    List<TopicState> newTopics = new ArrayList<>(topics);
+    laterStreamsByName.forEach(
+        (name, laterStreams) -> {
+          StreamSchema stream = metadata.catalog().findStream(name);
+          TopicState marker = LaterTopics.createMarker(stream, laterStreams);
+          if (stream != null && stream.getTopic().hasReader()) {
+            holdTopic(stream, laterStreams, marker != null, newTopics);
+          }
+          if (marker != null) {
+            newTopics.removeIf(state -> state.key().equals(marker.key()));
+            newTopics.add(marker);
+          }
+        });
     return new RestorePoint(
         store, metadata, newTopics, logs, completeTime, invalidRecordsKey, storedCatalog);
   }
 
-  private TopicState holdTopic(
-      TopicState state, Map<Integer, List<StreamSchema>> laterStreamsById) {
-    StreamSchema stream = metadata.catalog().findStream(state.key().streamId());
-    return stream == null
-        ? state
-        : RestoredTopicHold.holdTopic(
-            state,
-            stream,
-            laterStreamsById.getOrDefault(stream.id(), List.of()).stream()
-                .filter(later -> TopicKey.of(later).equals(state.key()))
-                .toList(),
-            completeTime);
+  /** An upload can precede the backup, and a cluster can recover from earlier disks. */
+  private boolean hasEarlierTopic(StreamSchema later) {
+    StreamSchema stream = metadata.catalog().findStream(later.name());
+    return stream != null
+        && stream.id() == later.id()
+        && later.getTopic().generation() < stream.getTopic().generation();
+  }
+
+  /** A topic without a state would take the marker of the stream's next one. */
+  private void holdTopic(
+      StreamSchema stream,
+      List<StreamSchema> laterStreams,
+      boolean hasMarker,
+      List<TopicState> states) {
+    TopicKey key = TopicKey.of(stream);
+    TopicState state =
+        states.stream()
+            .filter(stored -> stored.key().equals(key))
+            .findFirst()
+            .orElse(TopicState.createUnread(key, stream.getTopic().start()));
+    // A stream that was dropped and created again reads its topic anew.
+    List<StreamSchema> successors =
+        laterStreams.stream().filter(later -> later.id() == stream.id()).toList();
+    TopicState held =
+        RestoredTopicHold.holdTopic(
+            LaterTopics.markRemoval(state, successors), stream, successors, completeTime);
+    if (states.contains(state)) {
+      states.set(states.indexOf(state), held);
+    } else if (hasMarker || !held.equals(state)) {
+      states.removeIf(stored -> stored.key().streamId() == stream.id());
+      states.add(held);
+    }
   }
 
   /** Writes the files of one replica, and returns the state of its log's snapshot. */

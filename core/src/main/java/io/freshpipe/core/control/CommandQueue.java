@@ -40,6 +40,7 @@ final class CommandQueue {
   private final ControlChannel channel;
   private final TaskExecutor executor;
   private final NodeTracker tracker;
+  private final TopicStoreService topics;
   private final LongSupplier startRound;
   private final Map<Long, PendingCommand> commands = new LinkedHashMap<>();
   private boolean isCompiling;
@@ -65,7 +66,12 @@ final class CommandQueue {
   }
 
   CommandQueue(
-      ControlChannel channel, TaskExecutor executor, NodeTracker tracker, LongSupplier startRound) {
+      ControlChannel channel,
+      TaskExecutor executor,
+      NodeTracker tracker,
+      TopicStoreService topics,
+      LongSupplier startRound) {
+    this.topics = topics;
     this.channel = channel;
     this.executor = executor;
     this.tracker = tracker;
@@ -139,6 +145,11 @@ final class CommandQueue {
       }
       if (lag == null) {
         CommandEffect effect = evaluateCommand(command, metadata, timeMillis);
+        Catalog next = effect == null ? null : effect.catalog();
+        String refusal = next == null ? null : topics.findRefusal(metadata.catalog(), next);
+        if (refusal != null) {
+          effect = CommandEffect.changeNothing(Status.CONFLICT, refusal);
+        }
         return effect == null ? null : effect.toVerifiedDelta(commandId, metadata, timeMillis);
       }
       if (nowNanos - command.receivedNanos > CATCH_UP_TIMEOUT_NANOS) {

@@ -460,6 +460,7 @@ public final class ControlPlane {
               channel,
               relay,
               store,
+              topics,
               localHistory,
               progress,
               peerGate,

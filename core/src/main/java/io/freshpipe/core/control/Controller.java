@@ -76,6 +76,7 @@ final class Controller {
       ControlChannel channel,
       ControlRelay relay,
       MetadataStore store,
+      TopicStoreService topics,
       LocalHistory localHistory,
       ReplayProgress progress,
       PeerGate peerGate,
@@ -103,7 +104,7 @@ final class Controller {
             Objects.requireNonNull(store.getMetadata()),
             downtimes.computeDowntimeNanos(nowNanos),
             nowNanos);
-    commands = new CommandQueue(channel, executor, tracker, () -> ++round);
+    commands = new CommandQueue(channel, executor, tracker, topics, () -> ++round);
     readiness = new ReadinessTracker(tracker, progress, () -> ++round);
     regrouper = new Regrouper(tracker, readiness, () -> ++round);
     rekeys = new RekeyCoordinator(tracker);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * TopicState#loss}, which makes the views stale, and which an operator can accept.
  */
 public final class RestoredTopicHold {
-  private static final String SEPARATOR = "; and ";
+  static final String SEPARATOR = "; and ";
   private static final String FIELDS_FORMAT =
       "the stream got the fields [%s] after the restored backup, and records that are read without them lose their values";
   private static final String RETENTION_FORMAT =
@@ -124,7 +124,7 @@ public final class RestoredTopicHold {
         .toList();
   }
 
-  private static List<String> listLosses(TopicState state) {
+  static List<String> listLosses(TopicState state) {
     String loss = state.loss();
     return loss == null ? List.of() : List.of(loss.split(SEPARATOR, -1));
   }

@@ -30,7 +30,7 @@ public record TopicState(
     long loadEndTime) {
   // No Kafka topic has this id.
   private static final String UNKNOWN_START_ID = "unknown";
-  private static final String UNKNOWN_START_LOSS =
+  static final String UNKNOWN_START_LOSS =
       "the restored backup lacks the offsets at which 'start: latest' began, so the records from before the restore were skipped";
 
   static final String OTHER_LOSSES_SUFFIX = ", among other losses";

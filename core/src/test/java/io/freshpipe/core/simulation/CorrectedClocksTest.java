@@ -28,8 +28,7 @@ class CorrectedClocksTest {
       "streams: {accounts: {retention: 1h, fields: {status: string, card: string}, keys: {card: card}}}";
 
   @AutoClose
-  private DirectedCluster nodes =
-      new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
+  private DirectedCluster nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
 
   @Test
   void readIsRefusedUntilAPrematureFeatureIsRebuilt() {

@@ -11,6 +11,7 @@ import io.freshpipe.core.backup.StoredInvalidRecords;
 import io.freshpipe.core.backup.StoredLog;
 import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.TopicStoreService;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.objects.ClusterKey;
@@ -23,6 +24,7 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.split.PartitionSplit;
+import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicCommand;
 import io.freshpipe.core.topic.TopicKey;
@@ -31,6 +33,7 @@ import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicStore;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.catalog.Erasure;
+import io.freshpipe.protocol.catalog.StreamTopic.Start;
 import io.freshpipe.protocol.message.HistoryId;
 import io.freshpipe.protocol.rejected.RejectedEntry;
 import io.freshpipe.protocol.rejected.RejectedRecord;
@@ -150,7 +153,55 @@ class OnlineBackupTest {
     String id = store.tryBackup(original.test.cluster, List.of(), 8);
     addTopic();
     original.runSeconds(3);
-    assertThat(loadTopic(restoreCluster(id, 3), new TopicKey(1, 1)).hasUnknownStart()).isTrue();
+    assertThat(loadNextLoss(restoreCluster(id, 3), "payments", Start.LATEST))
+        .contains("start: latest");
+  }
+
+  @Test
+  void restoreRecordsTheLossOfANewStreamByItsName() throws IOException {
+    String id = store.tryBackup(original.test.cluster, List.of(), 8);
+    String stream = "streams: {%s: {retention: 1d, fields: {card: string}, keys: {card: card}%s}}";
+    original.test.applyPipeline(1, stream.formatted("refunds", ""));
+    original.test.applyPipeline(
+        1, stream.formatted("logins", ", topic: {cluster: main, name: l, start: latest}"));
+    original.runSeconds(3);
+
+    StoreFixture copy = restoreCluster(id, 3);
+
+    assertThat(loadNextLoss(copy, "logins", Start.LATEST)).contains("start: latest");
+    assertThat(loadNextLoss(copy, "logins", Start.EARLIEST)).isNull();
+    assertThat(loadTopic(copy, LaterTopics.createMarkerKey("refunds"))).isNull();
+  }
+
+  @Test
+  void restoreHoldsAFormerTopicForALaterFieldAndReportsItsReplacement() throws IOException {
+    addTopic();
+    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
+    original.test.applyPipeline(
+        1,
+        "streams: {payments: {fields: {card: string, fee: long}, topic: {cluster: main, name: other, start: earliest}}}");
+    original.runSeconds(3);
+
+    StoreFixture copy = restoreCluster(id, 3);
+
+    assertThat(loadTopic(copy, new TopicKey(1, 1)).loss()).contains("[fee]");
+    assertThat(loadNextLoss(copy, "payments", Start.EARLIEST)).contains("had another topic");
+  }
+
+  @Test
+  void restoredTopicIsRemovedOnlyAfterItsLossIsAccepted() throws IOException {
+    addTopic();
+    String id = store.tryBackup(original.test.cluster, List.of(createTopic(7)), 8);
+    AdminCommand removal = new AdminCommand.Apply("streams: {payments: {topic: none}}", 0);
+    assertThat(original.test.runCommand(1, removal).status()).isEqualTo(AdminResult.Status.OK);
+    original.runSeconds(3);
+    StoreFixture copy = restoreCluster(id, 3);
+
+    assertThat(copy.test.runCommand(1, removal).message()).contains("accept-loss payments");
+
+    TopicState state = loadTopic(copy, new TopicKey(1, 1));
+    runTopicCommand(copy, new TopicCommand.AcceptLoss(state.key(), state.loss()));
+    assertThat(copy.test.runCommand(1, removal).status()).isEqualTo(AdminResult.Status.OK);
   }
 
   @Test
@@ -164,8 +215,8 @@ class OnlineBackupTest {
     original.runSeconds(3);
     StoreFixture copy = restoreCluster(id, 3);
     assertThat(loadTopic(copy, new TopicKey(1, 1))).isEqualTo(createTopic(7));
-    assertThat(loadTopic(copy, new TopicKey(1, 2)))
-        .isEqualTo(TopicState.createUnknownStart(new TopicKey(1, 2)));
+    assertThat(loadNextLoss(copy, "payments", Start.LATEST))
+        .contains("start: latest", "had another topic");
   }
 
   @Test
@@ -194,15 +245,19 @@ class OnlineBackupTest {
             + " topic: {cluster: main, name: p, start: latest}}}");
   }
 
+  private static String loadNextLoss(StoreFixture cluster, String streamName, Start start) {
+    return LaterTopics.selectLoss(
+        loadTopic(cluster, LaterTopics.createMarkerKey(streamName)), start);
+  }
+
   private static TopicState loadTopic(StoreFixture cluster, TopicKey key) {
+    return runTopicCommand(cluster, new TopicCommand.Load(key));
+  }
+
+  private static TopicState runTopicCommand(StoreFixture cluster, TopicCommand command) {
     List<TopicStoreService.Result> results = new ArrayList<>();
     SimulatedProcess process = cluster.getMachine(1).getProcess();
-    process.runOnLoop(
-        () ->
-            process
-                .getNode()
-                .getTopicStore()
-                .submitCommand(new TopicCommand.Load(key), results::add));
+    process.runOnLoop(() -> process.getNode().getTopicStore().submitCommand(command, results::add));
     cluster.runSeconds(1);
     return results.getFirst().state();
   }

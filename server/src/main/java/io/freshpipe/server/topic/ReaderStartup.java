@@ -1,7 +1,9 @@
 package io.freshpipe.server.topic;
 
+import io.freshpipe.core.topic.LaterTopics;
 import io.freshpipe.core.topic.RestoredTopicHold;
 import io.freshpipe.core.topic.TopicCommand;
+import io.freshpipe.core.topic.TopicKey;
 import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.core.topic.TopicState;
 import io.freshpipe.core.topic.TopicState.LoadRange;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Loads a topic's stored state, and creates it if the topic is new to the stream. */
@@ -94,12 +97,49 @@ final class ReaderStartup {
     // A restore cannot know which start a repeated apply has.
     boolean isComplete =
         stored != null && stored.hasUnknownStart() && context.start() == StreamTopic.Start.EARLIEST;
-    String loss = stored == null || isComplete ? null : stored.describeReplacementLoss();
-    return context
-        .submitCommand(
-            new TopicCommand.Start(
+    Function<@Nullable String, CompletableFuture<TopicState>> start =
+        loss ->
+            submitStart(
+                context,
                 new TopicState(context.key(), ends.topicId(), ranges, positions, loss),
-                stored == null ? null : stored.topicId()))
+                stored == null ? null : stored.topicId());
+    if (stored == null) {
+      return startAfterMarker(context, start);
+    }
+    if (stored.topicId().isEmpty()) {
+      return start.apply(stored.loss());
+    }
+    return start.apply(isComplete ? null : stored.describeReplacementLoss());
+  }
+
+  /** Starts a new topic with the loss that a restore has recorded for its stream's name, if any. */
+  private static CompletableFuture<TopicState> startAfterMarker(
+      ReaderContext context, Function<@Nullable String, CompletableFuture<TopicState>> start) {
+    TopicKey markerKey = LaterTopics.createMarkerKey(context.host().getCurrentStream().name());
+    return context
+        .submitCommand(new TopicCommand.Load(markerKey))
+        .thenComposeAsync(
+            marker -> {
+              String loss =
+                  marker.map(state -> LaterTopics.selectLoss(state, context.start())).orElse(null);
+              CompletableFuture<TopicState> started = start.apply(loss);
+              // The marker ends only if this is all of its loss.
+              return loss == null
+                  ? started
+                  : started.thenComposeAsync(
+                      state ->
+                          context
+                              .submitCommand(new TopicCommand.AcceptLoss(markerKey, loss))
+                              .thenApply(_ -> state),
+                      context.thread());
+            },
+            context.thread());
+  }
+
+  private static CompletableFuture<TopicState> submitStart(
+      ReaderContext context, TopicState newState, @Nullable String replacedTopicId) {
+    return context
+        .submitCommand(new TopicCommand.Start(newState, replacedTopicId))
         .thenApply(
             state ->
                 state.orElseThrow(
