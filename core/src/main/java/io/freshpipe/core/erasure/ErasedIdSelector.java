@@ -43,7 +43,18 @@ public final class ErasedIdSelector {
     final LongStream.Builder selectedIds = LongStream.builder();
     final LongStream.Builder closedWindowIds = LongStream.builder();
     final Set<Long> laterAliasIds = new HashSet<>();
+    // An alias that arrived after the erasure with an earlier time may be a later event's resend.
+    final Set<Long> backdatedAliasIds = new HashSet<>();
+    final LongStream.Builder laterEventIds = LongStream.builder();
     long maxTimeMillis;
+
+    void selectId(long idHash, boolean isBackdatedAlias) {
+      if (isBackdatedAlias) {
+        backdatedAliasIds.add(idHash);
+      } else {
+        selectedIds.add(idHash);
+      }
+    }
   }
 
   /** The records must include all with a log append time up to {@code scanTimeMillis}. */
@@ -154,19 +165,24 @@ public final class ErasedIdSelector {
     long logAppendTime = record.getLogAppendTimeMillis();
     long maxCopyTime = RecordTimes.computeMaxCopyTime(record.getTimeMillis());
     long windowEnd = startsResendWindow ? logAppendTime + WINDOW_MILLIS : 0;
-    if (Math.min(record.getTimeMillis(), logAppendTime) > erasureTime) {
+    long time = Math.min(record.getTimeMillis(), logAppendTime);
+    boolean isBackdatedAlias = record.isAlias() && logAppendTime > erasureTime;
+    if (time > erasureTime) {
+      if (!record.isAlias() && time <= erasureTime + WINDOW_MILLIS) {
+        candidates.laterEventIds.add(idHash);
+      }
       // A rekey stores covered events under any key, and copies aliases with new log append times.
       if (record.isAlias() && logAppendTime <= Math.max(erasureTime, rekeyedTime) + WINDOW_MILLIS) {
         candidates.laterAliasIds.add(idHash);
         candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);
       }
     } else if (windowEnd > scanTimeMillis) {
-      candidates.selectedIds.add(idHash);
+      candidates.selectId(idHash, isBackdatedAlias);
       candidates.maxTimeMillis =
           Math.max(
               candidates.maxTimeMillis, Math.max(maxCopyTime, windowEnd + MAX_RETRY_LEAD_MILLIS));
     } else if (maxCopyTime > erasureTime) {
-      candidates.selectedIds.add(idHash);
+      candidates.selectId(idHash, isBackdatedAlias);
       candidates.maxTimeMillis = Math.max(candidates.maxTimeMillis, maxCopyTime);
     } else if (windowEnd > erasureTime) {
       candidates.closedWindowIds.add(idHash);
@@ -174,6 +190,8 @@ public final class ErasedIdSelector {
   }
 
   private static ErasedEvents createEvents(long erasureId, Candidates candidates) {
+    candidates.laterEventIds.build().forEach(candidates.backdatedAliasIds::remove);
+    candidates.backdatedAliasIds.forEach(candidates.selectedIds::add);
     return new ErasedEvents(
         erasureId,
         candidates.maxTimeMillis,

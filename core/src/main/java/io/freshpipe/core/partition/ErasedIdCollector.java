@@ -8,6 +8,7 @@ import io.freshpipe.core.erasure.ErasedRetries;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStorage;
 import io.freshpipe.core.runtime.SlicedTask;
@@ -63,9 +64,14 @@ public final class ErasedIdCollector {
   }
 
   /** See {@link ErasedRetries#addDuplicate}. */
-  void addDuplicate(RecordCursor record, long logAppendTime, long copyTime) {
+  void addDuplicate(RecordCursor record, long logAppendTime, StoredCopy copy) {
     if (reportsRetries()) {
-      retries.addDuplicate(host.getCatalog(), record, logAppendTime, copyTime);
+      long copyTime = copy.event().logAppendTime();
+      retries.addDuplicate(
+          host.getCatalog(),
+          record,
+          logAppendTime,
+          copyTime == 0 ? copy.maxLogAppendTime() : copyTime);
     }
   }
 

@@ -130,10 +130,7 @@ final class WriteAppender {
         recentIds.selectIdentity(record);
       }
       if (copy != null) {
-        long copyTime = copy.event().logAppendTime();
-        log.getErasedIds()
-            .addDuplicate(
-                cursor, logAppendTime, copyTime == 0 ? copy.maxLogAppendTime() : copyTime);
+        log.getErasedIds().addDuplicate(cursor, logAppendTime, copy);
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
         }
@@ -210,7 +207,13 @@ final class WriteAppender {
       return false;
     }
     if (!isErased) {
-      log.getErasedIds().addMaskedDuplicate(cursor);
+      // A masked alias may itself be the resend of a later event, which the log then has.
+      StoredCopy firstCopy = write.duplicates.selectCopy(recordIndex, unmaskedCopy);
+      if (firstCopy == null) {
+        log.getErasedIds().addMaskedDuplicate(cursor);
+      } else {
+        log.getErasedIds().addDuplicate(cursor, entry.logAppendTime, firstCopy);
+      }
     }
     copy = StoredCopy.selectClosest(copy, unmaskedCopy);
     boolean isStored = copy != null && copy.hasExactLiveCopy();

@@ -13,6 +13,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.objects.StoredErasures;
 import io.freshpipe.core.runtime.ObjectStorage;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -273,6 +274,34 @@ class ErasedResendTest {
       cluster.runSeconds(2);
 
       assertThat(cluster.readFeature("merchants", "7", "total")).isEqualTo(10L);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 135", "135, 0"})
+  void wholeSecondResendDoesNotEraseALaterEvent(int resendDelaySeconds, int batchDelaySeconds) {
+    try (ErasureFixture cluster = new ErasureFixture(0, 0, storage, null)) {
+      cluster.postponeBatches();
+      cluster.test.timeline.runFor(
+          (1050 - cluster.test.timeline.getWallMillis() % 1000) * Timeline.MILLISECOND);
+      cluster.eraseKey("card", CARD, false);
+      Map<String, Object> event = createEvent(cluster, "later", 0);
+      long secondStart = (long) event.get("event_time") / 1000 * 1000;
+      assertThat(secondStart).isLessThan(cluster.getErasures().lastId());
+      Map<String, Object> resend = new HashMap<>(event);
+      resend.put("event_time", secondStart);
+      assertThat(writeEvent(cluster, event)).isEqualTo(WriteStatus.ACCEPTED);
+      cluster.runSeconds(resendDelaySeconds);
+      assertThat(writeEvent(cluster, resend)).isEqualTo(WriteStatus.DUPLICATE);
+      assertThat(writeEvent(cluster, event)).isEqualTo(WriteStatus.DUPLICATE);
+      cluster.runSeconds(2 + batchDelaySeconds);
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
+
+      cluster.eraseKey("card", "unknown", true);
+      cluster.waitUntilComplete();
+
+      assertThat(cluster.readFeature("cards", CARD, "total")).isEqualTo(10L);
+      assertThat(cluster.readFeature("merchants", "7", "last_card")).isEqualTo(CARD);
     }
   }
 
