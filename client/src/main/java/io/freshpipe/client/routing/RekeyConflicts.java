@@ -9,18 +9,16 @@ import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordOrigin;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ScalarValues;
-import io.freshpipe.protocol.scan.EventSelection;
 import io.freshpipe.protocol.scan.RekeyRange;
-import io.freshpipe.protocol.scan.ScanQuery;
 import io.freshpipe.protocol.scan.ScanRow;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * event with its id under the value, and starts a resend window there.
  */
 record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
-  /** A record depends on the start of its window, which depends on the start of another. */
-  private static final long SEARCH_RADIUS_MILLIS = 2 * RESEND_WINDOW_MILLIS;
-
   private record Identity(String key, String eventId) {
     Identity(RecordCursor record) {
       this(record.decodeKey(), record.decodeEventId());
@@ -71,7 +66,10 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
         event -> attemptsByIdentity.put(new Identity(event.openSource()), new ArrayList<>()));
     copy.scanRows(
         range.partition(),
-        createQuery(events),
+        copy.createSearchQuery(
+            events.get(0).openSource().getEntityId(),
+            attemptsByIdentity.keySet().stream().map(Identity::key).collect(Collectors.toSet()),
+            events),
         (rows, next) -> {
           for (ScanRow row : rows) {
             RecordCursor record = RecordCursor.openRecord(row.record());
@@ -133,7 +131,9 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
                 .filter(each -> !each.origin().kind().matchesOnlyItsTime())
                 // The verdict must not depend on the other events of the page.
                 .filter(
-                    each -> Math.abs(each.eventTime() - attempt.eventTime()) < SEARCH_RADIUS_MILLIS)
+                    each ->
+                        Math.abs(each.eventTime() - attempt.eventTime())
+                            < RekeyCopy.SEARCH_RADIUS_MILLIS)
                 .anyMatch(attempt::isInWindowOf);
     if (earlier.stream().anyMatch(each -> attempt.hasTimeOf(each) && attempt.hasValueOf(each))) {
       return hasWindowStart ? RecordKind.selectAliasKind(kind.isConflict(), false) : kind;
@@ -141,27 +141,6 @@ record RekeyConflicts(RekeyCopy copy, RekeyRange range, StreamSchema stream) {
     return kind.isConflict() && (hasWindowStart || earlier.stream().anyMatch(attempt::hasTimeOf))
         ? RecordKind.EVENT
         : kind;
-  }
-
-  private ScanQuery createQuery(List<Event> events) {
-    LongSummaryStatistics times =
-        events.stream().mapToLong(event -> event.openSource().getTimeMillis()).summaryStatistics();
-    return new ScanQuery(
-        ScanQuery.Kind.REKEYED_EVENTS,
-        events.get(0).openSource().getEntityId(),
-        List.of(),
-        new EventSelection(
-            range.streamId(),
-            times.getMin() - SEARCH_RADIUS_MILLIS,
-            times.getMax() + SEARCH_RADIUS_MILLIS),
-        events.stream()
-            .map(event -> event.openSource().decodeKey())
-            .distinct()
-            .map(ScanQuery.Key::new)
-            .toList(),
-        0,
-        range.maxOffset(),
-        0);
   }
 
   private @Nullable Object readValue(RecordCursor record) {

@@ -18,7 +18,9 @@ import io.freshpipe.protocol.scan.ScanRow;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * journal/rekeying.md.
  */
 final class RekeyCopy {
+  /** A record depends on the start of its resend window, which depends on the start of another. */
+  static final long SEARCH_RADIUS_MILLIS = 2 * RecordTimes.RESEND_WINDOW_MILLIS;
+
   private static final long PACING_INTERVAL_NANOS = 20 * Scheduler.MILLISECOND;
   private static final long PAUSE_INTERVAL_NANOS = 250 * Scheduler.MILLISECOND;
 
@@ -38,14 +43,24 @@ final class RekeyCopy {
   private final Scheduler scheduler;
   private final RekeyRange range;
   private final Consumer<RekeyRange.Result> callback;
+  private final StreamSchema stream;
+  private final List<StreamSchema.KeyBinding> earlierKeys;
   private final Iterator<StreamSchema.KeyBinding> sourceKeys;
   private final BiFunction<RecordCursor, RecordOrigin, @Nullable EncodedEvent> encoder;
   private final RekeyConflicts conflicts;
   private AliasFilters.Filter aliasFilter = new AliasFilters.Filter();
   private long eventCount;
 
-  /** A scanned row, and its event for the added key. */
-  record Event(ScanRow row, RecordOrigin origin, EncodedEvent copy) {
+  /**
+   * A scanned row, and its event for the added key.
+   *
+   * @param mayHaveOtherSource whether another key may yield the event too
+   */
+  record Event(ScanRow row, RecordOrigin origin, EncodedEvent copy, boolean mayHaveOtherSource) {
+    boolean isLiveEvent() {
+      return !origin.kind().isAlias() && !origin.isBackfill();
+    }
+
     RecordCursor openSource() {
       return RecordCursor.openRecord(row.record());
     }
@@ -62,7 +77,9 @@ final class RekeyCopy {
     this.range = range;
     this.callback = callback;
     StreamSchema.KeyBinding key = Objects.requireNonNull(stream.findKey(range.entityId()));
-    sourceKeys = stream.keys().subList(0, stream.keys().indexOf(key)).iterator();
+    this.stream = stream;
+    earlierKeys = stream.keys().subList(0, stream.keys().indexOf(key));
+    sourceKeys = earlierKeys.iterator();
     encoder = core.getEncoder().createRekeyEncoder(stream, key);
     conflicts = new RekeyConflicts(this, range, stream);
   }
@@ -116,6 +133,21 @@ final class RekeyCopy {
         0);
   }
 
+  /** Selects all records of {@code keys} whose event times are near those of {@code events}. */
+  ScanQuery createSearchQuery(int entityId, Set<String> keys, List<Event> events) {
+    LongSummaryStatistics times =
+        events.stream().mapToLong(event -> event.openSource().getTimeMillis()).summaryStatistics();
+    return new ScanQuery(
+        ScanQuery.Kind.REKEYED_EVENTS,
+        entityId,
+        List.of(),
+        new EventSelection(
+            range.streamId(),
+            times.getMin() - SEARCH_RADIUS_MILLIS,
+            times.getMax() + SEARCH_RADIUS_MILLIS),
+        keys.stream().map(ScanQuery.Key::new).toList());
+  }
+
   /**
    * Passes each page to {@code handler}, with the action that continues after it. A failure ends
    * the copy.
@@ -164,16 +196,18 @@ final class RekeyCopy {
     return suffix;
   }
 
-  /** Returns null if the row's event has no value for the added key. */
-  private @Nullable Event createEvent(ScanRow row) {
+  /** Returns null if the row gives the added key no record. */
+  @Nullable Event createEvent(ScanRow row) {
     RecordCursor source = RecordCursor.openRecord(row.record());
     ByteReader suffix = openSuffix(row);
     RecordOrigin origin = RecordOrigin.readFrom(suffix);
+    EncodedEvent copy = isEntityInNextList(suffix) ? null : encoder.apply(source, origin);
+    return copy == null ? null : new Event(row, origin, copy, isEntityInNextList(suffix));
+  }
+
+  private boolean isEntityInNextList(ByteReader suffix) {
     // Release 0.3.0 sends no list.
-    boolean hasSurrogate =
-        suffix.hasRemaining() && suffix.readList(suffix::readVarInt).contains(range.entityId());
-    EncodedEvent copy = hasSurrogate ? null : encoder.apply(source, origin);
-    return copy == null ? null : new Event(row, origin, copy);
+    return suffix.hasRemaining() && suffix.readList(suffix::readVarInt).contains(range.entityId());
   }
 
   /** Returns the live record of {@code kind}, or {@code event} itself if that is null. */
@@ -188,7 +222,10 @@ final class RekeyCopy {
             event.origin().logAppendTime(),
             kind.isAlias() ? RecordTimes.NO_ORDER_CAP : event.origin().orderCap());
     return new Event(
-        event.row(), origin, Objects.requireNonNull(encoder.apply(event.openSource(), origin)));
+        event.row(),
+        origin,
+        Objects.requireNonNull(encoder.apply(event.openSource(), origin)),
+        event.mayHaveOtherSource());
   }
 
   /** A write's callback runs inside the writers, and also when the client closes. */
@@ -228,7 +265,7 @@ final class RekeyCopy {
     conflicts.findKinds(
         events.stream().filter(this::mayChangeKind).toList(),
         kinds ->
-            copyEvents(
+            convertRetries(
                 events.stream()
                     .map(event -> convertEvent(event, kinds.get(event.row().offset())))
                     .toList(),
@@ -237,6 +274,28 @@ final class RekeyCopy {
 
   private boolean mayChangeKind(Event event) {
     return !event.origin().isBackfill() && aliasFilter.mayContainEventId(event.openSource());
+  }
+
+  private void convertRetries(List<Event> events, Runnable onCopied) {
+    RekeyPartialWrites partialWrites = new RekeyPartialWrites(this);
+    List<Event> candidates =
+        events.stream().filter(event -> event.mayHaveOtherSource() && event.isLiveEvent()).toList();
+    for (StreamSchema.KeyBinding key : earlierKeys) {
+      if (!candidates.isEmpty() && key.entityId() != candidates.get(0).openSource().getEntityId()) {
+        partialWrites.addSearches(candidates, core.getEncoder().createRekeyEncoder(stream, key));
+      }
+    }
+    partialWrites.findRetries(
+        offsets ->
+            copyEvents(
+                events.stream()
+                    .map(
+                        event ->
+                            offsets.contains(event.row().offset())
+                                ? convertEvent(event, RecordKind.RETRY_ALIAS)
+                                : event)
+                    .toList(),
+                onCopied));
   }
 
   private void copyEvents(List<Event> events, Runnable onCopied) {

@@ -232,12 +232,12 @@ final class StreamCompiler {
     int entityId = resolveEntityId(entity);
     KeyBinding previous = existing == null ? null : existing.findKey(entityId);
     if (previous == null) {
-      long lastErasureId =
+      long nextErasureId =
           existing == null || options.featureLevel() < FeatureLevels.FOURTH
               ? 0
-              : catalog.getErasures().lastId();
+              : catalog.getErasures().lastId() + 1;
       keys.add(
-          new KeyBinding(entityId, entity, fieldIndex, addedTime, 0, null, false, lastErasureId));
+          new KeyBinding(entityId, entity, fieldIndex, addedTime, 0, null, false, nextErasureId));
       value.requireSize(keys.size(), MAX_KEYS);
     } else if (previous.fieldIndex() != fieldIndex) {
       throw value.createError(

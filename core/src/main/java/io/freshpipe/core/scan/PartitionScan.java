@@ -474,7 +474,9 @@ public final class PartitionScan implements Closeable {
     new RecordOrigin(entry.kind(), entry.isBackfill(), entry.logAppendTime(), orderCap)
         .writeTo(writer);
     writer.writeList(
-        pass.listErasedEntityIds(record, record.getStreamId()), id -> writer.writeVarLong(id));
+        pass.listSkippingEntityIds(record, record.getStreamId()), id -> writer.writeVarLong(id));
+    writer.writeList(
+        pass.listSearchingEntityIds(record, record.getStreamId()), id -> writer.writeVarLong(id));
     return writer.toByteArray();
   }
 

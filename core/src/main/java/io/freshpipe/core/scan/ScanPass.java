@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -175,7 +176,7 @@ final class ScanPass {
     return (query.kind() != ScanQuery.Kind.FIRST_KEY_EVENTS
             && query.kind() != ScanQuery.Kind.REKEYED_EVENTS)
         || selectsAllRecords()
-        || isFirstStoredKey(input.schema(), record);
+        || isFirstStoredKey(input.schema(), record, eraser);
   }
 
   /** Returns whether a rekey searches some keys for the records that its aliases repeat. */
@@ -183,27 +184,67 @@ final class ScanPass {
     return query.kind() == ScanQuery.Kind.REKEYED_EVENTS && !query.keys().isEmpty();
   }
 
-  /** Returns the entities by which {@code stream} is being rekeyed, and that have a surrogate. */
-  List<Integer> listErasedEntityIds(FieldValues record, int streamId) {
+  /**
+   * Returns the entities whose rekey must skip the record, since their field has a surrogate or an
+   * earlier key yields the event.
+   */
+  List<Integer> listSkippingEntityIds(FieldValues record, int streamId) {
     StreamSchema stream = Objects.requireNonNull(findInput(streamId)).schema();
+    return listRekeyedEntityIds(
+        stream,
+        key ->
+            hasSurrogate(stream, key.fieldIndex(), record)
+                || !isFirstStoredKey(stream, record, selectRekeyEraser(key)));
+  }
+
+  /** Returns the entities whose rekey may get the record's event from another key too. */
+  List<Integer> listSearchingEntityIds(FieldValues record, int streamId) {
+    StreamSchema stream = Objects.requireNonNull(findInput(streamId)).schema();
+    return listRekeyedEntityIds(
+        stream,
+        key ->
+            key.nextErasureId() != 0
+                && stream.keys().stream()
+                    .takeWhile(earlier -> earlier.entityId() != key.entityId())
+                    .anyMatch(
+                        earlier -> selectRekeyEraser(key).mayEraseCopy(stream, earlier, record)));
+  }
+
+  private static List<Integer> listRekeyedEntityIds(
+      StreamSchema stream, Predicate<StreamSchema.KeyBinding> filter) {
     return stream.keys().stream()
-        .filter(key -> key.isRekeying() && hasSurrogate(stream, key.fieldIndex(), record))
+        .filter(key -> key.isRekeying() && filter.test(key))
         .map(StreamSchema.KeyBinding::entityId)
         .toList();
+  }
+
+  /**
+   * Returns the erasures that can have removed a record which the rekey by {@code key} needs. They
+   * are the same in all of its scans: leaders store the records that a later erasure covers, and
+   * only a restore can continue a rekey after a later batch.
+   */
+  private RecordEraser selectRekeyEraser(StreamSchema.KeyBinding key) {
+    Catalog catalog = eraser.catalog();
+    return key.nextErasureId() == 0
+        ? eraser
+        : new RecordEraser(
+            catalog,
+            Math.max(key.nextErasureId() - 1, RecordEraser.forRequestedBatch(catalog).maxId()));
   }
 
   /**
    * An event has no record under a value that is no valid key, or that an erasure has replaced. For
    * an erased key's later events that is uncertain, so two keys can yield the event.
    */
-  private boolean isFirstStoredKey(StreamSchema stream, FieldValues record) {
+  private boolean isFirstStoredKey(
+      StreamSchema stream, FieldValues record, RecordEraser keyEraser) {
     for (StreamSchema.KeyBinding key : stream.keys()) {
       if (key.entityId() == query.entityId()) {
         return true;
       }
       if (KeyFields.hasKey(record, stream, key)
           && !hasSurrogate(stream, key.fieldIndex(), record)
-          && !eraser.mayEraseCopy(stream, key, record)) {
+          && !keyEraser.mayEraseCopy(stream, key, record)) {
         return false;
       }
     }

@@ -16,6 +16,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.control.ErasureRepeater;
 import io.freshpipe.protocol.catalog.Catalog;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erasures before and during a rekey, until their batches are complete. */
@@ -141,10 +143,7 @@ class AddedKeyErasureTest {
             1,
             "ip",
             IP);
-    RoutingCore core = client.getCore();
-    List<EncodedEvent> part =
-        List.of(core.getEncoder().encode(STREAM, event).selectEntity("device"));
-    client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
+    writeUnderEntity(event, "device");
     IntStream.range(2, 100).forEach(amount -> writeEvent(amount, "other", startTime));
     test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 20));
     test.waitUntil(
@@ -160,6 +159,41 @@ class AddedKeyErasureTest {
     test.waitUntilReady("ips", 1);
 
     checkUntilErasuresComplete(() -> assertThat(readAmounts()).isEqualTo(List.of(1L)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"card, true", "device, true", "card, false", "device, false"})
+  void retryOfAPartialWriteCountsOnceIfItsFirstKeyHasAnErasure(
+      String firstEntity, boolean isErasedBeforeTheKey) {
+    AdminCommand erasure = new AdminCommand.Erase("card", "erased", false, 1, 2);
+    if (isErasedBeforeTheKey) {
+      test.runCommand(1, erasure);
+      test.timeline.runFor(SECOND);
+    }
+    Map<String, Object> event =
+        new HashMap<>(Map.of("event_id", "p", "card", "erased", "device", "d", "ip", IP));
+    event.putAll(Map.of("event_time", test.timeline.getWallMillis(), "amount", 1));
+    writeUnderEntity(event, firstEntity);
+    event.putAll(Map.of("event_time", test.timeline.getWallMillis(), "amount", 2));
+    test.writeEvents(client, STREAM, List.of(event));
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 1));
+    test.runCommand(1, new AdminCommand.Pause("ips", 1));
+    if (!isErasedBeforeTheKey) {
+      test.runCommand(1, erasure);
+    }
+    test.runCommand(1, new AdminCommand.Resume("ips", 1));
+    test.waitUntilReady("ips", 1);
+
+    // Only after an earlier erasure is the second key a source of copies.
+    long expectedAmount = isErasedBeforeTheKey || firstEntity.equals("card") ? 1 : 2;
+    assertThat(readAmounts()).isEqualTo(List.of(expectedAmount));
+  }
+
+  private void writeUnderEntity(Map<String, Object> event, String entity) {
+    RoutingCore core = client.getCore();
+    List<EncodedEvent> part = List.of(core.getEncoder().encode(STREAM, event).selectEntity(entity));
+    client.runOnLoop(() -> core.write(part, WriteOptions.DEFAULT, _ -> {}));
+    test.timeline.runFor(2 * SECOND);
   }
 
   private Catalog getCatalog() {

@@ -398,8 +398,8 @@ public record StreamSchema(
    * @param progress null unless those events are being copied, and in a client's catalog
    * @param keepsEmptyValue whether an added key's empty string is stored also in an event that has
    *     no earlier key. It needs feature level 4
-   * @param lastErasureId {@link Erasures#lastId} when an existing stream gained the key. It is 0
-   *     before feature level 4, and in a client's catalog
+   * @param nextErasureId the id that separates the erasures before the key's addition from the
+   *     later ones. It is 0 for a key from before feature level 4, and in a client's catalog
    */
   public record KeyBinding(
       int entityId,
@@ -409,7 +409,7 @@ public record StreamSchema(
       long rekeyedTime,
       @Nullable RekeyProgress progress,
       boolean keepsEmptyValue,
-      long lastErasureId) {
+      long nextErasureId) {
     public KeyBinding(int entityId, String entity, int fieldIndex) {
       this(entityId, entity, fieldIndex, 0, 0, null);
     }
@@ -434,7 +434,7 @@ public record StreamSchema(
           rekeyedTime,
           progress,
           addedTime != 0,
-          lastErasureId);
+          nextErasureId);
     }
 
     /**
@@ -442,7 +442,7 @@ public record StreamSchema(
      * of the cluster time, so {@code addedTime} alone does not exclude the earlier batches.
      */
     public long computeMinBatchId() {
-      return addedTime == 0 ? 0 : Math.max(addedTime, lastErasureId + 1);
+      return addedTime == 0 ? 0 : Math.max(addedTime, nextErasureId);
     }
 
     /** Returns whether the key still lacks some of the stream's events. */
@@ -465,7 +465,7 @@ public record StreamSchema(
           newRekeyedTime,
           newProgress,
           keepsEmptyValue,
-          lastErasureId);
+          nextErasureId);
     }
   }
 }

@@ -60,8 +60,9 @@ public record ScanQuery(
     EXPLANATION(5),
     /**
      * Like {@link #FIRST_KEY_EVENTS} with the {@link #ALIASES}. A {@code RecordOrigin} follows each
-     * record, and then the list of entities whose rekey must skip it, since it has a surrogate. A
-     * query with {@code keys} yields all of their records.
+     * record, then the list of entities whose rekey must skip it, and then the list of those whose
+     * rekey may get its event from another key too. A query with {@code keys} yields all of their
+     * records.
      */
     REKEYED_EVENTS(6),
     /** The selected aliases that a rekey must copy. */
