@@ -27,6 +27,8 @@ class DivergedCatalogTest {
       try (StoreFixture copy =
           new StoreFixture(2, 3, storage, repository.readRestorePoint(firstId))) {
         copy.runSeconds(5);
+        // A restore adopts only a retention that was extended.
+        addStream(copy, "chargebacks", "1d");
         addStream(copy, "chargebacks", "400d");
         long startMillis = copy.test.timeline.getWallMillis();
         writeLastTime(copy, startMillis);
