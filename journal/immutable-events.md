@@ -43,6 +43,9 @@ which bounds what any replica has deleted, as its `LegacyOrder`. Earlier records
 
 If the horizon has risen before a replica starts its migration, retention may have deleted a correction that a windowless `last` still holds. That replica rebuilds the group, or copies a peer's base.
 
+**A refuted lead.** A rebuild loses no expired value that a migrated base had. Each earlier release kept a key's newest record in each segment by the order that it served, and the `LegacyOrder` keeps that order.
+On three processes, 0.1.0 and 0.2.0 each took backfill rows, their live copies, and future-dated events for 300 keys, and purged them. Two windowless `last` features were equal before the upgrade, after it, and after `apply --rebuild`.
+
 Until the `LegacyOrder` is committed, a node opens no group, and two places assumed that it had. An index node with an inactive `READY` version halted in its first report,
 which an independent tester (a model) found; a running replay was suspected first. And a replica without views counted as ready. No archive has index nodes, and the
 simulator creates only migrated catalogs, so `PendingCatalogMigrationTest` rewrites a stopped node's catalog.

@@ -38,7 +38,17 @@ In that execution, most clocks are right and writes must resume. **No fix keeps 
 
 ## Reads wait after most clocks were ahead
 
-A partition that took a write refuses reads until the true time reaches that write's. **This is open**, and no fix was built.
+A partition that took a write refuses reads until the true time reaches that write's. **This is open**, and not proven unavoidable.
 
-Evaluating reads at cluster time is not enough. Rows have evicted buckets by the log's time, so every group needs a rebuild. Later entries would keep the wrong time, which decides a decision's windows,
-the resend window, order caps and what an erasure covers. A fix needs a log entry that sets the time back, and each of those, segments and watermarks included, must then compare offsets across it.
+Evaluating reads at cluster time is not enough, since rows have evicted buckets by the log's time.
+
+**Failed attempt.** A leader stamped its next entry with cluster time if the log's time was in the future, and the view was then rebuilt. In the simulator, with all clocks 20 minutes ahead and then corrected, reads resumed.
+Counts, a retry, a restart and an erasure were right if the producers' clocks had been right. With a producer on one of the wrong clocks, it turned refusals into wrong `FRESH` answers:
+
+| case | result | cause |
+| --- | --- | --- |
+| A later, correct event | `last` kept the event from the wrong time. | That event's order time is stored, and was plausible at its log append time, so no cap applies. |
+| An erasure | It succeeded, and the key still counted that event. | An erasure covers the times up to its own, and the log no longer showed a later one. |
+
+Both need every fold, retention and erasure to compare a record's offset with that of the step, since the stored times are the wrong part. That changes the event order and the segments' summaries for all clusters.
+It would also replay every view after each such step, which for a small error takes longer than the wait. The attempt was not merged.
