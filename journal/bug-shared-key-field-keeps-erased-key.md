@@ -14,3 +14,4 @@
 **Cost.** Each further entity takes one of the 400,000 erasures, and 0.2 s.
 
 **Test.** `ErasureIntegrationTest.keyLeavesEveryEntityThatSharesItsField`.
+The tester's script logged the last row of a training set, and crashed since no event remains once both keys are erased. With that log line corrected, and the same checks, it passes.
