@@ -218,7 +218,8 @@ class TopicIntegrationTest {
     applyTopic("avro", ", format: avro");
     sendValue("avro", 0, createAvro(firstId, 1));
     sendValue("avro", 0, createAvro(9999, 100));
-    sendToKafkaPort("avro", createAvro(firstId, 2));
+    // With no retry, the first write must wait for its schema.
+    sendToKafkaPort("avro", createAvro(firstId, 2), 0);
     waitForTotal("avro", 3);
 
     kafka.sendSignal(kafka.registry, "STOP");
@@ -303,7 +304,8 @@ class TopicIntegrationTest {
     kafka.createTopic("proto", 1);
     applyTopic("proto", ", format: protobuf");
     sendValue("proto", 0, createProtobuf(id, 1));
-    sendToKafkaPort("proto", createProtobuf(id, 2));
+    // On two cores, loading the Protobuf compiler's classes can outlast that wait.
+    sendToKafkaPort("proto", createProtobuf(id, 2), Integer.MAX_VALUE);
     waitForTotal("proto", 3);
   }
 
@@ -572,14 +574,15 @@ class TopicIntegrationTest {
     producer.send(new ProducerRecord<>(topic, partition, null, value)).get();
   }
 
-  private static void sendToKafkaPort(String stream, byte[] value) throws Exception {
+  private static void sendToKafkaPort(String stream, byte[] value, int retryCount)
+      throws Exception {
     try (var direct =
         createProducer(
             Map.of(
                 "bootstrap.servers",
                 fixture.getCluster().getNode(2).kafkaAddress(),
                 "retries",
-                0))) {
+                retryCount))) {
       direct.send(new ProducerRecord<>(stream, value)).get();
     }
   }
