@@ -294,7 +294,7 @@ final class Controller {
             planCatalog(
                 "erasures",
                 metadata,
-                () -> new ErasurePlanner(metadata, tracker).advanceErasures(timeMillis));
+                () -> new ErasurePlanner(metadata, tracker).advanceErasures(timeMillis, nowNanos));
       }
       if (delta == null) {
         delta =

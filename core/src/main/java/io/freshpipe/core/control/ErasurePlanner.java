@@ -30,7 +30,7 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
   private static final long BATCH_INTERVAL_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   /** Returns the catalog after the next step, or null if none is due. */
-  @Nullable Catalog advanceErasures(long timeMillis) {
+  @Nullable Catalog advanceErasures(long timeMillis, long nowNanos) {
     Catalog catalog = metadata.catalog();
     ErasureProgress progress = catalog.getErasureProgress();
     if (timeMillis == 0 || catalog.getErasures().entries().isEmpty()) {
@@ -69,7 +69,7 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
           : null;
     }
     if (filter.isCollecting()) {
-      return advanceCollection(catalog, filter);
+      return advanceCollection(catalog, filter, nowNanos);
     }
     if (erasures.isBatchRequested()) {
       return canStartBatch()
@@ -102,7 +102,7 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
   }
 
   /** Ends the collection once a replica of each partition has reported its last page. */
-  private @Nullable Catalog advanceCollection(Catalog catalog, ResendFilter filter) {
+  private @Nullable Catalog advanceCollection(Catalog catalog, ResendFilter filter, long nowNanos) {
     Map<Integer, List<ErasedEvents>> eventsByPartition = new TreeMap<>();
     tracker.getReports().values().stream()
         .flatMap(report -> report.getReport().replicas().stream())
@@ -111,6 +111,10 @@ record ErasurePlanner(ClusterMetadata metadata, NodeTracker tracker) {
     if (!IntStream.range(0, metadata.getPartitionCount())
         .allMatch(eventsByPartition::containsKey)) {
       return addNextPage(catalog, filter);
+    }
+    // Leaders then store surrogates, which a replica must know to correct its distinct counts.
+    if (!tracker.findNodesBelowVersion(metadata, metadata.version(), nowNanos).isEmpty()) {
+      return null;
     }
     List<ErasedEvents> events = eventsByPartition.values().stream().flatMap(List::stream).toList();
     return catalog.withErasures(

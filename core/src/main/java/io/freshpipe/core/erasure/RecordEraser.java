@@ -40,13 +40,14 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
   }
 
   /**
-   * Returns the eraser whose surrogates a leader stores. Until their batch is requested, rows have
-   * the keys themselves, and would count a surrogate as another value.
+   * Returns the eraser whose surrogates a leader stores. Until then, records keep their keys for the
+   * collection of event ids, and a replica may not know that it must count a key and its surrogate
+   * once.
    */
-  public static RecordEraser forRequestedBatch(Catalog catalog) {
+  public static RecordEraser forCollectedBatch(Catalog catalog) {
     Erasures erasures = catalog.getErasures();
     return forBatch(
-        catalog, Math.max(erasures.progress().batchId(), erasures.getResendFilter().requestedId()));
+        catalog, Math.max(erasures.progress().batchId(), erasures.getResendFilter().collectedId()));
   }
 
   /** Like {@link #eraseRecord}, for the record at a cursor. */

@@ -39,7 +39,7 @@ final class CopyAppender {
     this.write = write;
     eraser = RecordEraser.forAllErasures(host.getCatalog());
     Erasures erasures = host.getCatalog().getErasures();
-    batchEraser = RecordEraser.forRequestedBatch(host.getCatalog());
+    batchEraser = RecordEraser.forCollectedBatch(host.getCatalog());
     maskedAliases = new MaskedAliases(erasures, host.getPartitionCount());
     recentIds = Objects.requireNonNull(log.getRecentIds());
     write.resetCursor(record);

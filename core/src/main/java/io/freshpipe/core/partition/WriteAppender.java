@@ -119,7 +119,7 @@ final class WriteAppender {
         fields = eraser.replaceErasedFields(cursor);
         mayHaveSurrogate = fields instanceof ErasedFields;
       } else if (mayHaveSurrogate) {
-        fields = selectStorageEraser(logAppendTime).eraseLogRecord(cursor, logAppendTime);
+        fields = RecordEraser.forCollectedBatch(host.getCatalog()).eraseLogRecord(cursor, logAppendTime);
       }
       RecordCursor record = eraser.encodeRecord(cursor, Objects.requireNonNull(fields));
       StoredCopy copy =
@@ -158,17 +158,6 @@ final class WriteAppender {
   }
 
   /**
-   * A record from before the requested batch's last erasure keeps its keys, since the collection of
-   * event ids has yet to read them.
-   */
-  private RecordEraser selectStorageEraser(long logAppendTime) {
-    Catalog catalog = host.getCatalog();
-    return logAppendTime <= catalog.getErasures().getResendFilter().requestedId()
-        ? RecordEraser.forBatch(catalog, catalog.getErasureProgress().batchId())
-        : RecordEraser.forRequestedBatch(catalog);
-  }
-
-  /**
    * Returns the erasures for which the record at the cursor is replaced by a masked alias. For any
    * other it is stored, and reads skip it until the batch. A rekey may have skipped the event's
    * other keys, and needs this record. A record from before an erasure's time can be the only one
@@ -178,7 +167,7 @@ final class WriteAppender {
     Catalog catalog = host.getCatalog();
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(cursor.getStreamId()));
     return stream.keys().stream().anyMatch(StreamSchema.KeyBinding::isRekeying)
-        ? selectStorageEraser(logAppendTime)
+        ? RecordEraser.forCollectedBatch(catalog)
         : new RecordEraser(
             catalog, Math.max(catalog.getErasureProgress().batchId(), logAppendTime - 1));
   }

@@ -1,5 +1,13 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.Partitioner;
+import org.junit.jupiter.params.provider.CsvSource;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayList;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -353,6 +361,52 @@ class PendingErasureTest {
       startBatch(cluster, "merchant", "7");
       writePayment(cluster, "late", -10_000, CARD, 7, 1);
       assertCountUntilComplete(cluster, "shops", List.of(CARD), "merchants");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "1, 3", "2, 1", "2, 3", "3, 1", "3, 2"})
+  void replicaThatLacksTheBatchCountsNoSurrogate(int nodeId, int slowPeerId) {
+    try (ErasureFixture cluster = createCluster(0)) {
+      DirectedCluster test = cluster.test;
+      cluster.postponeBatches();
+      List<String> merchants = List.of("1", "2", "3", "4");
+      merchants.forEach(key -> writePayment(cluster, "first" + key, 0, CARD, Long.parseLong(key), 1));
+      cluster.eraseKey("card", CARD, false);
+      long pendingId = cluster.getErasures().lastId();
+      test.cluster.sendAdminCommand(test.cluster.getMachines().getFirst(), new AdminCommand.Erase("card", "unknown", true, 1, 2), _ -> {});
+      test.waitUntil(() -> cluster.getErasures().lastId() > pendingId);
+      // The node still receives the third node's entries, but no metadata.
+      for (SimulatedNetwork.Link link :
+          List.of(
+              new SimulatedNetwork.Link(slowPeerId, nodeId),
+              new SimulatedNetwork.Link(nodeId, slowPeerId),
+              new SimulatedNetwork.Link(nodeId, 6 - nodeId - slowPeerId))) {
+        test.cluster.getNetwork().delayLink(link, 1500 * Timeline.MILLISECOND, 3 * Timeline.SECOND);
+      }
+
+      List<Response> responses = new ArrayList<>();
+      Catalog catalog = test.cluster.getNewestMetadata().catalog();
+      ViewDefinition view = catalog.findView("merchants", 1).definition();
+      for (int step = 0; step < 15; step++) {
+        test.timeline.runFor(100 * Timeline.MILLISECOND);
+        for (String merchant : merchants) {
+          Map<String, Object> late =
+              Map.of("event_id", "late" + step, "event_time", pendingId - 1000, "card", CARD, "merchant", merchant);
+          var _ = test.startWrite(cluster.client, "payments", List.of(late));
+          byte[] key = merchant.getBytes(UTF_8);
+          int partition =
+              Partitioner.computePartition(view.entityId(), key, ErasureFixture.PARTITION_COUNT);
+          test.cluster.findProcess(nodeId).runOnLoop(() -> test.cluster.findProcess(nodeId).getNode().onClientRequest(
+              new Request.Read(1, partition, "merchants", 1, key, 0, false, 0), responses::add));
+        }
+      }
+      cluster.runSeconds(5);
+
+      assertThat(responses)
+          .filteredOn(Response.Context.class::isInstance)
+          .extracting(response -> new Features(view, ((Response.Context) response).features()).getValue("cards"))
+          .containsOnly(1L);
     }
   }
 
