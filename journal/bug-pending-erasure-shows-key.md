@@ -22,10 +22,20 @@ The erasure also records a hash of the key in lower case, since a change of case
 Without a separator in the expression, [a longer key that contains the erased one](bug-masking-replaces-unrelated-values.md) matches too.
 The same search finds the key in a computed group, which is then folded from its later records and named as incomplete. It does so only if the expression delimits the key, or another key's group would lose its counts.
 
-**What remains.** `min`, `max` and `top_k` merge the occurrences of a value, so they have the surrogate for later events too, and are named as incomplete. The exact answer needs a fold of the row's whole history, mostly from the object store, for each such read.
-A part of the key, or a number that is computed from it, cannot be traced to it. Hashing the expression's result at acceptance would also mask every other key with the same prefix, and masking all such values would empty the feature for as long as any erasure is pending.
-A computed group can be shared by several keys, so a fold of only its later records would drop theirs. Rows would have to store the key's hash beside each such value, which changes their format and size. That was not built.
+A review found that a replica could apply a surrogate before it had the metadata that requests the batch, and so count it as distinct. The simulator showed it behind slow links.
+Leaders now store surrogates only after the collection of ids, which ends only once every running node has that metadata.
 
-**Costs.** One SHA-256 for each returned key, and for each group that is a key, while an erasure is pending. During a batch, a read opens its row once more for each `count_distinct` of a key field. One SHA-256 for each possible position of a key in a computed string. From feature level 4, each erasure has one more hash, and a third if its key has upper case. Until the batch, late events put the key into other entities' files.
+**What remains.** An answer comes from the row, and each of these pairs of histories gives equal rows:
+
+| feature | first history | second history | what the answer does in both |
+| --- | --- | --- | --- |
+| `top_k`, `min` or `max` of the key | An event, then the erasure | The erasure, then that event, in one bucket | It has the surrogate, and names the feature as incomplete. |
+| A part of the key, or a number or group from it | The erased key gave the value. | Another key gave the same value. | It is unchanged. |
+
+So no rule for answers is right in both. Only history tells them apart, and that may be in the object store, on which reads must not depend.
+Withholding every value that is computed from a key field changes the second history's answer, for all keys and for as long as any erasure is pending. `PendingErasureTest#manyPendingErasuresChangeNoUnrelatedValue` forbids that.
+Rows would have to keep the keys behind each value. For a sum, a `top_k` or a group, that is one entry for each contributing key, in every row of every cluster. For `first`, `last` and `last_n` it is one hash for each value, which is possible, but was not built.
+
+**Costs.** One SHA-256 for each returned key, and for each group that is a key, while an erasure is pending. During a batch, a read opens its row once more for each `count_distinct` of a key field. One SHA-256 for each possible position of a key in a computed string. From feature level 4, each erasure has one more hash, and a third if its key has upper case. A batch waits for the report of every running node before it starts. Until the batch, late events put the key into other entities' files.
 
 **Tests.** `PendingErasureTest`, `ErasureTest.otherEntitiesShowOneSurrogateBeforeTheBatch`, `selectedLongKeyIsMaskedBeforeTheBatch`, `ReturnedVariablesTest`, `EmbeddedVariablesTest`; expected failures in `ErasureLimitsTest`.

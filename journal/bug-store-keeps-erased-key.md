@@ -1,18 +1,19 @@
 # What backups and the store keep of an erased key
 
-**Open.** Found by a review. `StoredDataLimitsTest` has an expected failure for each case.
+Found by a review. `StoredDataLimitsTest` has an expected failure for each case.
 
 ## A reader of the store can test a guessed key
 
-**What is unavoidable.** A restore that gets only the store must decide for any key whether it is erased: in an earlier backup, and for a resend. A reader of the store can run that restore. So the leak stays for as long as the store alone suffices for a restore.
+**Unavoidable**, given two promises: a restore needs only empty nodes and the `object_store`, and it applies the erasures, so that a covered event is a `DUPLICATE`.
 
-**What is not.** A secret in `node.yaml` would end it. The stored erasures, metadata and backups would then hold the hashes' secret only encrypted. A restore without that file could not apply the erasures, and would have to refuse every backup, so one lost file would cost all data. No existing cluster has such a file, so it could not be a default. It was not built.
+A reader of the store copies it, and restores the copy on machines of their own. They write an event of the guessed key that is dated before the erasure, and still retained. It is a `DUPLICATE` if the key was erased, and otherwise `ACCEPTED`.
+That uses no knowledge of the format, so it holds wherever the secret is stored. A secret outside the store ends it only by ending the first promise: one lost file would then cost every backup.
 
-Deleting an erasure's objects once it has expired in every stored catalog would limit the leak to the retention. But disks from before the erasure would then serve the key's windowless `last`, so that was not built either.
+Nor can an erasure's object be deleted. The store does not know which cold copies and old disks exist, and those would serve the key's windowless `last` again.
 
 ## Earlier backups keep the key
 
-Not unavoidable, and not built. A restore applies the erasure, so only a reader of the objects sees the key. A batch would have to rewrite each segment and tail that only a backup names, so its cost would grow with the number of backups. Other clusters name the same objects, and a rehearsal's erasure must not reach them, so the old objects could be deleted only once every cluster had applied that erasure.
+**Open**, and not unavoidable. A restore applies the erasure, so only a reader of the objects sees the key. A batch would have to rewrite each segment and tail that only a backup names, so its cost would grow with the number of backups. Other clusters name the same objects, and a rehearsal's erasure must not reach them, so the old objects could be deleted only once every cluster had applied that erasure. That was not built.
 
 ## Without a store, a restore serves the key
 

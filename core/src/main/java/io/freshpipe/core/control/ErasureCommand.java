@@ -10,6 +10,7 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.FoldedKey;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,10 @@ public final class ErasureCommand {
           AdminResult.Status.CONFLICT,
           "the cluster has reached its limit of "
               + MAX_ERASURE_COUNT
-              + " erasures within the longest retention");
+              + " erasures within the longest retention, so nothing is erased; the oldest is from "
+              + Instant.ofEpochMilli(
+                  erasures.entries().stream().mapToLong(Erasure::id).min().orElseThrow())
+              + ", and leaves up to 2 days after every stream's retention has passed that time");
     }
     long secret = erasures.secrets().isEmpty() ? command.secret() : erasures.secrets().getFirst();
     long keyHash = Erasure.hashKey(secret, key, 0, key.length);

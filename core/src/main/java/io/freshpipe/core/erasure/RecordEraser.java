@@ -39,10 +39,17 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
     return new RecordEraser(catalog, catalog.getErasures().lastId());
   }
 
+  /** Returns the eraser whose surrogates a reader must expect in the log. */
+  public static RecordEraser forRequestedBatch(Catalog catalog) {
+    Erasures erasures = catalog.getErasures();
+    return forBatch(
+        catalog, Math.max(erasures.progress().batchId(), erasures.getResendFilter().requestedId()));
+  }
+
   /**
-   * Returns the eraser whose surrogates a leader stores. Until then, records keep their keys for the
-   * collection of event ids, and a replica may not know that it must count a key and its surrogate
-   * once.
+   * Returns the eraser whose surrogates a leader stores. Until then, records keep their keys for
+   * the collection of event ids, and a replica may not know that it must count a key and its
+   * surrogate once.
    */
   public static RecordEraser forCollectedBatch(Catalog catalog) {
     Erasures erasures = catalog.getErasures();

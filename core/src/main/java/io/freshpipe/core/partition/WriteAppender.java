@@ -119,7 +119,8 @@ final class WriteAppender {
         fields = eraser.replaceErasedFields(cursor);
         mayHaveSurrogate = fields instanceof ErasedFields;
       } else if (mayHaveSurrogate) {
-        fields = RecordEraser.forCollectedBatch(host.getCatalog()).eraseLogRecord(cursor, logAppendTime);
+        fields =
+            RecordEraser.forCollectedBatch(host.getCatalog()).eraseLogRecord(cursor, logAppendTime);
       }
       RecordCursor record = eraser.encodeRecord(cursor, Objects.requireNonNull(fields));
       StoredCopy copy =

@@ -22,7 +22,7 @@ final class BatchSurrogates {
    * surrogates.
    */
   Map<Long, Erasure> getErasures(Catalog catalog, long appliedId) {
-    long newMaxId = Math.max(catalog.getErasureProgress().batchId(), catalog.getErasures().getResendFilter().requestedId());
+    long newMaxId = RecordEraser.forRequestedBatch(catalog).maxId();
     if (newMaxId != maxId || catalog.getErasureProgress().rebuiltId() == newMaxId) {
       maxId = newMaxId;
       erasuresByAppliedId.clear();

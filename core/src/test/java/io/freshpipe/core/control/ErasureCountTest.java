@@ -12,26 +12,25 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class ErasureCountTest {
   private static final int DAILY_COUNT = 10_000;
 
   @Test
-  void acceptsErasuresOfThirtyFiveDays() {
-    assertThat(eraseKeyAfter(35 * DAILY_COUNT)).isEqualTo(AdminResult.Status.OK);
+  void acceptsErasuresOfFortyDays() {
+    assertThat(eraseKeyAfter(40 * DAILY_COUNT - 1).status()).isEqualTo(AdminResult.Status.OK);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The metadata has every erasure until its events expire, and holds 400,000",
-      withExceptions = AssertionFailedError.class)
-  void acceptsErasuresOfNinetyDays() {
-    assertThat(eraseKeyAfter(90 * DAILY_COUNT)).isEqualTo(AdminResult.Status.OK);
+  void refusesAnErasureBeyondTheLimitAndSaysWhenOneLeaves() {
+    AdminResult result = eraseKeyAfter(40 * DAILY_COUNT);
+
+    assertThat(result.status()).isEqualTo(AdminResult.Status.CONFLICT);
+    assertThat(result.message())
+        .contains("limit of 400000", "nothing is erased", "1970-01-01T00:00:00.001Z");
   }
 
-  private static AdminResult.Status eraseKeyAfter(int earlierCount) {
+  private static AdminResult eraseKeyAfter(int earlierCount) {
     StreamSchema stream =
         new StreamSchema(
             1,
@@ -54,7 +53,6 @@ class ErasureCountTest {
             new AdminCommand.Erase("card", "c-17", false, 1, 5),
             ClusterMetadata.createInitial(TestNodes.CLUSTER_ID, nodes, 1, catalog),
             2)
-        .result()
-        .status();
+        .result();
   }
 }

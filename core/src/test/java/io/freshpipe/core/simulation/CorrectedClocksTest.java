@@ -20,12 +20,18 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times that the metadata stored while all clocks were a day ahead, after their correction. */
 class CorrectedClocksTest {
   private static final long DAY_MILLIS = 86_400_000;
   private static final String STREAM =
       "streams: {accounts: {retention: 1h, fields: {status: string, card: string}, keys: {card: card}}}";
+
+  /** Tells the known limit from a failure of a test's setup. */
+  private static final class ErasedEventError extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
 
   @AutoClose
   private DirectedCluster nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION);
@@ -118,6 +124,30 @@ class CorrectedClocksTest {
     AdminResult result = nodes.runCommand(1, new AdminCommand.Erase("card", "c", true, 1, 2));
 
     assertThat(result.status()).isEqualTo(AdminResult.Status.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "An event that is dated before an erasure's time is covered, although that time was wrong",
+      withExceptions = ErasedEventError.class)
+  void eventAfterTheCorrectionIsNotCoveredByAnEarlierErasure() {
+    nodes.applyPipeline(1, STREAM);
+    applyView(1, "status");
+    runWithFastClocks(
+        20_000,
+        () ->
+            assertThat(
+                    nodes.runCommand(1, new AdminCommand.Erase("card", "c", false, 1, 2)).status())
+                .isEqualTo(AdminResult.Status.OK));
+    nodes.timeline.runFor(5 * SECOND);
+
+    writeEvent("open", 0);
+    nodes.timeline.runFor(20 * SECOND);
+
+    if (readKey().features().getValue("status") == null) {
+      throw new ErasedEventError();
+    }
   }
 
   @Test

@@ -1,15 +1,8 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.message.Request;
-import io.freshpipe.protocol.catalog.ViewDefinition;
-import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.Partitioner;
-import org.junit.jupiter.params.provider.CsvSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
 import static io.freshpipe.core.simulation.ErasureFixture.CARD;
 import static io.freshpipe.core.simulation.ErasureFixture.OTHER_CARD;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
@@ -22,11 +15,18 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Other entities' answers between the acceptance of an erasure and the end of its batch. */
@@ -371,10 +371,14 @@ class PendingErasureTest {
       DirectedCluster test = cluster.test;
       cluster.postponeBatches();
       List<String> merchants = List.of("1", "2", "3", "4");
-      merchants.forEach(key -> writePayment(cluster, "first" + key, 0, CARD, Long.parseLong(key), 1));
+      merchants.forEach(
+          key -> writePayment(cluster, "first" + key, 0, CARD, Long.parseLong(key), 1));
       cluster.eraseKey("card", CARD, false);
       long pendingId = cluster.getErasures().lastId();
-      test.cluster.sendAdminCommand(test.cluster.getMachines().getFirst(), new AdminCommand.Erase("card", "unknown", true, 1, 2), _ -> {});
+      test.cluster.sendAdminCommand(
+          test.cluster.getMachines().getFirst(),
+          new AdminCommand.Erase("card", "unknown", true, 1, 2),
+          _ -> {});
       test.waitUntil(() -> cluster.getErasures().lastId() > pendingId);
       // The node still receives the third node's entries, but no metadata.
       for (SimulatedNetwork.Link link :
@@ -392,20 +396,38 @@ class PendingErasureTest {
         test.timeline.runFor(100 * Timeline.MILLISECOND);
         for (String merchant : merchants) {
           Map<String, Object> late =
-              Map.of("event_id", "late" + step, "event_time", pendingId - 1000, "card", CARD, "merchant", merchant);
+              Map.of(
+                  "event_id",
+                  "late" + step,
+                  "event_time",
+                  pendingId - 1000,
+                  "card",
+                  CARD,
+                  "merchant",
+                  merchant);
           var _ = test.startWrite(cluster.client, "payments", List.of(late));
           byte[] key = merchant.getBytes(UTF_8);
           int partition =
               Partitioner.computePartition(view.entityId(), key, ErasureFixture.PARTITION_COUNT);
-          test.cluster.findProcess(nodeId).runOnLoop(() -> test.cluster.findProcess(nodeId).getNode().onClientRequest(
-              new Request.Read(1, partition, "merchants", 1, key, 0, false, 0), responses::add));
+          test.cluster
+              .findProcess(nodeId)
+              .runOnLoop(
+                  () ->
+                      test.cluster
+                          .findProcess(nodeId)
+                          .getNode()
+                          .onClientRequest(
+                              new Request.Read(1, partition, "merchants", 1, key, 0, false, 0),
+                              responses::add));
         }
       }
       cluster.runSeconds(5);
 
       assertThat(responses)
           .filteredOn(Response.Context.class::isInstance)
-          .extracting(response -> new Features(view, ((Response.Context) response).features()).getValue("cards"))
+          .extracting(
+              response ->
+                  new Features(view, ((Response.Context) response).features()).getValue("cards"))
           .containsOnly(1L);
     }
   }
