@@ -12,7 +12,9 @@ for space. `IndexPlanner` ignored free space.
 an optional field, and then moves like that of a draining node. The planner's rule is the stricter one, so the replica does not move back. An index
 node with under 2 GiB gets no copy for balance, and is the last choice for a replacement.
 
+A review suspected, and the simulator showed, that a drain whose receiver filled up waited for the replacement delay of 10 minutes. A replica of a moving partition now reports after 10 s.
+
 **Cost.** A drain needs receivers with up to 2 GiB to spare. A dead node's replica still goes to a smaller disk if there is no other, since a third
 voter protects new events. The size of an index copy is still unknown to the planner.
 
-**Tests.** `SmallReceiverTest`, `ResourceShortageTest.historyRegainsThreeCopiesBesideASmallDisk` and `IndexPlannerTest.copiesAvoidANodeWithoutDiskSpace`.
+**Tests.** `SmallReceiverTest`, `ResourceShortageTest.drainLeavesAReceiverThatFillsUpBeforeTheReplacementDelay`, `ResourceShortageTest.historyRegainsThreeCopiesBesideASmallDisk` and `IndexPlannerTest.copiesAvoidANodeWithoutDiskSpace`.

@@ -32,8 +32,8 @@ The estimate counted a field under `substring` or `CASE` as a scan. Hundreds of 
 them at once, and reads could be refused.
 
 Each use now has a limit in bytes. A `substring` with literal bounds reads at most 4 bytes for each character up to its end. A limit passes to the
-results of `CASE`, which copies nothing. `BETWEEN` and `CASE field WHEN` with literals are comparisons. A negative or computed position, a computed
-length, `nullif`, `least`, `greatest` and `IS DISTINCT FROM` still count as scans. The estimate of computed patterns is unchanged.
+results of `CASE`, which copies nothing. `BETWEEN` and `CASE field WHEN` with literals are comparisons. A negative position is found from the end, and a limit passes through `nullif` with a literal. A computed position or
+length, `least`, `greatest` and `IS DISTINCT FROM` still count as scans. The estimate of computed patterns is unchanged.
 
 Like that of `LIKE 'a_'`, the limit assumes valid UTF-8. A run of continuation bytes is one character, and costs a linear scan.
 

@@ -17,7 +17,10 @@ one change of leader. With the wait for peers that warm up, it is at most 72 s, 
 no connection now counts. So a node that is cut off takes 24 s to stop. `UnresponsiveVoterTest` required a prompt exit beside two paused peers,
 which is this very bug. It now requires that beside two that have exited. `GracefulShutdownTest` checks the 72 s.
 
-**Limit.** By reading, repeated changes of leader, or one after a warm-up wait of
-over 48 s, can still exceed the limit. That needs a removal timeout that continues across leaders.
+**Repeated changes of leader** still exceeded the limit, as the simulator showed. A node's removal timeout now runs from the first time that it led any group beside the silent peer,
+until that peer's next heartbeat. Each term still leaves the peer 1 s to answer, so the two running voters need about 20 s at most.
+
+**Limit.** The shutdown must end before its supervisor's SIGKILL. If the quorum is lost meanwhile, or a new leader's timeout outlasts the 12 s that the longest warm-up wait leaves, the exit is
+[a crash before the removal](bug-start-beside-unresponsive-voter.md).
 
 **Test.** `RestartWithSecondFaultTest`.

@@ -116,6 +116,16 @@ class ClientTest(unittest.TestCase):
             context = self.create_client(*nodes).read_context(READS, timeout_ms=20_000)
         self.assertIs(context.status, ReadStatus.FRESH)
 
+    def test_leaves_two_silent_nodes_with_an_empty_hedge_budget(self) -> None:
+        nodes = [StubNode(Reply(None, delay_s=30)) for _ in range(2)]
+        working_node = StubNode(Reply(create_answer(5)))
+        with mock.patch("freshpipe.hedging._MAX_HEDGE_COUNT", 0):
+            client = self.create_client(*nodes, working_node)
+            for _ in range(100):
+                if not working_node.requests:
+                    client.read_context(READS, timeout_ms=100)
+        self.assertTrue(working_node.requests)
+
     def test_adds_the_round_trip_before_it_classifies_freshness(self) -> None:
         client = self.create_client(StubNode(Reply(create_answer(1990), delay_s=0.02)))
         refused = client.read_context(READS, timeout_ms=20_000)

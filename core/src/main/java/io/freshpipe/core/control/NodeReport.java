@@ -27,7 +27,8 @@ public record NodeReport(
    * @param laggingGroupIds the inactive {@code READY} groups that are not level with the index
    * @param fullHistoryViewIds inactive versions whose windowless features are known to start before
    *     every event of this replica
-   * @param isWaitingForSpace whether history has not fitted on its disk for the replacement delay
+   * @param isWaitingForSpace whether history has not fitted on its disk for the replacement delay,
+   *     or for 10 s of a move
    * @param childState null unless the replica is a child of a split
    * @param rewrittenErasureId the running batch of erasures, once the segments have applied it; or
    *     0

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import io.freshpipe.core.freshness.FreshnessBudget;
+import io.freshpipe.core.rekey.RekeyReport;
 import io.freshpipe.protocol.catalog.RekeyProgress;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -236,10 +238,9 @@ final class StatusBuilder {
       return RekeyCoordinator.describeProgress(incompleteKey)
           + reports.values().stream()
               .flatMap(report -> report.getReport().health().rekeys().stream())
-              .filter(
-                  report ->
-                      report.entityId() == incompleteKey.entityId() && report.failure() != null)
-              .map(report -> "; retrying after: " + report.failure())
+              .filter(report -> report.entityId() == incompleteKey.entityId())
+              .map(StatusBuilder::describeRekeyDelay)
+              .filter(Objects::nonNull)
               .findFirst()
               .orElse("");
     }
@@ -253,6 +254,13 @@ final class StatusBuilder {
       }
     }
     return null;
+  }
+
+  private static @Nullable String describeRekeyDelay(RekeyReport report) {
+    if (report.failure() != null) {
+      return "; retrying after: " + report.failure();
+    }
+    return report.throttleReason() == null ? null : "; throttled: " + report.throttleReason();
   }
 
   private static List<Integer> listAllHosts(Placement placement) {

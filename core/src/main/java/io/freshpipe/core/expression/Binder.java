@@ -15,6 +15,7 @@ import io.freshpipe.core.expression.CompiledExpression.InputUse;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -60,6 +61,8 @@ final class Binder {
   private final SqlSyntax syntax;
   private final Scope scope;
   private final Terms terms = new Terms();
+  // The first argument of each nullif whose comparison reads no more than a literal.
+  private final IdentityHashMap<Term, Term> valuesByNullIf = new IdentityHashMap<>();
   private final ScalarFunctions functions;
   private final BitSet inputIndexes = new BitSet();
   private final List<InputUse> inputUses = new ArrayList<>();
@@ -205,19 +208,20 @@ final class Binder {
       case Term.Coalesce coalesce ->
           coalesce.operands().forEach(operand -> limitUses(operand, maxBytes));
       case Term.Case cases -> cases.results().forEach(result -> limitUses(result, maxBytes));
-      case Term.Let let -> limitUses(let.body(), maxBytes);
+      case Term.Let let -> limitUses(valuesByNullIf.getOrDefault(let, let.body()), maxBytes);
       default -> {}
     }
   }
 
-  /** Limits the use by a substring with literal bounds. A negative position needs a scan. */
+  /** Limits the use by a substring with literal bounds. */
   private void limitSubstringUses(List<Term> arguments) {
     if (arguments.size() == 3
         && arguments.get(1) instanceof Term.Literal(_, Long position)
         && arguments.get(2) instanceof Term.Literal(_, Long count)
-        && position >= 0
+        && Math.min(position, count) >= -SqlStrings.MAX_POSITION
         && Math.max(position, count) <= SqlStrings.MAX_POSITION) {
-      long codePointCount = position - 1 + Math.max(count, 0);
+      long codePointCount =
+          position < 0 ? -position - Math.min(count, 0) : position - 1 + Math.max(count, 0);
       limitUses(
           arguments.getFirst(),
           codePointCount <= MAX_UNCOUNTED_CODE_POINTS ? 0 : codePointCount * MAX_CODE_POINT_BYTES);
@@ -434,6 +438,8 @@ final class Binder {
       removeBoundedUse(arguments.getFirst(), List.of(arguments.getLast()));
     } else if (name.equalsIgnoreCase("substring") || name.equalsIgnoreCase("substr")) {
       limitSubstringUses(arguments);
+    } else if (name.equalsIgnoreCase("nullif") && arguments.getLast() instanceof Term.Literal) {
+      valuesByNullIf.put(call, arguments.getFirst());
     }
     return call;
   }

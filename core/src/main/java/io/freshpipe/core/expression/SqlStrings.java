@@ -170,8 +170,14 @@ public final class SqlStrings {
       throw new EvaluationException(
           "substring position " + position + " or length " + count + " is out of range");
     }
-    long index = position < 0 ? countCodePoints(array, start, length) + position : position - 1;
     int end = start + length;
+    if (position < 0) {
+      return Arrays.copyOfRange(
+          array,
+          findCodePointFromEnd(array, start, end, -Math.min(position, position + count)),
+          findCodePointFromEnd(array, start, end, -Math.max(position, position + count)));
+    }
+    long index = position - 1;
     return Arrays.copyOfRange(
         array,
         findCodePoint(array, start, end, Math.min(index, index + count)),
@@ -258,6 +264,17 @@ public final class SqlStrings {
     int position = start;
     for (long i = 0; i < index && position < end; i++) {
       position = skipCodePoint(array, position, end);
+    }
+    return position;
+  }
+
+  /** Returns the start of the last {@code count} code points. */
+  private static int findCodePointFromEnd(byte[] array, int start, int end, long count) {
+    int position = end;
+    for (long i = 0; i < count && position > start; i++) {
+      do {
+        position--;
+      } while (position > start && (array[position] & 0xC0) == 0x80);
     }
     return position;
   }

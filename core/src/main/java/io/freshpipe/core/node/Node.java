@@ -185,7 +185,10 @@ public class Node {
         };
     RekeyWorker worker = new RekeyWorker(host, controlService.getEventLoop(), copier, rangeOffsets);
     controlService.setRekeyWorker(worker);
-    monitor.setRekeyReports(worker::createReports);
+    monitor.setRekeyReports(
+        () ->
+            worker.createReports(
+                services.getLimits().findBackfillThrottleReason(context.getNowNanos())));
   }
 
   public SourceWatermarks getSourceWatermarks() {

@@ -2,6 +2,7 @@ package io.freshpipe.core.node;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.FreshnessBudget;
@@ -46,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 final class Replica implements PartitionLog.Downstream {
   /** A read applies up to this many pending records first, in about 100 µs. */
   private static final int MAX_INLINE_RECORDS = 64;
+
+  /** Outlasts the space that a merge takes for a moment. */
+  private static final long MOVE_SPACE_TIMEOUT_MILLIS = 10_000;
 
   private final ShardContext context;
   private final ViewManager views;
@@ -510,15 +514,22 @@ final class Replica implements PartitionLog.Downstream {
             .filter(view -> !canExcludeEvents(view.getValue()))
             .map(Map.Entry::getKey)
             .toList(),
-        log.getHistory()
-            .hasWaitedForSpace(
-                TimeUnit.MILLISECONDS.toNanos(
-                    context.getServices().getSettings().replacementDelayMillis())),
+        log.getHistory().hasWaitedForSpace(computeSpaceTimeoutNanos()),
         findChildState(),
         log.getRewrittenErasureId(),
         Math.min(log.getPurgedErasureId(), basePurger.pollPurgedId()),
         log.getErasedIds().getCollectedId(),
         log.getErasedIds().getEvents());
+  }
+
+  /** An unfinished move loses little by another receiver, and a drain may wait for it. */
+  private long computeSpaceTimeoutNanos() {
+    long delayMillis = context.getServices().getSettings().replacementDelayMillis();
+    ClusterMetadata metadata = context.getMetadata();
+    return TimeUnit.MILLISECONDS.toNanos(
+        metadata != null && metadata.getPlacement(partition).isMoving()
+            ? Math.min(delayMillis, MOVE_SPACE_TIMEOUT_MILLIS)
+            : delayMillis);
   }
 
   private boolean canExcludeEvents(Map<Integer, Long> startTimesByStreamId) {

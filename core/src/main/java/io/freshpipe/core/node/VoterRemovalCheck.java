@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * before that, its next start would wait for that member's report.
  */
 public final class VoterRemovalCheck {
-  /** Covers two elections, since each new leader waits 10 s to remove an unresponsive voter. */
+  /** Covers two leaders, since each node waits for an unresponsive voter for 10 s in total. */
   public static final Duration TIMEOUT = Duration.ofSeconds(24);
 
   private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

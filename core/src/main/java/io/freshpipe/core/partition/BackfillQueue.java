@@ -58,7 +58,7 @@ final class BackfillQueue {
           appendWrite(write);
         }
       } else if (write.hasTimedOut(host.getNowNanos())) {
-        guard.failWrite(waiting.removeFirst(), ErrorCode.THROTTLED, exceededLimit);
+        throttleWrite(waiting.removeFirst(), exceededLimit);
       } else {
         return;
       }
@@ -77,6 +77,11 @@ final class BackfillQueue {
       return "the partition is still storing earlier records";
     }
     return null;
+  }
+
+  private void throttleWrite(PendingWrite write, String reason) {
+    host.getLimits().recordBackfillThrottle(reason, host.getNowNanos());
+    guard.failWrite(write, ErrorCode.THROTTLED, reason);
   }
 
   private void scheduleAppend(Lookup lookup) {
@@ -98,10 +103,7 @@ final class BackfillQueue {
         return false;
       }
     } else if (write.hasTimedOut(host.getNowNanos())) {
-      guard.failWrite(
-          write,
-          ErrorCode.THROTTLED,
-          Objects.requireNonNullElse(exceededLimit, "waiting for a permit"));
+      throttleWrite(write, Objects.requireNonNullElse(exceededLimit, "waiting for a permit"));
     } else {
       return false;
     }
@@ -114,7 +116,7 @@ final class BackfillQueue {
     if (!write.isMeasuring) {
       List<ViewProgram> programs = log.findActivePrograms();
       if (programs == null) {
-        guard.failWrite(write, ErrorCode.THROTTLED, "the leader is still compiling an active view");
+        throttleWrite(write, "the leader is still compiling an active view");
         return true;
       }
       write.isMeasuring = true;

@@ -210,6 +210,10 @@ public final class ResourceLimits {
     return null;
   }
 
+  void recordBackfillThrottle(String reason, long nowNanos) {
+    node.recordBackfillThrottle(reason, nowNanos);
+  }
+
   /** Returns why the node takes no backfill now, or null. */
   public @Nullable String findExceededBackfillLimit() {
     if (files.getFreeBytes() < BACKFILL_DISK_RESERVE_BYTES) {

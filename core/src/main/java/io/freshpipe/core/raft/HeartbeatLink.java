@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Heartbeat}s between this shard and one peer. */
 final class HeartbeatLink {
+  /** Leaves a peer 1 s to answer a new leader, since followers may exchange no heartbeats. */
+  private static final long MAX_EARLIER_WAIT_NANOS =
+      Reconfiguration.UNRESPONSIVE_TIMEOUT_NANOS - TimeUnit.SECONDS.toNanos(1);
+
   /** A cold JVM or a lossy link shows in longer gaps between heartbeats. */
   private static final long MAX_STABLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -32,6 +36,7 @@ final class HeartbeatLink {
   private long receivedCount;
   // The first heartbeat since which no frame from the peer is known to be lost.
   private long firstLosslessCount;
+  private long waitStartNanos = Long.MIN_VALUE;
   private long stableSinceNanos;
   // The last heartbeat at which this node's round trips were not far longer than the peer's.
   private long comparableLinkNanos;
@@ -166,6 +171,17 @@ final class HeartbeatLink {
   }
 
   /** Returns when the last heartbeat arrived, or 0 if none has. */
+  /**
+   * Records that a leader on this link begins to wait for the peer's reply. Returns the first such
+   * time since the peer's last heartbeat, whatever the group and term.
+   */
+  long beginWait(long nowNanos) {
+    if (waitStartNanos <= stamp.receivedNanos()) {
+      waitStartNanos = nowNanos;
+    }
+    return Math.max(waitStartNanos, nowNanos - MAX_EARLIER_WAIT_NANOS);
+  }
+
   long getReceivedNanos() {
     return stamp.receivedNanos();
   }

@@ -97,12 +97,10 @@ final class Leadership {
     followers.removeIf(follower -> !members.contains(follower.nodeId));
     for (int member : members) {
       if (member != host.getNodeId() && findFollower(member) == null) {
+        HeartbeatLink link = host.getHeartbeats().getLink(member);
         followers.add(
             new FollowerProgress(
-                host.getHeartbeats().getLink(member),
-                log.getLastIndex() + 1,
-                0,
-                host.getNowNanos()));
+                link, log.getLastIndex() + 1, 0, link.beginWait(host.getNowNanos())));
       }
     }
     markVoters();

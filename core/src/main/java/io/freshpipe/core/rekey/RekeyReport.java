@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param passMillis for each partition, how long the last pass over its newest events took. The
  *     phase {@code FINISHING} has one pass, so a partition has a value only once it lacks no copy
  * @param failure why its last copy failed, or null
+ * @param throttleReason why the node has lately refused copies, or null
  */
 public record RekeyReport(
     int streamId,
@@ -20,7 +21,8 @@ public record RekeyReport(
     long phaseVersion,
     Map<Integer, RekeyProgress.Partition> partitions,
     Map<Integer, Long> passMillis,
-    @Nullable String failure) {
+    @Nullable String failure,
+    @Nullable String throttleReason) {
   public boolean describesKey(StreamSchema stream, StreamSchema.KeyBinding key) {
     RekeyProgress progress = key.progress();
     return streamId == stream.id()

@@ -85,8 +85,8 @@ public final class RekeyWorker {
     jobs.values().forEach(Job::pollPartitions);
   }
 
-  public List<RekeyReport> createReports() {
-    return jobs.values().stream().map(Job::createReport).toList();
+  public List<RekeyReport> createReports(@Nullable String throttleReason) {
+    return jobs.values().stream().map(job -> job.createReport(throttleReason)).toList();
   }
 
   private void updateJobs(Catalog catalog) {
@@ -155,7 +155,7 @@ public final class RekeyWorker {
       reportedPartitions = Set.of();
     }
 
-    RekeyReport createReport() {
+    RekeyReport createReport(@Nullable String throttleReason) {
       Map<Integer, Long> passMillis = new TreeMap<>();
       passes.forEach(
           (partition, pass) -> {
@@ -173,7 +173,8 @@ public final class RekeyWorker {
           committed.phaseVersion(),
           new TreeMap<>(localProgress),
           passMillis,
-          failure);
+          failure,
+          throttleReason);
     }
 
     void pollPartitions() {

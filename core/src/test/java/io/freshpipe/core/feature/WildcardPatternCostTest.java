@@ -66,7 +66,10 @@ class WildcardPatternCostTest {
           lower(merchant) = 'a' OR merchant = 'b'; 1
           coalesce(merchant, '') LIKE 'a%' OR coalesce(merchant, lower(merchant)) = 'b'; 1
           merchant IN ('a', merchant) OR starts_with(merchant, merchant); 4
-          substring(merchant, 2) = 'a' OR substr(merchant, -3, 3) = 'a'; 2
+          substring(merchant, 2) = 'a' OR substr(merchant, -3, 3) = 'a'; 1
+          substr(merchant, -20000, 3) = 'a' OR substr(merchant, -3, -20000) = 'a'; 2
+          nullif(merchant, '') = 'a' OR coalesce(nullif(merchant, 'a'), '') LIKE 'b%'; 0
+          nullif(merchant, '') LIKE '%a' OR nullif(merchant, merchant) = 'a'; 3
           substring(merchant, 1, length(merchant)) = 'a' OR substring(lower(merchant), 1, 3) = 'a'; 3
           substring(merchant, 1, 20000) = 'a' OR substring(merchant, 20000, -1) = 'a'; 2
           substring(merchant, 1, 1250) = 'a' OR substring(merchant FROM 1250 FOR 1) = 'a'; 1

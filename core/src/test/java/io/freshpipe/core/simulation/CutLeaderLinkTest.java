@@ -54,6 +54,23 @@ class CutLeaderLinkTest {
     killNodeAndWaitForProof();
   }
 
+  /** It cannot pass the restart rule, so as a voter it would only block the others' restarts. */
+  @Test
+  void voterThatRestartsBehindARefusingLinkIsRemovedUntilItCanVote() throws TimeoutException {
+    test.cluster.getNetwork().setRefusesCutLinks(true);
+    test.cutLinks(List.of(1), List.of(3));
+    test.cluster.getMachines().getLast().killProcess();
+    test.cluster.getMachines().getLast().startProcess();
+    test.timeline.runFor(5 * SECOND);
+    RaftGroup restarted = NodeInspector.findGroup(test.cluster.findProcess(3).getNode(), 0);
+
+    assertThat(restarted.getBlockedReason()).contains("waits for reports from nodes [1]");
+    assertThat(group.getMembership().voters()).containsOnly(1, 2);
+
+    test.restoreLinks();
+    killNodeAndWaitForProof();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 3, true", "1, 3, false", "3, 1, false"})
   void leadershipReturnsOnlyOnceTheLinkIsRestored(int fromId, int toId, boolean isBothWays) {

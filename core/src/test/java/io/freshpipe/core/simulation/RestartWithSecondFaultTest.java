@@ -5,9 +5,11 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.node.VoterRemovalCheck;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.protocol.message.Stage;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +67,22 @@ class RestartWithSecondFaultTest {
     getMachine(1).killProcess();
     getMachine(1).startProcess();
     waitForProof(1);
+  }
+
+  @Test
+  void shutdownWaitOutlastsRepeatedChangesOfLeader() {
+    cluster.findProcess(3).pause();
+    SimulatedNode.RemovalCheck check = cluster.findProcess(2).getNode().createVoterRemovalCheck();
+    long deadlineNanos = timeline.getNowNanos() + VoterRemovalCheck.TIMEOUT.toNanos();
+
+    while (!waitForRemoval(check, 3 * SECOND)) {
+      assertThat(timeline.getNowNanos()).isLessThan(deadlineNanos);
+      SimulatedProcess leader = cluster.findProcess(getGroup(1).isLeader() ? 1 : 2);
+      leader.runOnLoop(
+          () -> leader.getNode().injectFault(new Fault.SlowStage(Stage.LOG, 0, 2000, 2000)));
+    }
+
+    assertThat(getGroup(2).getReportedMembership().voters()).containsOnly(1, 2);
   }
 
   @Test

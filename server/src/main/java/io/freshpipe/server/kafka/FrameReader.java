@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +13,25 @@ import org.jspecify.annotations.Nullable;
  * complete frame. Frames before authentication take none, so that they cannot block producers.
  */
 final class FrameReader {
+  /**
+   * A frame that waits is polled every 5 ms. In the last fifth of each cycle of this many refusals,
+   * it reserves its permits. A constant reservation would make all producers wait for a slow
+   * upload.
+   */
+  private static final int REFUSALS_PER_CYCLE = 100;
+
   private final Deque<ByteBuf> chunks = new ArrayDeque<>();
   private final ByteBuffer lengthPrefix = ByteBuffer.allocate(Integer.BYTES);
-  private final Semaphore bytePermits;
+  private final BytePermits bytePermits;
   private @Nullable ByteBuffer frame;
   private long frameStartNanos;
   private int frameLength;
   private int permitCount;
   private int missingPermitCount;
+  private int refusalCount;
   private boolean isWaitingForPermits;
 
-  FrameReader(Semaphore bytePermits) {
+  FrameReader(BytePermits bytePermits) {
     this.bytePermits = bytePermits;
   }
 
@@ -53,6 +60,7 @@ final class FrameReader {
       }
       frameLength = length;
       permitCount = 0;
+      refusalCount = 0;
       missingPermitCount = needsPermits ? length : 0;
       lengthPrefix.clear();
       frame = ByteBuffer.allocate(0);
@@ -101,6 +109,7 @@ final class FrameReader {
     chunks.forEach(ByteBuf::release);
     chunks.clear();
     isWaitingForPermits = false;
+    bytePermits.removeReservation(this);
     lengthPrefix.clear();
     if (frame != null) {
       bytePermits.release(permitCount);
@@ -108,19 +117,23 @@ final class FrameReader {
     }
   }
 
-  /**
-   * Acquires {@code count} permits only if the whole rest of the frame would fit. The frame that
-   * grew last can thus always finish, and incomplete frames cannot deadlock.
-   */
   private boolean tryAcquirePermits(int count) {
-    synchronized (bytePermits) {
-      if (bytePermits.availablePermits() < missingPermitCount || !bytePermits.tryAcquire(count)) {
-        return false;
-      }
+    if (count == 0) {
+      return true;
     }
-    permitCount += count;
-    missingPermitCount -= count;
-    return true;
+    boolean isAcquired = bytePermits.tryAcquire(this, count, missingPermitCount, permitCount > 0);
+    if (isAcquired) {
+      permitCount += count;
+      missingPermitCount -= count;
+    } else {
+      refusalCount++;
+    }
+    if (!isAcquired && refusalCount % REFUSALS_PER_CYCLE >= REFUSALS_PER_CYCLE * 4 / 5) {
+      bytePermits.addReservation(this, missingPermitCount);
+    } else if (refusalCount > 0) {
+      bytePermits.removeReservation(this);
+    }
+    return isAcquired;
   }
 
   private boolean fillBuffer(ByteBuffer target) {

@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -57,7 +56,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final String remoteHost;
   private final KafkaLimits limits;
-  private final Semaphore bytePermits;
+  private final BytePermits bytePermits;
   private final FrameReader frameReader;
   private final SaslSession sasl;
   private final KafkaBackend backend;
@@ -79,7 +78,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
       KafkaBackend backend,
       KafkaAuthenticator authenticator,
       KafkaLimits limits,
-      Semaphore bytePermits) {
+      BytePermits bytePermits) {
     this.channel = channel;
     this.limits = limits;
     this.bytePermits = bytePermits;

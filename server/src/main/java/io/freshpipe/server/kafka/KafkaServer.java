@@ -9,7 +9,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -32,7 +31,7 @@ public final class KafkaServer implements AutoCloseable {
   private final Consumer<ChannelPipeline> transportSecurity;
   private final KafkaLimits limits;
   private final ConnectionLimiter connections;
-  private final Semaphore bytePermits;
+  private final BytePermits bytePermits;
   private final int port;
 
   /**
@@ -52,7 +51,7 @@ public final class KafkaServer implements AutoCloseable {
     this.transportSecurity = transportSecurity;
     this.limits = limits;
     connections = new ConnectionLimiter(limits.maxConnections());
-    bytePermits = new Semaphore(limits.maxBufferedBytes());
+    bytePermits = new BytePermits(limits.maxBufferedBytes());
     try {
       Channel listener = PauseGuard.bindListener(eventLoops, address, this::acceptConnection);
       port = ((InetSocketAddress) listener.localAddress()).getPort();

@@ -12,7 +12,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -73,7 +72,7 @@ class KafkaConnectionTest {
     TestConnection connection =
         new TestConnection(
             backend,
-            new Semaphore(1 << 20),
+            new BytePermits(1 << 20),
             token -> "secret".equals(token) ? null : "unknown token");
     connection.sendRequest(new SaslHandshakeRequestData().setMechanism("PLAIN"), 0);
     assertThat(connection.pollResponse()).isNotNull();
@@ -141,7 +140,7 @@ class KafkaConnectionTest {
   @Test
   void slowUploadBlocksNoOtherProducer() {
     ByteBuf largeFrame = encodeLargeEvent("slow");
-    Semaphore permits = new Semaphore(largeFrame.readableBytes());
+    BytePermits permits = new BytePermits(largeFrame.readableBytes());
     TestConnection slowConnection = new TestConnection(backend, permits);
 
     slowConnection.sendBytes(largeFrame.readRetainedSlice(1000));
@@ -151,22 +150,46 @@ class KafkaConnectionTest {
     }
 
     assertThat(backend.getStoredIds()).containsExactly("other", "slow");
-    assertThat(permits.availablePermits()).isEqualTo(largeFrame.writerIndex());
+    assertThat(permits.getAvailableCount()).isEqualTo(largeFrame.writerIndex());
   }
 
   @Test
   void frameBeforeAuthenticationTakesNoPermits() {
-    FrameReader reader = new FrameReader(new Semaphore(0));
+    FrameReader reader = new FrameReader(new BytePermits(0));
     reader.addChunk(encodeEvent("a"));
 
     assertThat(reader.pollFrame(1000, /* needsPermits= */ false)).isNotNull();
   }
 
   @Test
+  void overlappingSmallRequestsDoNotStarveALargeOne() {
+    ByteBuf largeFrame = encodeLargeEvent("large");
+    BytePermits permits = new BytePermits(largeFrame.readableBytes());
+    FrameReader large = new FrameReader(permits);
+    FrameReader small = new FrameReader(permits);
+    large.addChunk(largeFrame);
+    int heldCount = 0;
+    int smallCount = 0;
+
+    // Each small request is answered only after the next has arrived.
+    do {
+      small.addChunk(encodeEvent("small"));
+      boolean isRead = small.pollFrame(1 << 20, /* needsPermits= */ true) != null;
+      permits.release(heldCount);
+      heldCount = isRead ? small.getPermitCount() : 0;
+      assertThat(++smallCount).isLessThan(200);
+    } while (large.pollFrame(1 << 20, /* needsPermits= */ true) == null);
+
+    permits.release(large.getPermitCount());
+    assertThat(small.pollFrame(1 << 20, /* needsPermits= */ true)).isNotNull();
+    small.discardInput();
+  }
+
+  @Test
   void incompleteUploadsDoNotDeadlock() {
     ByteBuf firstFrame = encodeLargeEvent("a");
     ByteBuf secondFrame = encodeLargeEvent("b");
-    Semaphore permits = new Semaphore(firstFrame.readableBytes());
+    BytePermits permits = new BytePermits(firstFrame.readableBytes());
     TestConnection first = new TestConnection(backend, permits);
     TestConnection second = new TestConnection(backend, permits);
 

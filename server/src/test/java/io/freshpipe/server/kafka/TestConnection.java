@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
-import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -16,14 +15,14 @@ final class TestConnection {
   private final EmbeddedChannel channel = new EmbeddedChannel();
 
   TestConnection(FakeBackend backend) {
-    this(backend, new Semaphore(KafkaLimits.DEFAULT.maxBufferedBytes()));
+    this(backend, new BytePermits(KafkaLimits.DEFAULT.maxBufferedBytes()));
   }
 
-  TestConnection(FakeBackend backend, Semaphore bytePermits) {
+  TestConnection(FakeBackend backend, BytePermits bytePermits) {
     this(backend, bytePermits, KafkaAuthenticator.ALLOW_ALL);
   }
 
-  TestConnection(FakeBackend backend, Semaphore bytePermits, KafkaAuthenticator authenticator) {
+  TestConnection(FakeBackend backend, BytePermits bytePermits, KafkaAuthenticator authenticator) {
     channel
         .pipeline()
         .addLast(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -13,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class UnauthenticatedRequestsTest {
   private static final int PERMIT_COUNT = 1 << 20;
 
-  private final Semaphore bytePermits = new Semaphore(PERMIT_COUNT);
+  private final BytePermits bytePermits = new BytePermits(PERMIT_COUNT);
   private final EmbeddedChannel channel = new EmbeddedChannel();
 
   UnauthenticatedRequestsTest() {
@@ -38,7 +37,7 @@ class UnauthenticatedRequestsTest {
     channel.writeInbound(Unpooled.copyInt(KafkaLimits.MAX_UNAUTHENTICATED_REQUEST_BYTES));
 
     assertThat(channel.isOpen()).isTrue();
-    assertThat(bytePermits.availablePermits()).isEqualTo(PERMIT_COUNT);
+    assertThat(bytePermits.getAvailableCount()).isEqualTo(PERMIT_COUNT);
   }
 
   @Test
@@ -57,6 +56,6 @@ class UnauthenticatedRequestsTest {
 
     assertThat(channel.outboundMessages()).hasSize(KafkaLimits.MAX_UNAUTHENTICATED_REQUESTS);
     assertThat(channel.isOpen()).isFalse();
-    assertThat(bytePermits.availablePermits()).isEqualTo(PERMIT_COUNT);
+    assertThat(bytePermits.getAvailableCount()).isEqualTo(PERMIT_COUNT);
   }
 }
