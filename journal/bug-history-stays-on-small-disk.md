@@ -17,4 +17,4 @@ A review suspected, and the simulator showed, that a drain whose receiver filled
 **Cost.** A drain needs receivers with up to 2 GiB to spare. A dead node's replica still goes to a smaller disk if there is no other, since a third
 voter protects new events. The size of an index copy is still unknown to the planner.
 
-**Tests.** `SmallReceiverTest`, `ResourceShortageTest.drainLeavesAReceiverThatFillsUpBeforeTheReplacementDelay`, `ResourceShortageTest.historyRegainsThreeCopiesBesideASmallDisk` and `IndexPlannerTest.copiesAvoidANodeWithoutDiskSpace`.
+**Tests.** `SmallReceiverTest`, `FullReceiverTest`, `ResourceShortageTest.historyRegainsThreeCopiesBesideASmallDisk` and `IndexPlannerTest.copiesAvoidANodeWithoutDiskSpace`.

@@ -170,7 +170,6 @@ final class HeartbeatLink {
     return received.isWarmingUp() && hasRecentHeartbeat(nowNanos);
   }
 
-  /** Returns when the last heartbeat arrived, or 0 if none has. */
   /**
    * Records that a leader on this link begins to wait for the peer's reply. Returns the first such
    * time since the peer's last heartbeat, whatever the group and term.
@@ -182,6 +181,7 @@ final class HeartbeatLink {
     return Math.max(waitStartNanos, nowNanos - MAX_EARLIER_WAIT_NANOS);
   }
 
+  /** Returns when the last heartbeat arrived, or 0 if none has. */
   long getReceivedNanos() {
     return stamp.receivedNanos();
   }

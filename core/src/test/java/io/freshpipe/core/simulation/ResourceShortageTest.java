@@ -5,7 +5,6 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.List;
@@ -62,29 +61,6 @@ class ResourceShortageTest {
   }
 
   @Test
-  void drainLeavesAReceiverThatFillsUpBeforeTheReplacementDelay() {
-    writeOldHistory();
-    SimulatedMachine receiver =
-        fixture.cluster.getMachines().stream()
-            .filter(machine -> !hosts.contains(machine))
-            .findFirst()
-            .orElseThrow();
-    receiver.getProcess().setWorkersStalled(WorkClass.REPAIR, true);
-    fixture.runCommand(1, new AdminCommand.Drain(hosts.getLast().getId()));
-    fixture.waitUntil(() -> fixture.cluster.getNewestMetadata().getPlacement(0).isMoving());
-    SimulatedMachine spare = fixture.cluster.addMachine();
-    spare.startProcess();
-    receiver.getDisk().getFiles().setCapacityBytes(512 << 20);
-    receiver.getProcess().setWorkersStalled(WorkClass.REPAIR, false);
-
-    fixture.timeline.runFor(REPLACEMENT_DELAY_MILLIS * MILLISECOND * 2 / 3);
-
-    assertThat(fixture.cluster.getNewestMetadata().getPlacement(0).target())
-        .contains(spare.getId());
-    fixture.waitUntil(() -> !fixture.cluster.getNewestMetadata().getPlacement(0).isMoving());
-  }
-
-  @Test
   void nodeThatStartsOnAFullDiskNamesIt() {
     fixture.applyPipeline(
         1,
@@ -119,16 +95,12 @@ class ResourceShortageTest {
     restartHostsAndAwaitWrite(8 * SECOND);
   }
 
-  /** Recent history is copied at any level of free space. */
-  private void writeOldHistory() {
+  private void replaceDiskAndAwaitThreeCopies(long capacityBytes) throws TimeoutException {
+    // Recent history is copied at any level of free space.
     for (int round = 0; round < 3; round++) {
       startWrite(1000);
       fixture.timeline.runFor(90 * SECOND);
     }
-  }
-
-  private void replaceDiskAndAwaitThreeCopies(long capacityBytes) throws TimeoutException {
-    writeOldHistory();
     SimulatedMachine machine = hosts.getLast();
     machine.killProcess();
     machine.replaceDisk(new SimulatedDisk());

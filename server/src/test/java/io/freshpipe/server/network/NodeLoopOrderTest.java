@@ -20,7 +20,7 @@ class NodeLoopOrderTest {
   private final NodeLoop loop =
       new NodeLoop(channel.eventLoop(), clock, failure -> events.add(failure.toString()));
 
-  private static final class ManualClock implements NodeClock {
+  static final class ManualClock implements NodeClock {
     long nowNanos = MILLISECOND;
 
     @Override
