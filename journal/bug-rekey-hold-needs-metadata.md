@@ -34,6 +34,9 @@ starts again. That needs a way to discard all of the key's records, since they m
 A shorter limit is no fix either. Between a leader's last write without the key and its first with it, the last copies of all other partitions must be stored, and their delay has no bound.
 Ending the hold earlier only means that a slow cluster never ends its rekey.
 
-**Tests.** `RekeyLimitsTest.holdEndsWithoutAMetadataQuorum` and `writeWithAShortTimeoutSucceedsDuringTheLastCopies` are expected failures.
+**Other streams.** The simulator found that a held write also delays its client's writes to other streams, since a partition's batches have one order. HTTP and Kafka producers share their node's client.
+A leader could defer the held records as it does for a lookup, but a client defers by key, so the same card's other streams would still wait. That was not attempted.
+
+**Tests.** `RekeyLimitsTest.holdEndsWithoutAMetadataQuorum`, `writeWithAShortTimeoutSucceedsDuringTheLastCopies` and `holdDelaysNoWriteOfAnotherStream` are expected failures.
 
 Checked by a review (a model): the argument holds for this protocol, after a leader's last report. It does not show that the outage is unavoidable, since staging or a veto would remove or shorten it.

@@ -28,7 +28,7 @@ A Bloom filter of each partition's aliases selects those events.
 ## Declared sources
 
 A pending write that was encoded without the new key holds only its other keys' partitions. Earlier reports have already passed it in the new key's partition, and claims never
-decrease, so no client can repair that. A view of an added key therefore takes a source's oldest partition. One stalled partition then makes all of its keys stale.
+decrease, so no client can repair that. A view of an added key therefore takes the oldest partition of each report that [does not state that key](bug-stalled-partition-stales-added-key.md).
 
 ## Wrong guesses
 

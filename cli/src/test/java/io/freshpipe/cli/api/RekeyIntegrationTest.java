@@ -1,15 +1,18 @@
 package io.freshpipe.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -28,6 +31,17 @@ class RekeyIntegrationTest {
             payment_count: {stream: payments, function: count, window: 30d}
             last_card: {stream: payments, function: last, value: card_id}
       """;
+
+  private static final String SOURCE_PATH = "/v1/streams/payments/sources/east";
+  private static final int KEY_COUNT = 16;
+
+  private static final class StaleKeysException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    StaleKeysException(String message) {
+      super(message);
+    }
+  }
 
   @TempDir Path directory;
   private final List<ObjectNode> events = new ArrayList<>();
@@ -92,6 +106,69 @@ class RekeyIntegrationTest {
           .as("%s", answer)
           .isEqualTo(events.stream().filter(event -> event.path("amount").asInt(0) == 1).count());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An HTTP report does not say whether its pending events have the added key",
+      withExceptions = StaleKeysException.class)
+  void partitionThatAnHttpSourceHoldsLeavesOtherValuesOfAnAddedKeyFresh() throws Exception {
+    try (ClusterFixture fixture = new ClusterFixture(directory)) {
+      fixture.startCluster();
+      String pipeline = NEW_KEY.replace("{keys:", "{sources: [east], keys:");
+      fixture.runSuccessfully("apply", fixture.writeFile("key.yaml", pipeline), "--wait");
+      JsonNode heldBarrier = fetchBarrier(fixture);
+
+      // The original key is stale in the held partition, and fresh in another.
+      List<String> statuses =
+          await()
+              .pollDelay(Duration.ofSeconds(3))
+              .pollInterval(Duration.ofMillis(100))
+              .atMost(Duration.ofSeconds(60))
+              .until(
+                  () -> {
+                    reportHeldPartition(fixture, heldBarrier);
+                    return readStatuses(fixture);
+                  },
+                  all -> all.subList(0, KEY_COUNT).containsAll(List.of("FRESH", "STALE")));
+
+      if (!statuses.subList(KEY_COUNT, 2 * KEY_COUNT).contains("FRESH")) {
+        throw new StaleKeysException(statuses.toString());
+      }
+    }
+  }
+
+  private static JsonNode fetchBarrier(ClusterFixture fixture) throws Exception {
+    return fixture.callRoute(1, "GET", SOURCE_PATH + "/barrier", "").json().path("barrier");
+  }
+
+  private static void reportHeldPartition(ClusterFixture fixture, JsonNode heldBarrier)
+      throws Exception {
+    JsonNode partition =
+        fixture.callRoute(1, "GET", "/v1/locate?entity=card&key=0", "").json().path("partition");
+    String report =
+        """
+        {"event_time": %d, "barrier": %s, "partitions": [{"partition": %s, "barrier": %s}]}
+        """
+            .formatted(System.currentTimeMillis(), fetchBarrier(fixture), partition, heldBarrier);
+    ClusterFixture.Answer answer = fixture.callRoute(1, "POST", SOURCE_PATH + "/watermark", report);
+    assertThat(answer.status()).as("%s", answer).isEqualTo(200);
+  }
+
+  /** Reads {@link #KEY_COUNT} keys of {@code cards}, and then as many of {@code amounts}. */
+  private static List<String> readStatuses(ClusterFixture fixture) throws Exception {
+    List<String> reads = new ArrayList<>();
+    for (String view : List.of("cards", "amounts")) {
+      for (int key = 0; key < KEY_COUNT; key++) {
+        reads.add("{\"view\": \"%s\", \"key\": \"%d\"}".formatted(view, key));
+      }
+    }
+    String body = "{\"reads\": %s, \"on_stale\": \"mark\", \"timeout_ms\": 1000}".formatted(reads);
+    return fixture
+        .callRoute(1, "POST", "/v1/context", body)
+        .json()
+        .path("results")
+        .findValuesAsString("status");
   }
 
   private String createEvents(int count) {

@@ -137,7 +137,9 @@ public final class SourceTracker {
     }
     BitSet lateIndexes = new BitSet();
     for (int index = 0; index < events.size(); index++) {
-      lateIndexes.set(index, addEvent(events.get(index), barriers.getFinished(), record -> true));
+      EncodedEvent event = events.get(index);
+      lateIndexes.set(
+          index, addEvent(event, barriers.getFinished(), event.countWrittenKeys(), record -> true));
     }
     return lateIndexes;
   }
@@ -158,8 +160,13 @@ public final class SourceTracker {
             .map(KeyRecord::entity)
             .toList();
     cancelAttempt(oldEvent);
+    // The partition of a record that the event has gained may be past the event's time.
+    int keyCount =
+        newEvent.countWrittenKeys() == oldEvent.countWrittenKeys()
+            ? newEvent.countWrittenKeys()
+            : SourceProgress.UNKNOWN_KEY_COUNT;
     return addEvent(
-        newEvent, heldBarrier, record -> !acknowledgedEntities.contains(record.entity()));
+        newEvent, heldBarrier, keyCount, record -> !acknowledgedEntities.contains(record.entity()));
   }
 
   /**
@@ -183,7 +190,7 @@ public final class SourceTracker {
           EncodedEvent newEvent = encoder.apply(event);
           ReceivedBarrier heldBarrier = unacknowledgedRecords.removeUnencodedEvent(event);
           if (heldBarrier != null) {
-            addEvent(newEvent, heldBarrier, record -> true);
+            addEvent(newEvent, heldBarrier, newEvent.countWrittenKeys(), record -> true);
             recordUnknownResult(newEvent);
           }
           return heldBarrier == null || newEvent.getError() == null;
@@ -260,16 +267,20 @@ public final class SourceTracker {
     Map<Integer, Barrier> olderBarriers = new HashMap<>();
     held.lowerValues().forEach((partition, older) -> olderBarriers.put(partition, older.barrier()));
     return new SourceProgress(
-        SourcePart.WHOLE,
-        watermark,
-        held.commonValue().barrier(),
-        olderBarriers,
-        held.partitionCount());
+            SourcePart.WHOLE,
+            watermark,
+            held.commonValue().barrier(),
+            olderBarriers,
+            held.partitionCount())
+        .withKeyCounts(unacknowledgedRecords.getKeyCounts());
   }
 
   /** Holds the progress back for an event, and returns whether the event is late. */
   private boolean addEvent(
-      EncodedEvent event, ReceivedBarrier maxBarrier, Predicate<KeyRecord> isUnacknowledged) {
+      EncodedEvent event,
+      ReceivedBarrier maxBarrier,
+      int keyCount,
+      Predicate<KeyRecord> isUnacknowledged) {
     long eventTime = event.getEventTime();
     ReceivedBarrier heldBarrier = unacknowledgedRecords.limitToHeldBarrier(event, maxBarrier);
     unacknowledgedRecords.addUnencodedEvent(event, heldBarrier);
@@ -278,7 +289,7 @@ public final class SourceTracker {
         // If late records held the event time, a steady share of them would stop it.
         boolean isLate = eventTime <= getValue(watermark, record);
         unacknowledgedRecords.addAttempt(
-            eventTime, record, isLate ? Long.MAX_VALUE : eventTime - 1, heldBarrier);
+            eventTime, record, isLate ? Long.MAX_VALUE : eventTime - 1, heldBarrier, keyCount);
       }
     }
     if (event.getError() == null && eventTime <= clockMillis.getAsLong()) {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The records that hold a declared source's barrier and event time back. */
@@ -24,6 +25,7 @@ final class UnacknowledgedRecords {
   private final Map<Map<String, ?>, ReceivedBarrier> barriersByProperties = new HashMap<>();
   private final PartitionHolds<Long> timeHolds = new PartitionHolds<>();
   private final PartitionHolds<ReceivedBarrier> barrierHolds = new PartitionHolds<>();
+  private final Map<Integer, Integer> recordCountsByKeyCount = new HashMap<>();
   private long reportCount;
   private long obsoleteReportNumber;
 
@@ -44,18 +46,20 @@ final class UnacknowledgedRecords {
   /**
    * {@code count} writes of a record are pending or have ended as {@code UNKNOWN}.
    *
+   * @param keyCount that of {@code SourceProgress}, for the first of those writes
    * @param reportCount the number of reports that had started before the last of those writes
    */
   private record Attempts(
       PartitionKeys partition,
       long heldTime,
       ReceivedBarrier heldBarrier,
+      int keyCount,
       int count,
       int unknownCount,
       long reportCount) {
     Attempts withCounts(int newCount, int newUnknownCount, long newReportCount) {
       return new Attempts(
-          partition, heldTime, heldBarrier, newCount, newUnknownCount, newReportCount);
+          partition, heldTime, heldBarrier, keyCount, newCount, newUnknownCount, newReportCount);
     }
   }
 
@@ -82,6 +86,10 @@ final class UnacknowledgedRecords {
             attempts.withCounts(
                 attempts.count(), attempts.unknownCount() + 1, attempts.reportCount()));
     removeIfObsolete(identity);
+  }
+
+  Set<Integer> getKeyCounts() {
+    return recordCountsByKeyCount.keySet();
   }
 
   int getSize() {
@@ -122,7 +130,8 @@ final class UnacknowledgedRecords {
   }
 
   /** Adds a write of {@code record}. A resend keeps the held values of the first write. */
-  void addAttempt(long eventTime, KeyRecord record, long heldTime, ReceivedBarrier heldBarrier) {
+  void addAttempt(
+      long eventTime, KeyRecord record, long heldTime, ReceivedBarrier heldBarrier, int keyCount) {
     Attempts attempts =
         attemptsByIdentity.merge(
             Identity.fromRecord(eventTime, record),
@@ -130,6 +139,7 @@ final class UnacknowledgedRecords {
                 new PartitionKeys(record.partition(), record.partitionCount()),
                 heldTime,
                 heldBarrier,
+                keyCount,
                 1,
                 0,
                 reportCount),
@@ -184,5 +194,7 @@ final class UnacknowledgedRecords {
   private void addHolds(Attempts attempts, int delta) {
     timeHolds.addCount(attempts.partition(), attempts.heldTime(), delta);
     barrierHolds.addCount(attempts.partition(), attempts.heldBarrier(), delta);
+    recordCountsByKeyCount.merge(
+        attempts.keyCount(), delta, (count, added) -> count + added == 0 ? null : count + added);
   }
 }

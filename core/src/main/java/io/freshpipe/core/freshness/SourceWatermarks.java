@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceWatermarks {
   private static final int MAX_RECEIPTS = 128;
-  private static final int ANY_PARTITION = -1;
 
   private final Map<SourceId, Map<SourcePart, List<Receipt>>> partsBySource = new LinkedHashMap<>();
 
@@ -104,7 +103,10 @@ public final class SourceWatermarks {
         SourceId id = new SourceId(stream.id(), source);
         List<SourceInstant> instants =
             IntStream.range(0, partitionCount)
-                .mapToObj(partition -> findCoveredInstant(id, partition, Long.MAX_VALUE))
+                .mapToObj(
+                    partition ->
+                        findCoveredInstant(
+                            id, claim -> claim.instants().getValue(partition), Long.MAX_VALUE))
                 .toList();
         List<SourceInstant> laggingInstants =
             instants.stream()
@@ -160,13 +162,15 @@ public final class SourceWatermarks {
           || view.features().stream().noneMatch(feature -> feature.streamId() == stream.id())) {
         continue;
       }
-      // An unacknowledged event may be encoded without an added key, and then holds another
-      // partition.
       StreamSchema.KeyBinding key = stream.findKey(view.entityId());
-      int heldPartition = key != null && key.addedTime() != 0 ? ANY_PARTITION : partition;
+      Function<SourceClaim, SourceInstant> selectInstant =
+          key != null && key.addedTime() != 0
+              ? claim ->
+                  claim.selectAddedKeyInstants(stream.keys().indexOf(key) + 1).getValue(partition)
+              : claim -> claim.instants().getValue(partition);
       for (String source : stream.sources()) {
         SourceInstant instant =
-            findCoveredInstant(new SourceId(stream.id(), source), heldPartition, proofNanos);
+            findCoveredInstant(new SourceId(stream.id(), source), selectInstant, proofNanos);
         SourceInstant previous = oldestSource == null ? instant : oldestSource.instant();
         oldestSource =
             new OldestSource(
@@ -180,18 +184,19 @@ public final class SourceWatermarks {
   }
 
   /** Returns the instant of the oldest part, for the part count that gives the latest one. */
-  private SourceInstant findCoveredInstant(SourceId id, int partition, long proofNanos) {
+  private SourceInstant findCoveredInstant(
+      SourceId id, Function<SourceClaim, SourceInstant> selectInstant, long proofNanos) {
     Map<SourcePart, List<Receipt>> parts = getParts(id);
     SourceInstant latest = SourceInstant.NONE;
     for (SourcePart first : parts.keySet()) {
       if (first.index() == 0) {
         SourceInstant oldest =
-            findCoveredInstant(parts.getOrDefault(first, List.of()), partition, proofNanos);
+            findCoveredInstant(parts.getOrDefault(first, List.of()), selectInstant, proofNanos);
         for (int index = 1; index < first.count(); index++) {
           SourceInstant instant =
               findCoveredInstant(
                   parts.getOrDefault(new SourcePart(index, first.count()), List.of()),
-                  partition,
+                  selectInstant,
                   proofNanos);
           oldest = instant.limitTo(oldest);
         }
@@ -202,14 +207,10 @@ public final class SourceWatermarks {
   }
 
   private static SourceInstant findCoveredInstant(
-      List<Receipt> receipts, int partition, long proofNanos) {
+      List<Receipt> receipts, Function<SourceClaim, SourceInstant> selectInstant, long proofNanos) {
     for (int index = receipts.size() - 1; index >= 0; index--) {
       if (receipts.get(index).receivedNanos() < proofNanos) {
-        PartitionedWatermark<SourceInstant> instants = receipts.get(index).claim().instants();
-        return partition == ANY_PARTITION
-            ? instants.lowerValues().values().stream()
-                .reduce(instants.commonValue(), SourceInstant::limitTo)
-            : instants.getValue(partition);
+        return selectInstant.apply(receipts.get(index).claim());
       }
     }
     return SourceInstant.NONE;

@@ -152,11 +152,12 @@ final class SourceReports {
                         progress.getBarrier(partition), listedTimes.getValue(partition), now)));
     SourceInstant commonInstant =
         computeInstant(progress.barrier(), listedTimes.commonValue(), now);
-    return new SourceClaim(
+    return SourceClaim.forReport(
         id,
         progress.part(),
         eventTimes,
-        new PartitionedWatermark<>(commonInstant, olderInstants, partitionCount));
+        new PartitionedWatermark<>(commonInstant, olderInstants, partitionCount),
+        progress.keyCount());
   }
 
   private SourceInstant computeInstant(Barrier barrier, long eventTime, SourceInstant now) {

@@ -204,6 +204,34 @@ class RekeyLimitsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A client's batches for a partition have the records of all streams, in one order",
+      withExceptions = TimeoutException.class)
+  void holdDelaysNoWriteOfAnotherStream() throws TimeoutException {
+    startCluster(3, 1);
+    test.applyPipeline(
+        1, "streams: {logins: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
+    fixture.areLastCopiesStalled = true;
+    test.runCommand(1, new AdminCommand.Apply(NEW_KEY, 0));
+
+    for (int count = 0; count < 1000; count++) {
+      Map<String, ?> event = Map.of("event_id", "e" + count, "event_time", startTime, "card", "c");
+      test.startWrite(client, STREAM, List.of(event));
+      List<WriteResult> results =
+          test.startWrite(
+              client,
+              "logins",
+              List.of(event),
+              WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(500)));
+      test.waitUntil(() -> !results.isEmpty());
+      if (!results.getFirst().isAcknowledged()) {
+        assertThat(fixture.isInPhase(Phase.FINISHING)).isTrue();
+        throw new TimeoutException(results.getFirst().error());
+      }
+    }
+  }
+
+  @Test
   void retryOfAnEventThatArrivedErasedDuringTheRekeyDoesNotCount() {
     startCluster(3, 1);
     writeEvent(1, Map.of("card", "c"));

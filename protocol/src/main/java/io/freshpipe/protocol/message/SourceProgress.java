@@ -4,6 +4,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -14,13 +15,19 @@ import java.util.TreeMap;
  * @param olderBarriers replace {@code barrier} in the partitions with unacknowledged records
  * @param partitionCount the count under which {@code olderBarriers} are numbered; 0 for the count
  *     before the cluster's first split
+ * @param keyCount the number of written keys that the stream had at the first encoding of every
+ *     unacknowledged event, or {@link #UNKNOWN_KEY_COUNT}. For a key that was added later, an event
+ *     holds other partitions than that key's
  */
 public record SourceProgress(
     SourcePart part,
     PartitionedWatermark<Long> eventTimes,
     Barrier barrier,
     Map<Integer, Barrier> olderBarriers,
-    int partitionCount) {
+    int partitionCount,
+    int keyCount) {
+  public static final int UNKNOWN_KEY_COUNT = 0;
+
   public static final PartitionedWatermark<Long> NO_EVENT_TIMES =
       PartitionedWatermark.of(Long.MIN_VALUE);
 
@@ -39,6 +46,15 @@ public record SourceProgress(
       SourcePart part,
       PartitionedWatermark<Long> eventTimes,
       Barrier barrier,
+      Map<Integer, Barrier> olderBarriers,
+      int partitionCount) {
+    this(part, eventTimes, barrier, olderBarriers, partitionCount, UNKNOWN_KEY_COUNT);
+  }
+
+  public SourceProgress(
+      SourcePart part,
+      PartitionedWatermark<Long> eventTimes,
+      Barrier barrier,
       Map<Integer, Barrier> olderBarriers) {
     this(part, eventTimes, barrier, olderBarriers, 0);
   }
@@ -46,6 +62,17 @@ public record SourceProgress(
   /** Creates the progress of a whole source that is equal in all partitions. */
   public SourceProgress(long eventTime, Barrier barrier) {
     this(SourcePart.WHOLE, PartitionedWatermark.of(eventTime), barrier, Map.of());
+  }
+
+  /** Returns this with the key count of the unacknowledged events, if they all have the same. */
+  public SourceProgress withKeyCounts(Set<Integer> keyCounts) {
+    return new SourceProgress(
+        part,
+        eventTimes,
+        barrier,
+        olderBarriers,
+        partitionCount,
+        keyCounts.size() == 1 ? keyCounts.iterator().next() : UNKNOWN_KEY_COUNT);
   }
 
   public Barrier getBarrier(int partition) {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ public final class WireCodec {
   private static final int READ_RANK_TAG = 5;
   private static final int CONTEXT_GROUP_TAG = 3;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
+  private static final int REPORT_KEY_COUNT_TAG = 1;
 
   private static final Stage[] STAGES = Stage.values();
   private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
@@ -168,6 +170,10 @@ public final class WireCodec {
       writer.writeString(report.source());
       report.progress().writeTo(writer);
       report.historyId().writeTo(writer);
+      if (report.progress().keyCount() != SourceProgress.UNKNOWN_KEY_COUNT) {
+        writer.writeField(
+            REPORT_KEY_COUNT_TAG, () -> writer.writeVarLong(report.progress().keyCount()));
+      }
     } else if (request instanceof Request.AdvanceSequence advance) {
       writeHeader(ADVANCE_SEQUENCE, advance.requestId(), writer);
       writer.writeLong(advance.sequence().producerId());
@@ -212,6 +218,18 @@ public final class WireCodec {
     } finally {
       reader.endDelimited(outerLimit);
     }
+  }
+
+  private static Request readSourceReport(
+      long requestId, ByteReader reader, IntPredicate seekField) {
+    int streamId = reader.readVarInt();
+    String source = reader.readString();
+    SourceProgress progress = SourceProgress.readFrom(reader);
+    HistoryId historyId = HistoryId.readFrom(reader);
+    Set<Integer> keyCounts =
+        seekField.test(REPORT_KEY_COUNT_TAG) ? Set.of(reader.readVarInt()) : Set.of();
+    return new Request.ReportSource(
+        requestId, streamId, source, progress.withKeyCounts(keyCounts), historyId);
   }
 
   /** Reads a request. {@code seekField} advances to an optional field, if the request has it. */
@@ -265,13 +283,7 @@ public final class WireCodec {
                   ? reader.readList(reader::readVarLong)
                   : List.of());
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
-      case REPORT_SOURCE ->
-          new Request.ReportSource(
-              requestId,
-              reader.readVarInt(),
-              reader.readString(),
-              SourceProgress.readFrom(reader),
-              HistoryId.readFrom(reader));
+      case REPORT_SOURCE -> readSourceReport(requestId, reader, seekField);
       case LIST_REJECTED ->
           new Request.ListRejected(
               requestId, reader.readVarInt(), reader.readVarInt(), RejectedQuery.readFrom(reader));

@@ -354,11 +354,12 @@ final class TopicReader {
         .forEach((partition, older) -> olderBarriers.put(partition, older.barrier()));
     host.reportProgress(
         new SourceProgress(
-            context.part(),
-            SourceProgress.NO_EVENT_TIMES,
-            acknowledged.commonValue().barrier(),
-            olderBarriers,
-            acknowledged.partitionCount()));
+                context.part(),
+                SourceProgress.NO_EVENT_TIMES,
+                acknowledged.commonValue().barrier(),
+                olderBarriers,
+                acknowledged.partitionCount())
+            .withKeyCounts(writer.listKeyCounts()));
   }
 
   /** Also learns whether a loss was recorded or accepted. */

@@ -8,9 +8,11 @@ import io.freshpipe.core.topic.TopicPosition;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class TopicWriter {
   private final List<Write> writes = new ArrayList<>();
   private @Nullable String invalidStoreError;
   private long lastSourceTime;
+  private int lastKeyCount;
   // A queue has one partition of this count. A split changes it only while no key has a queue.
   private int partitionCount;
 
@@ -63,6 +66,7 @@ final class TopicWriter {
     if (queues.isEmpty() || partitionCount == 0) {
       partitionCount = firstKey.partitionCount();
     }
+    lastKeyCount = event.countWrittenKeys();
     int keyCount =
         keyCountsByQueue.computeIfAbsent(
             firstKey.computePartition(partitionCount), _ -> event.countWrittenKeys());
@@ -173,6 +177,13 @@ final class TopicWriter {
             .findFirst()
             .orElse(readBarrier);
     return new PartitionedWatermark<>(common, barriers, partitionCount);
+  }
+
+  /** Returns the numbers of written keys with which the queued events may have been split. */
+  Set<Integer> listKeyCounts() {
+    Set<Integer> keyCounts = new HashSet<>(keyCountsByQueue.values());
+    keyCounts.add(lastKeyCount);
+    return keyCounts;
   }
 
   /** Returns the positions below which every record is stored. */

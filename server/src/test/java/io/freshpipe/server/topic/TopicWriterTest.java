@@ -41,6 +41,15 @@ class TopicWriterTest {
         .extracting(record -> record.event().getRecords().size())
         .containsExactly(1, 2);
     assertThat(addEvent(encodeEvent(TIME, 2))).hasSize(2);
+    assertThat(writer.listKeyCounts()).containsOnly(1, 2);
+  }
+
+  @Test
+  void queuesHaveOneKeyCountIfAllEventsHaveTheAddedKey() {
+    addEvent(encodeEvent(TIME, 1));
+    addEvent(encodeEvent(TIME, 2));
+
+    assertThat(writer.listKeyCounts()).containsOnly(2);
   }
 
   /** Returns the queues of the event's parts. */
