@@ -141,18 +141,18 @@ final class CopyAppender {
 
   private void addEvent(RecordCursor copy, RecordOrigin origin, boolean isErased) {
     long leadMillis = entry.selectCopyLead(origin, isErased);
+    // Only a live copy can keep the log append time by which its erasure covers it.
+    boolean isBackfill = origin.isBackfill() && !isErased;
     long logAppendTime =
-        origin.isBackfill()
-            ? entry.logAppendTime
-            : selectLogAppendTime(origin, isErased, leadMillis);
+        isBackfill ? entry.logAppendTime : selectLogAppendTime(origin, isErased, leadMillis);
     recentIds.selectOffset(entry.getNextOffset(), logAppendTime == entry.logAppendTime);
     if (logAppendTime < entry.logAppendTime) {
       recentIds.addLaggedRecord(record.getTimeMillis(), logAppendTime, entry.logAppendTime);
     } else {
       recentIds.addRecord(
-          record.getTimeMillis(), !origin.isBackfill(), logAppendTime, RecordBatch.NO_BATCH_ID);
+          record.getTimeMillis(), !isBackfill, logAppendTime, RecordBatch.NO_BATCH_ID);
     }
-    entry.addCopy(copy, origin.isBackfill(), logAppendTime, leadMillis);
+    entry.addCopy(copy, isBackfill, logAppendTime, leadMillis);
   }
 
   /**

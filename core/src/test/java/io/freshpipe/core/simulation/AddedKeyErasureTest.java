@@ -16,6 +16,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ErasureCommand;
 import io.freshpipe.core.control.ErasureRepeater;
 import io.freshpipe.protocol.catalog.Catalog;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -187,6 +188,26 @@ class AddedKeyErasureTest {
     // Only after an earlier erasure is the second key a source of copies.
     long expectedAmount = isErasedBeforeTheKey || firstEntity.equals("card") ? 1 : 2;
     assertThat(readAmounts()).isEqualTo(List.of(expectedAmount));
+  }
+
+  @Test
+  void futureDatedBackfillRowStaysErasedUnderTheAddedKey() {
+    Map<String, Object> row =
+        Map.of(
+            "event_id", "p", "event_time", startTime + 200_000, "card", "c", "amount", 1, "ip", IP);
+    List<EncodedEvent> rows = List.of(client.encodePayment(row));
+    List<WriteResult> results = new ArrayList<>();
+    client.runOnLoop(
+        () -> client.getCore().writeBackfill(rows, WriteOptions.DEFAULT, results::addAll));
+    test.waitUntil(() -> !results.isEmpty());
+    assertThat(results).allMatch(WriteResult::isAcknowledged);
+    test.runCommand(1, new AdminCommand.Erase("ip", IP, true, 1, 2));
+    test.timeline.runFor(SECOND);
+
+    test.applyPipeline(1, NEW_KEY);
+    test.waitUntilReady("ips", 1);
+
+    checkUntilErasuresComplete(() -> assertThat(readAmounts()).isEqualTo(List.of()));
   }
 
   private void writeUnderEntity(Map<String, Object> event, String entity) {

@@ -175,6 +175,39 @@ class RekeyLimitsTest {
 
   @Test
   @ExpectedToFail(
+      value = "An alias's copy has the log append time of the rekey, so its window starts again",
+      withExceptions = AssertionFailedError.class)
+  void reusedIdCountsAfterTheWindowOfACopiedAlias() {
+    startCluster(3, 1);
+    writeRow(1, Map.of("card", "c"));
+    writeEvent(1, Map.of("card", "c"));
+    test.timeline.runFor(60 * SECOND);
+    addKeyAndReadAmounts();
+    test.timeline.runFor(80 * SECOND);
+
+    writeEvent(1, Map.of("card", "c", "event_time", startTime + 140_000, "amount", 2));
+
+    assertThat(readAmounts()).isEqualTo(List.of(2L, 1L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An old copy has the slot of a backfill row, so its exact resend starts a window",
+      withExceptions = AssertionFailedError.class)
+  void reusedIdCountsAfterAnExactResendOfAnOldCopy() {
+    startCluster(3, 1);
+    writeEvent(1, Map.of("card", "c"));
+    test.timeline.runFor(130 * SECOND);
+    addKeyAndReadAmounts();
+    writeEvent(1, Map.of("card", "c"));
+
+    writeEvent(1, Map.of("card", "c", "event_time", startTime + 130_000, "amount", 2));
+
+    assertThat(readAmounts()).isEqualTo(List.of(2L, 1L));
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "No key has stored the resend",
       withExceptions = AssertionFailedError.class)
   void resendWithAnotherValueCountsForThatValue() {
