@@ -11,7 +11,13 @@
 | Delete only that stream's records of the other entity. | The binding says that both entities have the same keys, so the other's remaining streams would keep this person's key. |
 | Refuse until the operator has erased the other entity. | Each of the two would wait for the other, and the request is not ambiguous. |
 
+Another tester found two defects in that fix. A key that was added on such a field after the erasure got copies of the erased events, and kept them.
+And the field stored the surrogate of its last binding, while pending reads and the entity's other streams had the first erasure's.
+So `RecordEraser` deletes a record whose key's *field* has an erased value, under any entity, and a field gets the surrogate of its earliest erasure.
+Until the batch, reads of the added key omit the earlier events, also those of its other streams.
+A stream that binds only the second entity has that erasure's own surrogate.
+
 **Cost.** Each further entity takes one of the 400,000 erasures, and 0.2 s.
 
-**Test.** `ErasureIntegrationTest.keyLeavesEveryEntityThatSharesItsField`.
+**Tests.** `SharedKeyFieldTest`, and `ErasureIntegrationTest.keyLeavesEveryEntityThatSharesItsField`.
 The tester's script logged the last row of a training set, and crashed since no event remains once both keys are erased. With that log line corrected, and the same checks, it passes.

@@ -19,7 +19,9 @@ Every inversion starts in the client, whose retry queue mixes older and newer me
 | Sarama fails a send with `message out of sequence added to a batch`, raises its epoch, and goes on sending in both epochs. | 6 | Refused the batch after the gap for 6 s, and then stored it. |
 
 **The last kind is fixed.** As in Kafka, a stored batch fences its producer's earlier epochs on that topic, and their batches get `INVALID_PRODUCER_EPOCH`. The highest stored epoch is one more
-position on the sequence's quorum, so it holds on any connection. A first batch of epoch 0 does not read it, since that would delay every new producer.
+position on the sequence's quorum, so it holds on a new connection too. A first batch of epoch 0 does not read it, since that would delay every new producer.
+Neither does a batch that continues its connection's position, which an independent tester (a model) showed with handwritten requests. That is open: the read would add a quorum's round trip to every write,
+and a later epoch could still be stored between the read and the write. The fence would have to be in each partition's log. `refusesAnEarlierEpochOnTheConnectionThatStoredItsPredecessor` is the expected failure.
 
 **Cost.** Those sends fail instead of arriving late, in a producer that has already failed one. A write in an epoch above 0 sends a third sequence request, in parallel. A node of 0.3.0 fences nothing.
 The fix was tested with the request sequence above, and not with Sarama itself.

@@ -11,7 +11,11 @@ import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.rejected.RejectedFormat;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,12 +99,15 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
       return record;
     }
     long time = Math.min(record.getTimeMillis(), logAppendTime);
-    ErasedFields erased = null;
+    StreamSchema.KeyBinding recordBinding = stream.findKey(entityId);
+    // Several entities can share a field, which gets the surrogate of the earliest erasure.
+    Map<Integer, Erasure> erasuresByField = new TreeMap<>();
     for (StreamSchema.KeyBinding binding : stream.keys()) {
       if (binding.computeMinBatchId() > batchId) {
         continue;
       }
-      boolean isRecordKey = binding.entityId() == entityId;
+      boolean isRecordKey =
+          recordBinding != null && binding.fieldIndex() == recordBinding.fieldIndex();
       ByteBuffer value = isRecordKey ? key : findKeyField(stream, binding.fieldIndex(), record);
       Erasure erasure = value == null ? null : findErasure(stream, binding, value, eventId, time);
       if (erasure == null) {
@@ -109,13 +116,22 @@ public record RecordEraser(Catalog catalog, long maxId, long batchId) {
       if (isRecordKey) {
         return null;
       }
-      erased = erased == null ? new ErasedFields(record) : erased;
-      erased.replaceField(
+      erasuresByField.merge(
           binding.fieldIndex(),
-          erasure.surrogate(),
-          erasure.formatSurrogate().getBytes(StandardCharsets.UTF_8));
+          erasure,
+          BinaryOperator.minBy(Comparator.comparingLong(Erasure::id)));
     }
-    return erased == null ? record : erased;
+    if (erasuresByField.isEmpty()) {
+      return record;
+    }
+    ErasedFields erased = new ErasedFields(record);
+    erasuresByField.forEach(
+        (field, erasure) ->
+            erased.replaceField(
+                field,
+                erasure.surrogate(),
+                erasure.formatSurrogate().getBytes(StandardCharsets.UTF_8)));
+    return erased;
   }
 
   /** Returns {@code record} with the {@code fields} that its erasure has given. */

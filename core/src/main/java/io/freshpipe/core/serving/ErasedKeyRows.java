@@ -1,5 +1,6 @@
 package io.freshpipe.core.serving;
 
+import io.freshpipe.core.erasure.SharedKeyFields;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.feature.UpdateBatch;
@@ -9,6 +10,7 @@ import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Erasure;
 import io.freshpipe.protocol.catalog.Erasures;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +56,9 @@ public final class ErasedKeyRows {
     long time = NOT_ERASED;
     boolean isPending = false;
     for (Erasure erasure : erasures.findErasures(key, 0, key.length)) {
-      if (erasure.entity().equals(entity)) {
+      if (SharedKeyFields.listEntities(
+              catalog, erasure.entity(), new String(key, StandardCharsets.UTF_8))
+          .contains(entity)) {
         time = Math.max(time, erasure.timeMillis());
         isPending |=
             Arrays.stream(groups)

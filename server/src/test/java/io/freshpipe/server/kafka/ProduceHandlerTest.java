@@ -114,6 +114,19 @@ class ProduceHandlerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A batch that continues its connection's position does not read the stored epoch",
+      withExceptions = AssertionError.class)
+  void refusesAnEarlierEpochOnTheConnectionThatStoredItsPredecessor() {
+    writeSequence(0);
+    createHandler()
+        .writeRequests("test", List.of(createRequest(createEpochBatch(1, 0, createEvent(2)))))
+        .join();
+
+    assertThat(writeSequence(1)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+  }
+
+  @Test
   void laterEpochOfAnotherPartitionRefusesNoBatch() {
     assertThat(writeBatches(createEpochBatch(1, 0, createEvent(0)), createSequencedBatch(0)))
         .containsOnly(Errors.NONE);

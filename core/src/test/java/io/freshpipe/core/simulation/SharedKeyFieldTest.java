@@ -1,0 +1,96 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.RekeyFixture.STREAM;
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.protocol.catalog.Erasures;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Erasures on a stream that binds one field to two entities. */
+class SharedKeyFieldTest {
+  private static final String SHARED_KEY =
+      """
+      streams: {payments: {keys: {payer: card}}}
+      views:
+        payers: {version: 1, entity: payer, features: {value: {stream: payments, function: count, window: 1d}}}
+        devices: {version: 1, entity: device, features: {value: {stream: payments, function: last, value: card}}}
+      """;
+
+  private final DirectedCluster test = new DirectedCluster(3, 1);
+  private final RekeyFixture fixture = new RekeyFixture(test, 10);
+  private final SimulatedClient client = test.connectClient();
+  private final long eventTime = test.timeline.getWallMillis();
+
+  @BeforeEach
+  void postponeBatches() {
+    test.runCommand(1, new AdminCommand.Erase("card", "other", true, 1, 1));
+    waitUntilErasuresComplete();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void keyThatIsAddedAfterTheErasureGetsNoErasedEvent() {
+    writeEvent("before");
+    test.runCommand(1, new AdminCommand.Erase("card", "c", false, 1, 2));
+
+    addSharedKey();
+    assertThat(readValue("payers", "c")).isEqualTo(0L);
+    test.runCommand(1, new AdminCommand.Erase("card", "other", true, 1, 3));
+    waitUntilErasuresComplete();
+    writeEvent("imported");
+
+    assertThat(readValue("payers", "c")).isEqualTo(0L);
+  }
+
+  @Test
+  void fieldKeepsTheSurrogateOfTheFirstErasure() {
+    addSharedKey();
+    writeEvent("before");
+
+    test.runCommand(1, new AdminCommand.Erase("card", "c", false, 1, 2));
+    test.runCommand(1, new AdminCommand.Erase("payer", "c", true, 1, 3));
+    waitUntilErasuresComplete();
+
+    assertThat(readValue("devices", "d")).isEqualTo("erased-0000000000000002");
+  }
+
+  private void addSharedKey() {
+    test.applyPipeline(1, SHARED_KEY);
+    test.waitUntilReady("payers", 1);
+    test.waitUntilReady("devices", 1);
+  }
+
+  private void writeEvent(String id) {
+    Map<String, Object> event =
+        Map.of("event_id", id, "event_time", eventTime, "card", "c", "device", "d");
+    assertThat(test.writeEvents(client, STREAM, List.of(event)))
+        .allMatch(WriteResult::isAcknowledged);
+  }
+
+  private void waitUntilErasuresComplete() {
+    assertThat(test.timeline.runUntil(this::areErasuresComplete, 300 * SECOND, 10 * MILLISECOND))
+        .isTrue();
+  }
+
+  private boolean areErasuresComplete() {
+    Erasures erasures = test.cluster.getNewestMetadata().catalog().getErasures();
+    return erasures.progress().purgedId() == erasures.lastId();
+  }
+
+  private Object readValue(String view, String key) {
+    return test.readKey(client, new KeyRead(view, key)).features().getValue("value");
+  }
+}
