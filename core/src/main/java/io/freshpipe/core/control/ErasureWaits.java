@@ -3,9 +3,12 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.split.PartitionSplit;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ErasureProgress;
+import io.freshpipe.protocol.catalog.Erasures;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tells why a batch of erasures does not advance. {@code reports} are sorted by node id. */
@@ -31,7 +34,47 @@ record ErasureWaits(ClusterMetadata metadata, Map<Integer, IndexedReport> report
             node -> node.state() == NodeState.DOWN && progress.purgedId() < progress.rebuiltId())
         .map(node -> "node " + node.id() + " is down")
         .findFirst()
-        .orElseGet(this::findPurgeReason);
+        .or(() -> Optional.ofNullable(findPurgeReason()))
+        .orElseGet(() -> describeUnfinishedStep(progress));
+  }
+
+  /** Names the report that the batch lacks, if no node knows a more specific reason. */
+  private @Nullable String describeUnfinishedStep(ErasureProgress progress) {
+    if (progress.rewrittenId() < progress.batchId()) {
+      return describeFirstNode(
+          (nodeId, report) ->
+              report.getReport().replicas().stream()
+                  .anyMatch(replica -> lacksRewrite(nodeId, replica, progress.batchId())),
+          "has yet to rewrite its history");
+    }
+    if (progress.isBatchRunning()) {
+      return describeFirstNode(
+          (_, report) -> !report.hasPurgedErasure(progress.rebuiltId()),
+          "has yet to delete its replaced files and objects");
+    }
+    Erasures erasures = metadata.catalog().getErasures();
+    if (erasures.getResendFilter().isCollecting()) {
+      return "the replicas have yet to report the ids of the erased events";
+    }
+    return progress.urgentId() > progress.batchId() || erasures.isBatchRequested()
+        ? "the batch starts once every partition's leader has the current metadata"
+        : null;
+  }
+
+  /** An index copy has no history. */
+  private boolean lacksRewrite(int nodeId, NodeReport.Replica replica, long batchId) {
+    return replica.partition() >= 0
+        && replica.partition() < metadata.getPartitionCount()
+        && metadata.getPlacement(replica.partition()).hosts().contains(nodeId)
+        && replica.rewrittenErasureId() < batchId;
+  }
+
+  private String describeFirstNode(BiPredicate<Integer, IndexedReport> isUnfinished, String work) {
+    return reports.entrySet().stream()
+        .filter(entry -> isUnfinished.test(entry.getKey(), entry.getValue()))
+        .findFirst()
+        .map(entry -> "node " + entry.getKey() + " " + work)
+        .orElse("a node or a partition's leader has yet to report");
   }
 
   private @Nullable String findPurgeReason() {

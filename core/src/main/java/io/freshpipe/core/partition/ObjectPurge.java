@@ -18,6 +18,7 @@ final class ObjectPurge {
   private long trackedId;
   private long trackedTerm;
   private final Set<ObjectKey> remainingKeys = new HashSet<>();
+  private long neededTailCount;
 
   /**
    * Takes a collection whose manifest had applied {@code erasureId}, and had all records from
@@ -33,6 +34,12 @@ final class ObjectPurge {
       remainingKeys.addAll(keys);
     }
     remainingKeys.retainAll(keys);
+    neededTailCount = result.neededTails().stream().filter(remainingKeys::contains).count();
+  }
+
+  /** Returns how many remaining objects are tails with records that no manifest has yet. */
+  long getNeededTailCount() {
+    return neededTailCount;
   }
 
   int countOverdueKeys(long nowNanos) {

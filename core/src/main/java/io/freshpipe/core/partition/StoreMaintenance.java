@@ -95,13 +95,20 @@ final class StoreMaintenance {
     return purge.isFinished(erasureId);
   }
 
-  /** Returns null unless this leader's purge of objects is overdue. */
+  /** Returns null unless this leader's purge of objects is overdue, or waits for a seal. */
   @Nullable String findPurgeWaitReason() {
-    int count = group.isLeader() ? purge.countOverdueKeys(host.getNowNanos()) : 0;
-    return count == 0
+    if (!group.isLeader()) {
+      return null;
+    }
+    int overdueCount = purge.countOverdueKeys(host.getNowNanos());
+    if (overdueCount > 0) {
+      return "partition %d has yet to replace or delete %d objects; the object store is slow"
+          .formatted(group.getGroupId(), overdueCount);
+    }
+    return purge.getNeededTailCount() == 0
         ? null
-        : "partition %d has yet to replace or delete %d objects; the object store is slow"
-            .formatted(group.getGroupId(), count);
+        : "partition %d deletes %d log tails from the object store after the next seal of their records"
+            .formatted(group.getGroupId(), purge.getNeededTailCount());
   }
 
   StoreStatus describeLeader() {
