@@ -127,7 +127,8 @@ final class NodeMonitor {
           && !replica.isIdle()
           && replica.getIndexWatermark().computeBoundNanos(context.getNowNanos())
               > FreshnessBudget.NANOS) {
-        reason = "the watermark is older than the budget";
+        String cause = replica.getGroup().findRestartedPeerReason();
+        reason = "the watermark is older than the budget" + (cause == null ? "" : "; " + cause);
       }
       if (reason == null
           && !hasBeenReady
@@ -146,7 +147,11 @@ final class NodeMonitor {
     }
     for (RaftGroup group : replicaSet.getGroups()) {
       if (group.isAwaitingPromotion() && !isMoving(group, metadata)) {
-        return "group " + group.getGroupId() + ": the replica is not yet a voter";
+        return "group "
+            + group.getGroupId()
+            + ": "
+            + Objects.requireNonNullElse(
+                group.getBlockedReason(), "the replica is not yet a voter");
       }
     }
     if (!hasBeenReady

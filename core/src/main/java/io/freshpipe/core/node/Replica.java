@@ -552,6 +552,9 @@ final class Replica implements PartitionLog.Downstream {
   /** Returns what blocks the writes or the move of a serving replica, or null. */
   private @Nullable String findWarning() {
     String reason = findWriteBlockedReason();
+    if (reason == null) {
+      reason = getGroup().findRestartedPeerReason();
+    }
     return reason == null ? getGroup().findMoveBlockedReason() : reason;
   }
 

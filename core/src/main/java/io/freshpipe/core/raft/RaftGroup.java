@@ -268,6 +268,11 @@ public final class RaftGroup {
     return leadership != null && leadership.doFollowersAcceptBackfill();
   }
 
+  /** Returns which restarted peers a replica with no leader waits for, or null. */
+  public @Nullable String findRestartedPeerReason() {
+    return getLeaderId() == NodeAddress.NO_NODE ? recovery.describeUnverifiedPair() : null;
+  }
+
   /** Returns which peer this replica cannot proceed without, and why; or null. */
   public @Nullable String getBlockedReason() {
     String reason = recovery.getBlockedReason();

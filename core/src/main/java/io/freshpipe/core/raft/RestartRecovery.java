@@ -66,6 +66,15 @@ final class RestartRecovery {
     return rollbackCheck.isInUnverifiedPair(peerId);
   }
 
+  /** Returns null unless two other voters have restarted, and have not passed the rule since. */
+  @Nullable String describeUnverifiedPair() {
+    List<Integer> voterIds = rollbackCheck.listUnverifiedVoters();
+    return voterIds.size() < 2
+        ? null
+        : "nodes %s restarted and have not rejoined; their /readyz gives the reason, and says whether they need recover --trust-disk"
+            .formatted(voterIds);
+  }
+
   void recordContact(int peerId) {
     contactedPeerIds.add(peerId);
   }

@@ -136,6 +136,14 @@ final class RollbackCheck {
     return unverifiedPeerIds.size() > 1 && unverifiedPeerIds.contains(peerId);
   }
 
+  /** Returns the voters that have restarted, and have not shown their start ids since. */
+  List<Integer> listUnverifiedVoters() {
+    return storage.getLog().getMembership().voters().stream()
+        .filter(unverifiedPeerIds::contains)
+        .sorted()
+        .toList();
+  }
+
   /** Returns null unless two replicas are rolled back that could have formed a quorum. */
   @Nullable Conflict findConflict(Map<Integer, Report> reports, Membership membership) {
     Map<Integer, Map<Integer, StartIds>> idsByHolder = new TreeMap<>();

@@ -189,11 +189,13 @@ final class DirectedCluster implements AutoCloseable {
   }
 
   ClusterStatus readStatus(int nodeId) {
+    return readStatus(nodeId, ClusterStatus.Detail.VIEWS);
+  }
+
+  ClusterStatus readStatus(int nodeId, ClusterStatus.Detail detail) {
     SimulatedProcess process = cluster.findProcess(nodeId);
     return awaitResult(
-        reply ->
-            process.runOnLoop(
-                () -> process.getNode().getClusterStatus(ClusterStatus.Detail.VIEWS, reply)));
+        reply -> process.runOnLoop(() -> process.getNode().getClusterStatus(detail, reply)));
   }
 
   Response sendRequest(int nodeId, Request request) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
+import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.raft.RaftGroup;
 import java.io.IOException;
 import java.util.List;
@@ -118,6 +119,28 @@ class MajorityRestoreTest {
     fixture.recoverNode(2);
 
     assertRefusedOnce(3);
+  }
+
+  @Test
+  void everyNodeNamesRecoverWhileTwoEmptiedNodesWait() {
+    takeBackupAndWriteEvent();
+    fixture.stopNodes(RESTORED_IDS);
+    emptyNodes(RESTORED_IDS);
+    fixture.test.timeline.runFor(10 * Timeline.SECOND);
+
+    for (int nodeId : fixture.listNodeIds()) {
+      assertThat(fixture.getMachine(nodeId).getProcess().getNode().findUnreadyReason())
+          .as("node %d", nodeId)
+          .contains("nodes [1, 2]", "recover");
+    }
+    assertThat(
+            fixture
+                .test
+                .readStatus(3, ClusterStatus.Detail.FULL)
+                .partitions()
+                .getFirst()
+                .blockedReason())
+        .contains("nodes [1, 2]", "recover");
   }
 
   @Test
