@@ -48,6 +48,7 @@ final class JsonDocumentSource implements RowSource {
     try {
       JsonToken token = parser.nextToken();
       while (token == JsonToken.END_ARRAY
+          || token == JsonToken.VALUE_NULL
           || (token == JsonToken.START_ARRAY && parser.streamReadContext().getParent().inRoot())) {
         token = parser.nextToken();
       }

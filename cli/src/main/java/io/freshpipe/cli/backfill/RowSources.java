@@ -127,11 +127,13 @@ final class RowSources {
           "the file is not " + options.encoding + " text; pass its --encoding, such as UTF-16");
     }
     String content = prefix.replaceFirst("^[\\p{javaWhitespace}\\uFEFF]+", "");
-    boolean isArray = content.matches("(?s)\\[\\s*[{\\]].*");
+    boolean isArray = content.matches("(?s)\\[\\s*+(?:null\\s*+,\\s*+)*+[{\\]].*");
+    boolean hasObjects = content.matches("(?s)(?:null\\s++)*+\\{.*");
     boolean isExport =
         content.lines().anyMatch(line -> line.endsWith("}" + ExportMarkers.JSON_LINE_SUFFIX));
-    if (options.isLookup && (isArray || (content.startsWith("{") && !isExport))) {
-      return new JsonDocumentSource(new ByteOrderMarkFilter(reader, null), progress, file);
+    if (options.isLookup && (isArray || (hasObjects && !isExport))) {
+      return new JsonDocumentSource(
+          new IndentationFilter(new ByteOrderMarkFilter(reader, null)), progress, file);
     }
     if (isArray) {
       throw new IOException("this is a JSON array; convert it to JSON Lines with: jq -c '.[]'");

@@ -129,6 +129,19 @@ class IrregularLabelsIntegrationTest {
   }
 
   @Test
+  void jsonLineWithOnlyAFormFeedIsSkipped() throws Exception {
+    String row = JSON_ROW + "}\n";
+    assertThat(buildRows(writeLabels("\f\n" + row + " \f\r\n" + row + "\f"))).hasSize(2);
+  }
+
+  @Test
+  void jsonNullIsSkipped() throws Exception {
+    for (String layout : List.of("null\n%s\nnull\n", "[null, %s, null]")) {
+      assertThat(buildRows(writeLabels(layout.formatted(JSON_ROW + "}")))).as(layout).hasSize(1);
+    }
+  }
+
+  @Test
   void jsonObjectOfSeveralLinesIsRead() throws Exception {
     List<JsonNode> rows =
         buildRows(writeLabels(JSON_ROW + "}\n" + JSON_ROW + ",\r\n'tags': [1,\r\n  'a b']\n}\n"));
