@@ -44,6 +44,11 @@ final class ContextTable {
       return !key.equals(StoredKeys.findStoredKey(catalog, definition, key));
     }
 
+    /** Returns text that changes with all that determines the columns, apart from the events. */
+    String describeRows() {
+      return List.of(definition, columns, catalog.getEvaluationRules()).toString();
+    }
+
     static View create(ViewDefinition view, String prefix, Catalog catalog) {
       List<FieldType> types = new ArrayList<>(ViewScopes.analyzeResultTypes(view, catalog));
       ViewScopes.compileDerived(view, List.copyOf(types))

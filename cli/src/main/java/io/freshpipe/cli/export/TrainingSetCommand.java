@@ -122,7 +122,11 @@ public final class TrainingSetCommand implements Callable<Integer> {
       String description =
           "training-set "
               + List.of(
-                  exportOptions.describeEvents(stream), views, labelVersion, sampleFraction, order);
+                  exportOptions.describeEvents(stream),
+                  views.stream().map(ContextTable.View::describeRows).toList(),
+                  labelVersion,
+                  sampleFraction,
+                  order);
       try (ScanJob job = new ScanJob(client, output, description, catalog.streams(), progress)) {
         writeRows(job, stream, views, labelReader, output, progress);
         job.markComplete();

@@ -520,6 +520,24 @@ class TrainingSetIntegrationTest {
     assertThat(obstacle.getParent()).doesNotExist();
   }
 
+  @Test
+  void interruptedJobContinuesAfterAnUnrelatedCatalogChange() throws Exception {
+    Path output = directory.resolve("continued.jsonl");
+    String[] command = {
+      "training-set", "payments", "--view", "cards", "--output", output.toString()
+    };
+    Path obstacle = Files.createDirectories(Path.of(output + ".freshpipe-job/output"));
+    assertThat(fixture.runCommand(command).errors()).contains("run the command again");
+    Files.deleteIfExists(obstacle);
+    String pipeline =
+        "streams: {unrelated: {retention: 1d, fields: {a: string}, keys: {other: a}}}";
+    fixture.runSuccessfully("apply", fixture.writeFile("unrelated.yaml", pipeline));
+
+    assertThat(fixture.runSuccessfully(command).errors()).contains("continuing");
+
+    assertThat(readRows(output)).hasSameSizeAs(eventsById.values());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"=1+1", "shop;=SUM(1+1);", "a\t=1+1", "a\n=1+1", "+A1&B1", "-2+B1"})
   void csvIsRefusedForAFormula(String remark) throws Exception {
