@@ -96,6 +96,18 @@ class DashboardDisplayIntegrationTest {
   }
 
   @Test
+  void initialLoadWithoutKnownRecordsIsNotDone() {
+    editResponses(
+        "v1/status",
+        "body.topics = [{stream: 'payments', topic: 'unreachable', lag_record_count: 0, loaded_record_count: 0, initial_record_count: 0, expired_record_count: 0}]");
+
+    waitForText("topics", "unreachable");
+    assertThat(browser.findElement(By.id("topics")).getText())
+        .contains("no records known")
+        .doesNotContain("done");
+  }
+
+  @Test
   void unknownAgeIsNoPartOfTheLine() {
     editResponses(
         "v1/status", "body.partitions.forEach((partition) => (partition.watermark_age_ms = null))");

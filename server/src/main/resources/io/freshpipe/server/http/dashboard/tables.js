@@ -63,12 +63,18 @@ export function renderSources(sources) {
   updateChildren(getElement("sources"), createTable(["Stream", "Source", "Watermark age", "Stale partitions"], rows));
 }
 
+/** A reader that has not reached Kafka reports 0 initial records, as that of an empty topic does. */
+function describeLoad({ loaded_record_count: loadedCount, initial_record_count: initialCount }) {
+  if (initialCount === 0) return "no records known";
+  return loadedCount < initialCount ? createBar([["worst", loadedCount / initialCount]]) : "done";
+}
+
 export function renderTopics(topics) {
   getElement("topic-section").hidden = topics.length === 0;
   const rows = topics.map((topic) => [
     topic.stream,
     topic.topic,
-    topic.loaded_record_count < topic.initial_record_count ? createBar([["worst", topic.loaded_record_count / topic.initial_record_count]]) : "done",
+    describeLoad(topic),
     `${formatCount(topic.loaded_record_count)} of ${formatCount(topic.initial_record_count)}`,
     formatCount(topic.lag_record_count),
     formatCount(topic.expired_record_count),
