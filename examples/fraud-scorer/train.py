@@ -5,6 +5,7 @@ import argparse
 import random
 import time
 import uuid
+from pathlib import Path
 from typing import Any
 
 import numpy
@@ -39,10 +40,17 @@ def create_inputs(features: pandas.DataFrame) -> numpy.ndarray:
     return numpy.log1p(features[FEATURES].astype("Float64").fillna(0).to_numpy(float))
 
 
+def find_command() -> str:
+    """Returns the launcher of this file's package or repository, or else the name for PATH."""
+    root_directory = Path(__file__).resolve().parent.parent.parent
+    paths = [root_directory / "bin" / "freshpipe", root_directory / "freshpipe"]
+    return next((str(path) for path in paths if path.is_file()), "freshpipe")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("url", metavar="URL", help="the HTTP URL of a node")
-    parser.add_argument("--command", default="./freshpipe", help="the path of the freshpipe command")
+    parser.add_argument("--command", default=find_command(), help="the path of the freshpipe command")
     arguments = parser.parse_args()
     generator = random.Random(1)
     with Client([arguments.url]) as client:

@@ -22,18 +22,18 @@ class TrainingExampleTest {
     try (ClusterFixture fixture = new ClusterFixture(directory)) {
       fixture.startNodes();
       fixture.runSuccessfully("apply", "../examples/fraud-scorer/pipeline.yaml", "--wait");
-      String command =
-          fixture.writeFile(
-              "freshpipe",
-              "#!/bin/sh\nexec \"$JAVA_HOME/bin/java\" io.freshpipe.cli.Main \"$@\"\n");
-      Files.setPosixFilePermissions(Path.of(command), PosixFilePermissions.fromString("rwx------"));
+      // The package has bin/freshpipe, and is not the working directory.
+      Path command = Files.createDirectories(directory.resolve("package/bin")).resolve("freshpipe");
+      Files.writeString(
+          command, "#!/bin/sh\nexec \"$JAVA_HOME/bin/java\" io.freshpipe.cli.Main \"$@\"\n");
+      Files.setPosixFilePermissions(command, PosixFilePermissions.fromString("rwx------"));
+      Path script =
+          Files.copy(
+              Path.of("../examples/fraud-scorer/train.py"),
+              Files.createDirectories(directory.resolve("package/examples/fraud-scorer"))
+                  .resolve("train.py"));
       ProcessBuilder builder =
-          new ProcessBuilder(
-                  PYTHON,
-                  "../examples/fraud-scorer/train.py",
-                  fixture.getCluster().getNode(1).httpUrl(),
-                  "--command",
-                  command)
+          new ProcessBuilder(PYTHON, script.toString(), fixture.getCluster().getNode(1).httpUrl())
               .redirectErrorStream(true);
       builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
       builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
