@@ -117,6 +117,12 @@ public final class ReadArgumentEncoder {
           && text.matches("true|false")) {
         input = Boolean.valueOf(text);
       }
+      // A JSON answer has a non-finite part as text.
+      if (part.type() == FieldType.DOUBLE
+          && input instanceof String text
+          && text.matches("NaN|-?Infinity")) {
+        input = Double.valueOf(text);
+      }
       group.add(
           Objects.requireNonNull(
               new InputProperty(0, name, part.type(), InputProperty.Role.VALUE)

@@ -8,10 +8,12 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * Reads a request's JSON object with no type coercion. An error names the property's path. A null
@@ -65,9 +67,10 @@ final class JsonObjectReader {
           "the request body exceeds this route's limit of " + MAX_DOCUMENT_BYTES + " bytes");
     }
     int start = Json.skipByteOrderMark(body);
-    try {
-      return new JsonObjectReader(
-          TREE_READER.readTree(body, start, body.length - start), "", properties);
+    try (JsonParser parser =
+        new NegativeZeroParser(TREE_READER.createParser(body, start, body.length - start))) {
+      JsonNode tree = TREE_READER.readTree(parser);
+      return new JsonObjectReader(tree == null ? MissingNode.getInstance() : tree, "", properties);
     } catch (JacksonException e) {
       throw ApiException.badRequest(Json.describeError(e));
     }
