@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 @Timeout(120)
 final class DecisionIntegrationTest extends SharedClusterTest {
@@ -264,6 +265,90 @@ final class DecisionIntegrationTest extends SharedClusterTest {
         .map(row -> row.path("by_code__sale_count").toString())
         .containsExactly("1", "null", "null");
     assertThat(rows).map(row -> row.path("incomplete_features").size()).containsExactly(0, 2, 0);
+  }
+
+  @Test
+  void computedGroupComesFromAStreamThatTheViewDoesNotRead() throws Exception {
+    applyPipeline(
+        """
+        streams:
+          logins: {retention: 35d, fields: {card_id: string, code: string}, keys: {card: card_id}}
+          payouts: {retention: 35d, fields: {code: string, card_id: string}, keys: {card: card_id}}
+          resets: {retention: 35d, fields: {card_id: string}, keys: {card: card_id}}
+        views:
+          login_codes:
+            version: 1
+            entity: card
+            group_by: ["CAST(code AS BIGINT)"]
+            features: {login_count: {stream: logins, function: count, window: 1h}}
+        """);
+    decideOnEvent("logins", createPayment("l-1", now, "other").put("code", "7"), "login_codes");
+
+    List<JsonNode> results = new ArrayList<>();
+    for (String code : List.of("007", "8", "x")) {
+      ObjectNode payout = createPayment("p-" + code, now + results.size(), "other");
+      results.add(decideOnEvent("payouts", payout.put("code", code), "login_codes"));
+    }
+
+    assertThat(results)
+        .map(result -> result.at("/features/login_count").toString())
+        .containsExactly("1", "0", "");
+    assertThat(results.getLast().path("error").asString()).contains("group_by part CAST");
+    assertThat(buildTrainingRows("payouts", "login_codes"))
+        .map(row -> row.path("login_codes__login_count").toString())
+        .containsExactly("1", "0", "null");
+    JsonNode refused =
+        decide(1, "resets", createPayment("r-1", now, "other"), "", "login_codes").json();
+    assertThat(refused.at("/results/0/status").asString()).as("%s", refused).isEqualTo("REFUSED");
+    assertThat(refused.at("/results/0/error").asString()).contains("needs a key", "resets", "code");
+    assertThat(refused.at("/write/status").asString()).isEqualTo("ACCEPTED");
+
+    applyPipeline(
+        "streams: {resets: {retention: 35d, fields: {card_id: string, code: string}, keys: {card: card_id}}}");
+    ObjectNode reset = createPayment("r-2", now, "other").put("code", "7");
+    assertThat(decideOnEvent("resets", reset, "login_codes").at("/features/login_count").asInt())
+        .isOne();
+  }
+
+  @Test
+  void explainRefusesAnEmptyBodyAndTrailingText() throws Exception {
+    assertThat(fixture.callRoute(1, "POST", "/v1/explain", " ").json().toString())
+        .contains("must be a JSON object");
+    assertThat(fixture.callRoute(1, "POST", "/v1/explain", "{} {}").json().toString())
+        .containsIgnoringCase("trailing");
+  }
+
+  @Test
+  void explainReproducesANegativeZeroAndANonFiniteGroup() throws Exception {
+    applyPipeline(
+        """
+        streams:
+          quotes: {retention: 35d, fields: {card_id: string, rate: double, size: long}, keys: {card: card_id}}
+        views:
+          quote_sizes:
+            version: 1
+            entity: card
+            group_by: [size / 0]
+            request: {rate: double}
+            features: {quote_count: {stream: quotes, function: count, window: 1h}}
+            derived: {inverse: 1 / request.rate}
+        """);
+    for (int size = -1; size <= 1; size++) {
+      ObjectNode quote = createPayment("q" + size, now, "zero").put("rate", -0.0).put("size", size);
+      JsonNode result = decideOnEvent("quotes", quote, "quote_sizes");
+      assertThat(result.at("/features/inverse").asString()).isEqualTo("-Infinity");
+      for (String rate : List.of("-0.0", "-0", "-0e3")) {
+        ObjectNode query =
+            ((ObjectNode) result.deepCopy()).retain("view", "key", "offset", "evaluated_at");
+        query.putObject("request").putRawValue("rate", new RawValue(rate));
+
+        JsonNode explanation = fixture.callRoute(1, "POST", "/v1/explain", query.toString()).json();
+
+        assertThat(explanation.path("features"))
+            .as("%s", explanation)
+            .isEqualTo(result.path("features"));
+      }
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -144,15 +145,19 @@ final class DecisionWrite implements RecordListener {
     return ReadArgumentEncoder.describeUnknownFeature(view, read);
   }
 
-  private static @Nullable String findMissingKeyPart(
+  private @Nullable String findMissingKeyPart(
       KeyRead read, ViewDefinition view, StreamSchema stream) {
     if (stream.keys().stream().noneMatch(key -> key.entityId() == view.entityId())) {
       return "key of entity '" + view.entity() + "'";
     }
+    Catalog catalog = context.routing().getTable().catalog();
+    // Only the nodes can compile a part that is not a plain field.
     for (ViewDefinition.GroupPart part : view.groupBy()) {
       if (read.group().isEmpty()
           && part.findFieldIndex(stream) < 0
-          && view.features().stream().noneMatch(feature -> feature.streamId() == stream.id())) {
+          && view.features().stream()
+              .map(feature -> Objects.requireNonNull(catalog.findStream(feature.streamId())))
+              .allMatch(viewStream -> part.findFieldIndex(viewStream) >= 0)) {
         return "field '" + part.expression() + "'";
       }
     }

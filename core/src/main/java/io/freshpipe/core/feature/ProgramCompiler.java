@@ -6,6 +6,7 @@ import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.TimeZoneRules;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -55,7 +56,8 @@ public final class ProgramCompiler {
     return new ViewProgram(
         definition,
         new ViewPlanner(definition, this),
-        RecordEraser.forBatch(catalog, catalog.getErasureProgress().getAppliedId(definition.id())));
+        RecordEraser.forBatch(catalog, catalog.getErasureProgress().getAppliedId(definition.id())),
+        new ExternalGroupParts(definition.groupBy(), findTimeZones()));
   }
 
   CompiledExpression compileExpression(int streamId, String sql) {
@@ -64,8 +66,11 @@ public final class ProgramCompiler {
         _ ->
             ExpressionCompiler.compile(
                 sql,
-                ViewScopes.createStreamScope(getStream(streamId))
-                    .withTimeZones(catalog.getEvaluationRules().findTimeZones(definition.id()))));
+                ViewScopes.createStreamScope(getStream(streamId)).withTimeZones(findTimeZones())));
+  }
+
+  private @Nullable TimeZoneRules findTimeZones() {
+    return catalog.getEvaluationRules().findTimeZones(definition.id());
   }
 
   List<CompiledExpression> compileGroupBy(int streamId) {

@@ -53,6 +53,7 @@ public final class ViewProgram {
   private final ViewDefinition definition;
   private final long maxRecordCost;
   private final RecordEraser eraser;
+  private final ExternalGroupParts externalGroupParts;
   // Holds as many workspaces as threads have used the program at once.
   // It has no lock, since the event loop must not wait for a descheduled worker.
   private final Deque<RowWorkspace> idleWorkspaces = new ConcurrentLinkedDeque<>();
@@ -63,7 +64,12 @@ public final class ViewProgram {
 
   private volatile boolean hasOversizedRow;
 
-  ViewProgram(ViewDefinition definition, ViewPlanner planner, RecordEraser eraser) {
+  ViewProgram(
+      ViewDefinition definition,
+      ViewPlanner planner,
+      RecordEraser eraser,
+      ExternalGroupParts externalGroupParts) {
+    this.externalGroupParts = externalGroupParts;
     this.eraser = eraser.maxId() == 0 ? RecordEraser.NONE : eraser;
     this.definition = definition;
     streams = planner.createStreamPlans();
@@ -293,6 +299,10 @@ public final class ViewProgram {
   /** Returns the evaluator of {@code group_by} for a stream that the program uses. */
   public GroupEvaluator createGroupEvaluator(int streamId) {
     return new GroupEvaluator(Objects.requireNonNull(findStream(streamId)).groupParts);
+  }
+
+  public ExternalGroupParts getExternalGroupParts() {
+    return externalGroupParts;
   }
 
   public Projector createProjector() {

@@ -15,8 +15,6 @@ import io.freshpipe.protocol.message.ReadArguments;
 import io.freshpipe.protocol.message.ReadEvent;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.record.RecordCursor;
-import io.freshpipe.protocol.record.ScalarValues;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -101,7 +99,14 @@ public final class EventArguments {
         return evaluateGroup(view, program.createGroupEvaluator(stream.id()), record);
       }
     }
-    return selectFieldsByName(view, stream, record);
+    try {
+      return evaluateGroup(
+          view, programs.getFirst().getExternalGroupParts().createEvaluator(stream), record);
+    } catch (IllegalArgumentException e) {
+      throw new ArgumentException(
+          ErrorCode.INVALID_REQUEST,
+          "view %s needs a key, since %s".formatted(view.name(), e.getMessage()));
+    }
   }
 
   private static List<Object> evaluateGroup(
@@ -115,38 +120,5 @@ public final class EventArguments {
           evaluator.getFailedEventCount() == 0 ? "" : evaluator.describeFailure(view.groupBy()));
     }
     return RowKeys.decodeGroup(rowKey.toByteArray());
-  }
-
-  /** The parts are compiled only for the view's own streams. */
-  private static List<Object> selectFieldsByName(
-      ViewDefinition view, StreamSchema stream, RecordCursor record) throws ArgumentException {
-    List<Object> group = new ArrayList<>();
-    int stringBytes = 0;
-    for (ViewDefinition.GroupPart part : view.groupBy()) {
-      int fieldIndex = findFieldIndex(view, part, stream);
-      Object value = ScalarValues.getField(record, fieldIndex, part.type());
-      if (value == null) {
-        throw new ArgumentException(ErrorCode.NULL_GROUP, "");
-      }
-      stringBytes += value instanceof String ? record.getStringLength(fieldIndex) : 0;
-      if (stringBytes > ViewDefinition.MAX_GROUP_STRING_BYTES) {
-        throw new ArgumentException(ErrorCode.NULL_GROUP, GroupEvaluator.TEXT_LIMIT_ERROR);
-      }
-      group.add(value);
-    }
-    return group;
-  }
-
-  private static int findFieldIndex(
-      ViewDefinition view, ViewDefinition.GroupPart part, StreamSchema stream)
-      throws ArgumentException {
-    int index = part.findFieldIndex(stream);
-    if (index < 0) {
-      throw new ArgumentException(
-          ErrorCode.INVALID_REQUEST,
-          "view %s needs a key, since stream %s has no field %s"
-              .formatted(view.name(), stream.name(), part.expression()));
-    }
-    return index;
   }
 }

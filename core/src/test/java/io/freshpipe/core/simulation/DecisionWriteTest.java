@@ -204,6 +204,20 @@ class DecisionWriteTest {
   }
 
   @Test
+  void aDuplicateOfAnotherClientsEventGetsALatestRead() {
+    startCluster();
+    SimulatedClient producer = nodes.connectClient();
+    Map<String, Object> payment = createPayment();
+    nodes.writeEvents(producer, "payments", List.of(payment));
+
+    DecisionContext duplicate = decide(payment, false, CARD);
+
+    assertThat(duplicate.write().status()).isEqualTo(WriteStatus.DUPLICATE);
+    assertThat(getResult(duplicate).beforeWrite()).isFalse();
+    assertThat(getCount(getResult(duplicate))).isOne();
+  }
+
+  @Test
   void aLatestReadHasAnEventThatIsAcknowledgedAfterItsFirstAnswer() {
     startCluster();
     SimulatedClient producer = nodes.connectClient();
@@ -305,6 +319,40 @@ class DecisionWriteTest {
     assertThat(decision.results())
         .map(result -> result.features().getValues().get("doubled_amount"))
         .containsExactly(14L, 14L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1000})
+  void aClientWithAnOutdatedCatalogPassesANewFieldOfAComputedGroup(long delayMillis) {
+    startCluster();
+    nodes.applyPipeline(
+        1,
+        """
+        views:
+          amounts:
+            version: 1
+            entity: card
+            group_by: [amount + 1]
+            features: {count: {stream: payments, function: count, window: 1h}}
+        """);
+    nodes.waitUntilReady("amounts", 1);
+    assertThat(getCount(getResult(decide(createPayment(), false, KeyRead.ofEvent("amounts")))))
+        .isZero();
+    nodes.timeline.runFor(delayMillis * MILLISECOND);
+    nodes.applyPipeline(
+        1,
+        PIPELINE
+            .formatted(1, 60)
+            .replace(
+                "{merchant: string, card: string}",
+                "{merchant: string, card: string, amount: long}"));
+    assertThat(client.getCore().getEncoder().encode("refunds", createPayment()).isProvisional())
+        .isTrue();
+
+    ReadResult result = getResult(decideOnRefund(KeyRead.ofEvent("amounts")));
+
+    assertThat(getCount(result)).isOne();
+    assertThat(result.beforeWrite()).isTrue();
   }
 
   @Test
