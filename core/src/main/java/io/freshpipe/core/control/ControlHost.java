@@ -2,7 +2,10 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.restore.LocalHistory;
+import io.freshpipe.protocol.message.ClusterHistory;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** What a node provides to its {@link ControlPlane}, on the event loop. */
@@ -28,6 +31,12 @@ public interface ControlHost {
   default @Nullable IdentifiedStore findObjectStore() {
     return null;
   }
+
+  /**
+   * Replaces the object store's copy of {@code records}, if there is a store. A worker calls it.
+   */
+  default void uploadInvalidRecords(ClusterHistory history, RejectedStore records, long timeMillis)
+      throws IOException {}
 
   /** Returns this node's replica of the metadata group, or null if it hosts none. */
   @Nullable RaftGroup getMetadataGroup();

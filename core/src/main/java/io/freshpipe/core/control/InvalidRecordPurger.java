@@ -1,12 +1,9 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.core.backup.StoredInvalidRecords;
-import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rejected.StoreErasureTask;
-import io.freshpipe.core.runtime.ObjectStore;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
@@ -125,17 +122,16 @@ final class InvalidRecordPurger {
   }
 
   private void startUpload(ClusterMetadata metadata, RejectedStore store, long nowNanos) {
-    ObjectStore objects = host.findObjectStore();
     long batchId = maskedId;
     long timeMillis = host.getTrustedTimeMillis();
-    if (objects == null || !UploadHistory.hasOwnId(metadata.history())) {
+    if (host.findObjectStore() == null) {
       uploadedId = batchId;
     } else if (timeMillis > 0) {
       RejectedStore records = store.copyStore();
       submitTask(
           WorkClass.STORE_REQUEST,
           () -> {
-            StoredInvalidRecords.replaceRecords(objects, metadata.history(), records, timeMillis);
+            host.uploadInvalidRecords(metadata.history(), records, timeMillis);
             return records;
           },
           _ -> uploadedId = batchId,

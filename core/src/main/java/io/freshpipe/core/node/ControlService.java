@@ -1,5 +1,7 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.backup.StoredInvalidRecords;
+import io.freshpipe.core.backup.UploadHistory;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlHost;
 import io.freshpipe.core.control.ControlPlane;
@@ -9,11 +11,14 @@ import io.freshpipe.core.control.PeerGate;
 import io.freshpipe.core.objects.IdentifiedStore;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rekey.RekeyWorker;
 import io.freshpipe.core.restore.LocalHistory;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.transport.MetadataStamp;
 import io.freshpipe.core.transport.PeerChannel;
+import io.freshpipe.protocol.message.ClusterHistory;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +154,14 @@ final class ControlService implements ControlHost {
   @Override
   public @Nullable IdentifiedStore findObjectStore() {
     return objectStore;
+  }
+
+  @Override
+  public void uploadInvalidRecords(ClusterHistory history, RejectedStore records, long timeMillis)
+      throws IOException {
+    if (objectStore != null && UploadHistory.hasOwnId(history)) {
+      StoredInvalidRecords.replaceRecords(objectStore, history, records, timeMillis);
+    }
   }
 
   @Override
