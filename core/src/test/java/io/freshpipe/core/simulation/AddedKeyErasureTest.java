@@ -210,6 +210,22 @@ class AddedKeyErasureTest {
     checkUntilErasuresComplete(() -> assertThat(readAmounts()).isEqualTo(List.of()));
   }
 
+  @Test
+  void surrogateOfAnotherEntityInTheSameFieldIsNoKey() {
+    test.writeEvents(
+        client,
+        STREAM,
+        List.of(Map.of("event_id", "p", "event_time", startTime, "card", "c", "device", "d")));
+    test.runCommand(1, new AdminCommand.Erase("device", "d", true, 1, 2));
+    test.waitUntil(this::areErasuresComplete);
+
+    test.applyPipeline(1, NEW_KEY.replace("{ip: ip}", "{ip: device}"));
+    test.waitUntilReady("ips", 1);
+
+    assertThat(test.readKey(client, new KeyRead("ips", SURROGATE)).features().getValue("count"))
+        .isEqualTo(0L);
+  }
+
   private void writeUnderEntity(Map<String, Object> event, String entity) {
     RoutingCore core = client.getCore();
     List<EncodedEvent> part = List.of(core.getEncoder().encode(STREAM, event).selectEntity(entity));
